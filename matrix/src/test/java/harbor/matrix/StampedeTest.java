@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.matrix.feed.Audience;
-import harbor.matrix.feed.Pace;
+import harbor.matrix.feed.ClientKind;
+import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.SyncFilter;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
-import harbor.matrix.view.Library;
+import harbor.matrix.view.ReadCache;
 import harbor.room.Action;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -31,7 +31,10 @@ class StampedeTest {
   private final String room = phone.owner().createRoom();
   private final Syncs syncs =
       new Syncs(
-          phone.node(), Library.of(phone.node()), new Pace(() -> 0), (millis, task) -> task.run());
+          phone.node(),
+          ReadCache.of(phone.node()),
+          new ReadThrottle(() -> 0),
+          (millis, task) -> task.run());
   private final Queue<Runnable> unwritten = new ConcurrentLinkedQueue<>();
 
   @AfterEach
@@ -103,7 +106,7 @@ class StampedeTest {
   }
 
   private CompletableFuture<byte[]> sync(UserId user, @Nullable String since, Executor writer) {
-    SyncQuery query = new SyncQuery(user, since, SyncFilter.parse(null), false, Audience.HARBOR);
+    SyncQuery query = new SyncQuery(user, since, SyncFilter.parse(null), false, ClientKind.HARBOR);
     return syncs.sync(
         query,
         new CompletableFuture<>(),

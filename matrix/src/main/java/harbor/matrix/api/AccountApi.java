@@ -77,7 +77,7 @@ final class AccountApi {
     return keep(exchange.session().user(), items);
   }
 
-  /** The event is not looked up, since it may be a cue. */
+  /** The event is not looked up, since it may be synthetic. */
   private static Item marker(Exchange exchange, String type, String event) {
     if (!event.matches("\\$[!-~]{1,254}")) throw MatrixError.invalid("That is not an event id.");
     String room = Ids.room(exchange.roomId());

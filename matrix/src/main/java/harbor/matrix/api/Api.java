@@ -3,14 +3,14 @@ package harbor.matrix.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.feed.Pace;
+import harbor.matrix.feed.FairScheduler;
+import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.Syncs;
-import harbor.matrix.feed.Turns;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Reception;
 import harbor.matrix.session.Sessions;
-import harbor.matrix.view.Library;
+import harbor.matrix.view.ReadCache;
 import harbor.node.Node;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,23 +26,23 @@ public final class Api {
   }
 
   private final Routes routes = new Routes();
-  private final Workloads workloads = new Workloads();
-  private final Desk desk;
+  private final InFlightLimit inFlight = new InFlightLimit();
+  private final ReadQueue reads;
   private final Sessions sessions;
 
-  private Api(Desk desk, Sessions sessions) {
-    this.desk = desk;
+  private Api(ReadQueue reads, Sessions sessions) {
+    this.reads = reads;
     this.sessions = sessions;
   }
 
-  public static Routes routes(Node node, Sessions sessions, Turns.Timer timer) {
-    Library library = Library.of(node);
-    Pace pace = new Pace(sessions::userCount);
-    Api api = new Api(new Desk(node, library, pace, timer), sessions);
+  public static Routes routes(Node node, Sessions sessions, FairScheduler.Timer timer) {
+    ReadCache cache = ReadCache.of(node);
+    ReadThrottle throttle = new ReadThrottle(sessions::userCount);
+    Api api = new Api(new ReadQueue(node, cache, throttle, timer), sessions);
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
     new LoginApi(sessions, new Reception(node)).addTo(api);
-    Syncs syncs = new Syncs(node, library, pace, timer);
+    Syncs syncs = new Syncs(node, cache, throttle, timer);
     new SyncApi(syncs).addTo(api);
     new AccountApi(new AccountData(node), syncs).addTo(api);
     KeysApi.addTo(api);
@@ -79,12 +79,12 @@ public final class Api {
         sessions
             .authenticate(call.accessToken())
             .thenComposeAsync(
-                session -> answer(endpoint, new Exchange(call, session, desk)), call.loop());
+                session -> answer(endpoint, new Exchange(call, session, reads)), call.loop());
   }
 
   private CompletableFuture<JsonNode> answer(Endpoint endpoint, Exchange exchange) {
     if (!sessions.isGuest(exchange.session())) return endpoint.answer(exchange);
-    return workloads.run(exchange.session().user(), () -> endpoint.answer(exchange));
+    return inFlight.run(exchange.session().user(), () -> endpoint.answer(exchange));
   }
 
   private static Routes.Handler translated(Routes.Handler handler) {

@@ -8,7 +8,7 @@ import harbor.matrix.json.Actions;
 import harbor.matrix.json.ContentJson;
 import harbor.matrix.json.LevelsJson;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.StateKey;
 import harbor.room.Action;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -58,12 +58,12 @@ final class CreationApi {
   private static List<Action> stepsAfterCreation(Fields body, UserId creator) {
     List<Action> steps = new ArrayList<>();
     for (Fields event : body.objects("initial_state")) {
-      Slot slot = new Slot(event.text("type"), event.text("state_key", ""));
+      StateKey slot = new StateKey(event.text("type"), event.text("state_key", ""));
       if (FIXED_STATE.contains(slot.type())) continue;
       steps.add(Actions.ofState(slot, event.object("content"), creator));
     }
-    if (body.has("name")) steps.add(Actions.ofState(Slot.sole(Slot.NAME), body, creator));
-    if (body.has("topic")) steps.add(Actions.ofState(Slot.sole(Slot.TOPIC), body, creator));
+    if (body.has("name")) steps.add(Actions.ofState(StateKey.sole(StateKey.NAME), body, creator));
+    if (body.has("topic")) steps.add(Actions.ofState(StateKey.sole(StateKey.TOPIC), body, creator));
     for (String user : body.texts("invite")) steps.add(new Action.Invite(Ids.parseUser(user)));
     if (steps.size() > STEPS_MAX) throw MatrixError.tooLarge("That is too much for a new room.");
     return steps;

@@ -22,9 +22,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a logged-in client, and its ways to the node. */
-record Exchange(Call call, Session session, Desk desk) {
+record Exchange(Call call, Session session, ReadQueue reads) {
   Node node() {
-    return desk.node;
+    return reads.node;
   }
 
   EventId roomId() {
@@ -33,7 +33,7 @@ record Exchange(Call call, Session session, Desk desk) {
 
   /** Asks on the node's thread, and builds the JSON on the connection's. */
   <T> CompletableFuture<JsonNode> read(Function<Replica, T> question, Function<T, JsonNode> json) {
-    return desk.ask(session.user(), call, question, json);
+    return reads.ask(session.user(), call, question, json);
   }
 
   /** As {@link #read}, of the room in the path, which the user must be allowed to read. */
@@ -51,7 +51,7 @@ record Exchange(Call call, Session session, Desk desk) {
   RoomView view(Replica replica) {
     Room room = replica.room(roomId());
     if (room == null) throw missing(replica, Refusals.unknownRoom());
-    return desk.library.view(replica, room, session.user());
+    return reads.cache.view(replica, room, session.user());
   }
 
   /** A node that knows that it is behind cannot say that something does not exist. */
@@ -79,7 +79,7 @@ record Exchange(Call call, Session session, Desk desk) {
           }
         };
     Request request = new Request(session.device(), room, action, transaction);
-    desk.node.tell(replica -> replica.submit(request, answer));
+    reads.node.tell(replica -> replica.submit(request, answer));
     return made;
   }
 

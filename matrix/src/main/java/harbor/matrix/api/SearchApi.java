@@ -9,12 +9,12 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Session;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Line;
 import harbor.matrix.view.Page;
-import harbor.matrix.view.Places;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.Search;
-import harbor.matrix.view.Words;
+import harbor.matrix.view.SearchTerms;
 import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
@@ -36,12 +36,12 @@ final class SearchApi {
 
   private CompletableFuture<JsonNode> search(Exchange exchange) {
     Fields criteria = exchange.call().body().object("search_categories").object("room_events");
-    Words words = Words.of(criteria.text("search_term"));
+    SearchTerms words = SearchTerms.of(criteria.text("search_term"));
     Fields filter = criteria.object("filter");
     List<String> named = filter.texts("rooms");
     int limit = Math.max(1, Math.min(filter.number("limit", USUAL_PAGE), PAGE_MAX));
     String from = exchange.call().query("next_batch");
-    OrderKey before = from == null ? Places.END : Places.parseToken(from);
+    OrderKey before = from == null ? PageTokens.END : PageTokens.parseToken(from);
     UserId user = exchange.session().user();
     return exchange
         .node()
@@ -67,17 +67,17 @@ final class SearchApi {
             done ->
                 exchange
                     .node()
-                    .<@Nullable Page>ask(replica -> search.step(replica, exchange.desk().library)));
+                    .<@Nullable Page>ask(replica -> search.step(replica, exchange.reads().cache)));
     lastStep = step.handle((page, failure) -> true);
     return step;
   }
 
-  private static JsonNode json(Page page, Words words, Session reader) {
+  private static JsonNode json(Page page, SearchTerms words, Session reader) {
     ObjectNode json = Json.object();
     ObjectNode found = json.putObject("search_categories").putObject("room_events");
     words.all().forEach(found.putArray("highlights")::add);
     ArrayNode results = found.putArray("results");
-    for (Line line : page.lines()) {
+    for (ClientEvent line : page.lines()) {
       results.addObject().put("rank", 1).set("result", EventJson.of(line, reader));
     }
     if (page.next() != null) found.put("next_batch", page.next());

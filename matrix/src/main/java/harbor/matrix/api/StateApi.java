@@ -12,10 +12,10 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.Actions;
 import harbor.matrix.json.ContentJson;
 import harbor.matrix.json.EventJson;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Line;
 import harbor.matrix.view.RoomView;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.StateKey;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
@@ -53,14 +53,14 @@ final class StateApi {
     return exchange.readRoom(RoomView::state, lines -> EventJson.of(lines, exchange.session()));
   }
 
-  private static Slot slot(Call call) {
-    return new Slot(call.path("type"), call.path("key"));
+  private static StateKey slot(Call call) {
+    return new StateKey(call.path("type"), call.path("key"));
   }
 
   private static CompletableFuture<JsonNode> get(Exchange exchange) {
     return exchange.readRoom(
         view -> {
-          Line line = view.current(slot(exchange.call()));
+          ClientEvent line = view.current(slot(exchange.call()));
           if (line == null) throw MatrixError.notFound("The room has no such state.");
           return line;
         },
@@ -92,7 +92,7 @@ final class StateApi {
 
   /** Given both conditions, Matrix wants whoever meets either. */
   private static boolean isWanted(
-      Line.Subject subject, @Nullable String only, @Nullable String except) {
+      ClientEvent.Subject subject, @Nullable String only, @Nullable String except) {
     String membership = ContentJson.word(subject.membership());
     return membership.equals(only) || (except == null ? only == null : !membership.equals(except));
   }
@@ -103,8 +103,8 @@ final class StateApi {
         lines -> {
           ObjectNode json = Json.object();
           ObjectNode joined = json.putObject("joined");
-          for (Line line : lines) {
-            Line.Subject subject = requireNonNull(line.subject());
+          for (ClientEvent line : lines) {
+            ClientEvent.Subject subject = requireNonNull(line.subject());
             if (subject.membership() != Membership.JOINED) continue;
             ObjectNode member = joined.putObject(requireNonNull(line.slot()).key());
             if (subject.displayName() != null) member.put("display_name", subject.displayName());

@@ -3,7 +3,7 @@ package harbor.matrix.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.feed.Audience;
+import harbor.matrix.feed.ClientKind;
 import harbor.matrix.feed.SyncFilter;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
@@ -40,22 +40,22 @@ final class SyncApi {
             call.query("since"),
             SyncFilter.parse(call.query("filter")),
             "true".equals(call.query("full_state")),
-            audience(call));
+            clientKind(call));
     int askedMillis = query.fullState() ? 0 : call.count("timeout", 0, TIMEOUT_MILLIS_MAX);
-    long timeoutMillis = Math.min(askedMillis, syncs.patienceMillis(query));
-    CompletableFuture<Boolean> impatience = new CompletableFuture<>();
-    Runnable giveUp = () -> impatience.complete(true);
+    long timeoutMillis = Math.min(askedMillis, syncs.maxWaitMillis(query));
+    CompletableFuture<Boolean> timeout = new CompletableFuture<>();
+    Runnable giveUp = () -> timeout.complete(true);
     if (timeoutMillis == 0) giveUp.run();
     Future<?> timer = call.loop().schedule(giveUp, timeoutMillis, TimeUnit.MILLISECONDS);
     CompletableFuture<byte[]> answer =
-        syncs.sync(query, impatience, batch -> json.write(batch, exchange.session()), call.loop());
+        syncs.sync(query, timeout, batch -> json.write(batch, exchange.session()), call.loop());
     call.hungUp().thenRun(() -> answer.complete(new byte[0])).thenRun(giveUp);
     return answer.whenComplete((bytes, failure) -> timer.cancel(false)).thenApply(Json::written);
   }
 
-  private static Audience audience(Call call) {
-    if ("true".equals(call.query("chat.harbor.extensions"))) return Audience.HARBOR;
-    return call.userAgent().startsWith("mtxclient") ? Audience.NHEKO : Audience.STOCK;
+  private static ClientKind clientKind(Call call) {
+    if ("true".equals(call.query("chat.harbor.extensions"))) return ClientKind.HARBOR;
+    return call.userAgent().startsWith("mtxclient") ? ClientKind.NHEKO : ClientKind.STOCK;
   }
 
   private static CompletableFuture<JsonNode> makeFilter(Exchange exchange) {

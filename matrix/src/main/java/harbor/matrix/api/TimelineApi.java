@@ -13,10 +13,10 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.Actions;
 import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Session;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Line;
 import harbor.matrix.view.Page;
-import harbor.matrix.view.Places;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Action;
@@ -35,9 +35,9 @@ final class TimelineApi {
   private static final long DELAY_MILLIS_MAX = 1_000;
   private static final int TRANSACTION_LENGTH_MAX = 255;
 
-  private record Reading(Page page, @Nullable List<Line> members, boolean catchingUp) {}
+  private record Reading(Page page, @Nullable List<ClientEvent> members, boolean catchingUp) {}
 
-  private record Context(Line line, Page before, Page after, List<Line> senders) {}
+  private record Context(ClientEvent line, Page before, Page after, List<ClientEvent> senders) {}
 
   private TimelineApi() {}
 
@@ -92,14 +92,14 @@ final class TimelineApi {
     Page.Query query =
         new Page.Query(
             backwards,
-            from == null || SyncQuery.isToken(from) ? null : Places.parseToken(from),
-            to == null || SyncQuery.isToken(to) ? null : Places.parseToken(to),
+            from == null || SyncQuery.isToken(from) ? null : PageTokens.parseToken(from),
+            to == null || SyncQuery.isToken(to) ? null : PageTokens.parseToken(to),
             Math.max(1, call.count("limit", USUAL_PAGE, Page.LINES_MAX)),
             Page.BYTES_MAX);
     String start =
         from != null
             ? from
-            : Places.tokenAfter(backwards ? Places.END : new OrderKey(0, EventId.VENUE));
+            : PageTokens.tokenAfter(backwards ? PageTokens.END : new OrderKey(0, EventId.VENUE));
     String filter = call.query("filter");
     boolean lazy =
         filter != null
@@ -119,10 +119,10 @@ final class TimelineApi {
    * nheko throws away a page that has no end, so whoever scrolls back is given an empty last one.
    */
   private static Page withEnd(Page page, Page.Query query) {
-    List<Line> lines = page.lines();
+    List<ClientEvent> lines = page.lines();
     boolean scrolling = query.backwards() && query.from() != null && query.to() == null;
     if (!scrolling || page.next() != null || lines.isEmpty()) return page;
-    return new Page(lines, Places.tokenBefore(lines.get(lines.size() - 1).placed().key()));
+    return new Page(lines, PageTokens.tokenBefore(lines.get(lines.size() - 1).placed().key()));
   }
 
   private static JsonNode json(Reading reading, String start, Session reader) {
@@ -138,7 +138,7 @@ final class TimelineApi {
         replica -> find(exchange, replica), line -> EventJson.of(line, exchange.session()));
   }
 
-  private static Line find(Exchange exchange, Replica replica) {
+  private static ClientEvent find(Exchange exchange, Replica replica) {
     EventId id = Ids.parseEvent(exchange.call().path("event"));
     RoomView view = exchange.view(replica);
     Placed placed = replica.history().placed(id);
@@ -156,19 +156,20 @@ final class TimelineApi {
         context -> json(context, exchange.session()));
   }
 
-  private static Context around(Line line, RoomView view, int limit) {
+  private static Context around(ClientEvent line, RoomView view, int limit) {
     Page before = beside(line, view, true, limit / 2);
     Page after = beside(line, view, false, limit - limit / 2);
-    List<Line> all = new ArrayList<>(List.of(line));
+    List<ClientEvent> all = new ArrayList<>(List.of(line));
     all.addAll(before.lines());
     all.addAll(after.lines());
     return new Context(line, before, after, view.membersIn(all));
   }
 
-  private static Page beside(Line line, RoomView view, boolean backwards, int limit) {
+  private static Page beside(ClientEvent line, RoomView view, boolean backwards, int limit) {
     OrderKey key = line.placed().key();
     if (limit == 0) {
-      return new Page(List.of(), backwards ? Places.tokenBefore(key) : Places.tokenAfter(key));
+      return new Page(
+          List.of(), backwards ? PageTokens.tokenBefore(key) : PageTokens.tokenAfter(key));
     }
     return Page.read(view, new Page.Query(backwards, key, null, limit, Page.BYTES_MAX / 2));
   }

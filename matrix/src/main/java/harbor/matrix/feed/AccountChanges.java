@@ -41,12 +41,12 @@ final class AccountChanges {
       @Nullable Long position,
       Replica replica,
       UserId user,
-      Map<EventId, Standings.Standing> standings) {
+      Map<EventId, MembershipTracker.Tracked> memberships) {
     if (position != null && byUser.getOrDefault(user, -1L) < position) return List.of();
     Set<String> scopes = new HashSet<>(Set.of(AccountData.GLOBAL));
-    standings.forEach(
-        (id, standing) -> {
-          if (standing.membership() == Membership.JOINED) scopes.add(Ids.room(id));
+    memberships.forEach(
+        (id, tracked) -> {
+          if (tracked.membership() == Membership.JOINED) scopes.add(Ids.room(id));
         });
     List<AccountData.Item> items = new ArrayList<>();
     for (AccountData.Item item : AccountData.of(replica, user)) {

@@ -20,18 +20,20 @@ public record Batch(
     Status status,
     boolean statusChanged,
     List<AccountData.Item> accountData,
-    List<Cue> cues) {
+    List<SyntheticEvent> synthetics) {
 
   static Batch ofOnly(List<RoomBatch> rooms, Status status) {
     return new Batch("", false, rooms, Map.of(), status, false, List.of(), List.of());
   }
 
   Batch withRooms(List<RoomBatch> rooms) {
-    return new Batch(next, afresh, rooms, deliveries, status, statusChanged, accountData, cues);
+    return new Batch(
+        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics);
   }
 
-  Batch withCues(String next, List<Cue> cues) {
-    return new Batch(next, afresh, rooms, deliveries, status, statusChanged, accountData, cues);
+  Batch withSynthetics(String next, List<SyntheticEvent> synthetics) {
+    return new Batch(
+        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics);
   }
 
   boolean isEmpty() {
@@ -40,6 +42,6 @@ public record Batch(
         && deliveries.isEmpty()
         && !statusChanged
         && accountData.isEmpty()
-        && cues.isEmpty();
+        && synthetics.isEmpty();
   }
 }

@@ -2,8 +2,8 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.matrix.view.Library;
 import harbor.matrix.view.Page;
+import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.node.store.Delivery;
@@ -24,22 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchReader {
   private final Replica replica;
-  private final Library library;
+  private final ReadCache cache;
   private final SyncQuery query;
-  private final Map<EventId, List<News.Touched>> touched = new HashMap<>();
-  private final Set<News.Personal> personal = new LinkedHashSet<>();
+  private final Map<EventId, List<FeedItem.Touched>> touched = new HashMap<>();
+  private final Set<FeedItem.Personal> personal = new LinkedHashSet<>();
   private final Map<EventId, Delivery> deliveries = new LinkedHashMap<>();
 
-  BatchReader(Replica replica, Library library, SyncQuery query, List<News> news) {
+  BatchReader(Replica replica, ReadCache cache, SyncQuery query, List<FeedItem> news) {
     this.replica = replica;
-    this.library = library;
+    this.cache = cache;
     this.query = query;
-    for (News item : news) {
-      if (item instanceof News.Touched each) {
+    for (FeedItem item : news) {
+      if (item instanceof FeedItem.Touched each) {
         touched.computeIfAbsent(each.room(), room -> new ArrayList<>()).add(each);
-      } else if (item instanceof News.Personal each) {
+      } else if (item instanceof FeedItem.Personal each) {
         personal.add(each);
-      } else if (item instanceof News.Delivered each && each.sender().equals(query.user())) {
+      } else if (item instanceof FeedItem.Delivered each && each.sender().equals(query.user())) {
         deliveries.put(each.id(), each.delivery());
       }
     }
@@ -52,12 +52,13 @@ final class BatchReader {
   /**
    * @param position where the client stands in the feed; null if nowhere
    */
-  List<RoomBatch> rooms(Map<EventId, Standings.Standing> standings, @Nullable Long position) {
+  List<RoomBatch> rooms(
+      Map<EventId, MembershipTracker.Tracked> memberships, @Nullable Long position) {
     Map<EventId, Boolean> isNews = new LinkedHashMap<>();
-    standings.forEach(
-        (id, standing) -> {
-          boolean changed = position == null || standing.position() >= position;
-          if (isListed(id, standing.membership(), changed)) isNews.put(id, changed);
+    memberships.forEach(
+        (id, tracked) -> {
+          boolean changed = position == null || tracked.position() >= position;
+          if (isListed(id, tracked.membership(), changed)) isNews.put(id, changed);
         });
     List<RoomBatch> rooms = new ArrayList<>();
     isNews.forEach(
@@ -77,12 +78,12 @@ final class BatchReader {
     };
   }
 
-  private RoomBatch read(EventId id, boolean standingChanged, int bytesMax) {
+  private RoomBatch read(EventId id, boolean membershipChanged, int bytesMax) {
     Room room = requireNonNull(replica.room(id));
-    RoomView view = library.view(replica, room, query.user());
+    RoomView view = cache.view(replica, room, query.user());
     RoomReader reader = new RoomReader(view, query, bytesMax);
-    for (News.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
-    for (News.Personal news : personal) reader.note(news);
-    return standingChanged ? reader.afresh() : reader.changes();
+    for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
+    for (FeedItem.Personal news : personal) reader.note(news);
+    return membershipChanged ? reader.afresh() : reader.changes();
   }
 }

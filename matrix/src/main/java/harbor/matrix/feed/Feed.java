@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest news, numbered. A sync token is a position here, with a random name for this run of
  * the node, so that a token from before a restart is never taken for one of ours. A {@link
- * Disorder}, {@link OwedMarks} and {@link RoomTag}s may follow it.
+ * ReloadSchedule}, {@link OwedMarks} and {@link RoomTag}s may follow it.
  */
 final class Feed {
   private static final Pattern TOKEN =
       Pattern.compile("s([0-9a-f]{1,16})_([0-9]{1,18})([-.][-.0-9a-f]*)?");
 
-  private record Numbered(long position, News news) {}
+  private record Numbered(long position, FeedItem news) {}
 
   private final String boot = Long.toHexString(new SecureRandom().nextLong());
   private final int capacity;
@@ -32,7 +32,7 @@ final class Feed {
     this.capacity = capacity;
   }
 
-  void add(News news) {
+  void add(FeedItem news) {
     kept.addLast(new Numbered(mark(), news));
     if (kept.size() > capacity) wholeFrom = kept.removeFirst().position() + 1;
   }
@@ -59,8 +59,8 @@ final class Feed {
     return wholeFrom <= position && position <= end ? position : null;
   }
 
-  List<News> from(long position) {
-    List<News> news = new ArrayList<>();
+  List<FeedItem> from(long position) {
+    List<FeedItem> news = new ArrayList<>();
     for (Iterator<Numbered> latest = kept.descendingIterator(); latest.hasNext(); ) {
       Numbered each = latest.next();
       if (each.position() < position) break;

@@ -1,6 +1,6 @@
 package harbor.matrix.feed;
 
-import harbor.matrix.view.Line;
+import harbor.matrix.view.ClientEvent;
 import harbor.room.event.EventId;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 public record RoomBatch(
     EventId id,
     Membership membership,
-    List<Line> state,
+    List<ClientEvent> state,
     boolean wholeState,
-    List<Line> timeline,
+    List<ClientEvent> timeline,
     boolean limited,
     @Nullable String earlier,
-    List<Line> superseded,
+    List<ClientEvent> superseded,
     Map<EventId, Verdict> withdrawn,
     List<EventId> returned,
     @Nullable Summary summary) {

@@ -2,11 +2,11 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.matrix.view.Line;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Page;
-import harbor.matrix.view.Places;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.Body;
@@ -40,7 +40,7 @@ final class RoomReader {
   private final Map<EventId, Entry> shown = new HashMap<>();
   private final Map<EventId, Verdict> withdrawn = new LinkedHashMap<>();
   private final Set<EventId> returned = new LinkedHashSet<>();
-  private final Set<Slot> slots = new LinkedHashSet<>();
+  private final Set<StateKey> slots = new LinkedHashSet<>();
   private final Set<UserId> people = new LinkedHashSet<>();
   private boolean wholeState;
 
@@ -52,7 +52,7 @@ final class RoomReader {
     this.wholeState = query.fullState();
   }
 
-  void note(News.Touched news) {
+  void note(FeedItem.Touched news) {
     wholeState |= news.unsettles();
     Entry entry = view.entry(news.id());
     Placed placed = entry.placed();
@@ -68,8 +68,8 @@ final class RoomReader {
     }
   }
 
-  void note(News.Personal news) {
-    slots.add(Slot.member(news.user()));
+  void note(FeedItem.Personal news) {
+    slots.add(StateKey.member(news.user()));
     people.add(news.user());
   }
 
@@ -78,16 +78,17 @@ final class RoomReader {
     if (shown.size() > query.changesMax()) return afresh();
     List<Entry> inOrder = new ArrayList<>(shown.values());
     inOrder.sort(Comparator.comparing(entry -> entry.placed().key()));
-    List<Line> lines = new ArrayList<>();
+    List<ClientEvent> lines = new ArrayList<>();
     int bytes = 0;
     for (Entry entry : inOrder) {
       if (bytes > bytesMax) return afresh();
-      Line line = view.line(entry);
+      ClientEvent line = view.line(entry);
       lines.add(line);
       bytes += line.weightBytes();
       if (line.slot() != null) slots.add(line.slot());
     }
-    String earlier = inOrder.isEmpty() ? null : Places.tokenBefore(inOrder.get(0).placed().key());
+    String earlier =
+        inOrder.isEmpty() ? null : PageTokens.tokenBefore(inOrder.get(0).placed().key());
     return batch(lines, false, earlier);
   }
 
@@ -95,28 +96,29 @@ final class RoomReader {
     wholeState = true;
     int limit = query.filter().timelineLimit();
     Page page = Page.read(view, new Page.Query(true, null, null, limit, bytesMax));
-    List<Line> lines = new ArrayList<>(page.lines());
+    List<ClientEvent> lines = new ArrayList<>(page.lines());
     Collections.reverse(lines);
-    String start = Places.tokenBefore(view.room().creation().key());
+    String start = PageTokens.tokenBefore(view.room().creation().key());
     return batch(lines, true, page.next() != null ? page.next() : start);
   }
 
-  private RoomBatch batch(List<Line> lines, boolean limited, @Nullable String earlier) {
+  private RoomBatch batch(List<ClientEvent> lines, boolean limited, @Nullable String earlier) {
     Room room = view.room();
     Membership membership = room.membership(query.user());
-    Map<Slot, Line> state = new LinkedHashMap<>();
-    for (Line line : stateFor(membership, lines)) state.put(requireNonNull(line.slot()), line);
+    Map<StateKey, ClientEvent> state = new LinkedHashMap<>();
+    for (ClientEvent line : stateFor(membership, lines))
+      state.put(requireNonNull(line.slot()), line);
     boolean stateChanged = !state.isEmpty() && view.mayReadAll();
 
     // A client takes the last state event that it sees for the truth, and a late one may have lost.
     // So, going backwards, a slot's events stay in the timeline only once its winner has been met.
-    Deque<Line> timeline = new ArrayDeque<>();
-    Deque<Line> superseded = new ArrayDeque<>();
-    Set<Slot> won = new HashSet<>();
+    Deque<ClientEvent> timeline = new ArrayDeque<>();
+    Deque<ClientEvent> superseded = new ArrayDeque<>();
+    Set<StateKey> won = new HashSet<>();
     for (int i = lines.size() - 1; i >= 0; i--) {
-      Line line = lines.get(i);
-      Slot slot = line.slot();
-      Line winner = slot == null ? null : state.get(slot);
+      ClientEvent line = lines.get(i);
+      StateKey slot = line.slot();
+      ClientEvent winner = slot == null ? null : state.get(slot);
       if (winner != null && winner.id().equals(line.id()) && membership != Membership.INVITED) {
         won.add(slot);
         state.remove(slot);
@@ -141,7 +143,7 @@ final class RoomReader {
             : null);
   }
 
-  private List<Line> stateFor(Membership membership, List<Line> lines) {
+  private List<ClientEvent> stateFor(Membership membership, List<ClientEvent> lines) {
     if (membership == Membership.INVITED) return view.preview();
     if (query.filter().lazyMembers() && view.mayReadAll()) return lazyState(lines);
     return wholeState ? view.state() : view.currentOf(slots);
@@ -151,10 +153,10 @@ final class RoomReader {
    * Of the members, only those who have changed and those whom the lines name. The node does not
    * remember whom a client knows, so a sender comes with each sync that has a line of theirs.
    */
-  private List<Line> lazyState(List<Line> lines) {
-    slots.removeIf(slot -> slot.type().equals(Slot.MEMBER));
-    List<Line> state = wholeState ? view.stateBesidesMembers() : view.currentOf(slots);
-    people.addAll(Line.peopleIn(lines));
+  private List<ClientEvent> lazyState(List<ClientEvent> lines) {
+    slots.removeIf(slot -> slot.type().equals(StateKey.MEMBER));
+    List<ClientEvent> state = wholeState ? view.stateBesidesMembers() : view.currentOf(slots);
+    people.addAll(ClientEvent.peopleIn(lines));
     if (wholeState) people.add(query.user());
     if (wholeState && view.room().setting(Body.Setting.NAME) == null) {
       view.room().members().stream().limit(NAMING_MEMBERS).forEach(each -> people.add(each.user()));

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a client asks of a sync. */
 public record SyncQuery(
-    UserId user, @Nullable String since, SyncFilter filter, boolean fullState, Audience audience) {
+    UserId user,
+    @Nullable String since,
+    SyncFilter filter,
+    boolean fullState,
+    ClientKind clientKind) {
   private static final int LINES_AFTER_A_BREAK = 50;
 
   /** Whether the text is what a sync gives to go on from. */
@@ -23,7 +27,7 @@ public record SyncQuery(
   }
 
   SyncQuery from(String token) {
-    return new SyncQuery(user, token, filter, fullState, audience);
+    return new SyncQuery(user, token, filter, fullState, clientKind);
   }
 
   /**
@@ -36,10 +40,10 @@ public record SyncQuery(
 
   SyncQuery forTheLast(int lines) {
     return new SyncQuery(
-        user, since, new SyncFilter(lines, false, filter.lazyMembers()), fullState, audience);
+        user, since, new SyncFilter(lines, false, filter.lazyMembers()), fullState, clientKind);
   }
 
   boolean isStock() {
-    return audience != Audience.HARBOR;
+    return clientKind != ClientKind.HARBOR;
   }
 }

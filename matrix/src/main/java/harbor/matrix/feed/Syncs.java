@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import harbor.matrix.session.AccountData;
-import harbor.matrix.view.Library;
+import harbor.matrix.view.ReadCache;
 import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -29,24 +29,24 @@ public final class Syncs {
   public static final int AT_ONCE = 16;
 
   // Apart, so that a crowd at the door keeps no news from those inside.
-  private final Turns arrivals;
-  private final Turns followers;
+  private final FairScheduler arrivals;
+  private final FairScheduler followers;
   private final Node node;
-  private final Library library;
-  private final Pace pace;
+  private final ReadCache cache;
+  private final ReadThrottle throttle;
   private final long startMillis = Clock.SYSTEM.steadyMillis();
-  private final CompletableFuture<Newsroom> newsroom;
+  private final CompletableFuture<SyncNotifier> notifier;
 
-  public Syncs(Node node, Library library, Pace pace, Turns.Timer timer) {
-    this.library = library;
-    this.pace = pace;
-    this.arrivals = new Turns(AT_ONCE, Clock.SYSTEM, timer);
-    this.followers = new Turns(AT_ONCE, Clock.SYSTEM, timer);
+  public Syncs(Node node, ReadCache cache, ReadThrottle throttle, FairScheduler.Timer timer) {
+    this.cache = cache;
+    this.throttle = throttle;
+    this.arrivals = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
+    this.followers = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
     this.node = node;
-    this.newsroom =
+    this.notifier =
         node.ask(
             replica -> {
-              Newsroom opened = new Newsroom(replica, library, NEWS_KEPT);
+              SyncNotifier opened = new SyncNotifier(replica, cache, NEWS_KEPT);
               replica.listen(opened);
               node.watch(opened::watchStatus);
               return opened;
@@ -54,17 +54,17 @@ public final class Syncs {
   }
 
   /**
-   * @param impatience completes when the client wants an answer, news or not
+   * @param timeout completes when the client wants an answer, news or not
    * @param writing makes the answer, on the {@code writer}
    * @return the answer. Complete it if the client has gone, and none is worked out
    */
   public CompletableFuture<byte[]> sync(
       SyncQuery query,
-      CompletableFuture<?> impatience,
+      CompletableFuture<?> timeout,
       Function<Batch, byte[]> writing,
       Executor writer) {
-    LongPoll poll = new LongPoll(query, impatience, writing, writer);
-    if (!impatience.isDone()) impatience.thenRun(poll);
+    LongPoll poll = new LongPoll(query, timeout, writing, writer);
+    if (!timeout.isDone()) timeout.thenRun(poll);
     poll.run();
     return poll.answer;
   }
@@ -75,15 +75,15 @@ public final class Syncs {
   }
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
-  public long patienceMillis(SyncQuery query) {
-    return Disorder.in(query.since()).waitMillis(nowMillis());
+  public long maxWaitMillis(SyncQuery query) {
+    return ReloadSchedule.in(query.since()).waitMillis(nowMillis());
   }
 
   /** Tells the user's clients of account data that has been stored. */
   public CompletableFuture<?> announce(UserId user, List<AccountData.Item> items) {
     return node.ask(
         replica -> {
-          newsroom.join().announce(user, items);
+          notifier.join().announce(user, items);
           return items;
         });
   }
@@ -95,34 +95,34 @@ public final class Syncs {
   /** Between its runs it is an entry in a map: no thread, and no work. */
   private final class LongPoll implements Runnable {
     private final CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    private final CompletableFuture<?> impatience;
+    private final CompletableFuture<?> timeout;
     private final Function<Batch, byte[]> writing;
     private final Executor writer;
-    private final Turns turns;
+    private final FairScheduler scheduler;
     private final UserId user;
     private SyncQuery query;
     private boolean found;
 
     LongPoll(
         SyncQuery query,
-        CompletableFuture<?> impatience,
+        CompletableFuture<?> timeout,
         Function<Batch, byte[]> writing,
         Executor writer) {
       this.query = query;
       this.user = query.user();
-      this.impatience = impatience;
+      this.timeout = timeout;
       this.writing = writing;
       this.writer = writer;
-      this.turns = query.since() == null || impatience.isDone() ? arrivals : followers;
+      this.scheduler = query.since() == null || timeout.isDone() ? arrivals : followers;
     }
 
     @Override
     public void run() {
-      // The node answers questions in order, so the newsroom is there by then.
-      turns.take(
+      // The node answers questions in order, so the notifier is there by then.
+      scheduler.take(
           user,
           () ->
-              node.<@Nullable Batch>ask(replica -> look(replica, newsroom.join()))
+              node.<@Nullable Batch>ask(replica -> look(replica, notifier.join()))
                   .thenCompose(batch -> batch == null ? completedFuture(0L) : write(batch))
                   .whenComplete(
                       (restMillis, failure) -> {
@@ -135,18 +135,19 @@ public final class Syncs {
           () -> {
             byte[] bytes = writing.apply(batch);
             answer.complete(bytes);
-            return pace.afterNews(bytes.length);
+            return throttle.afterNews(bytes.length);
           },
           writer);
     }
 
     /** Null if there is nothing to answer yet, or any more. */
-    private @Nullable Batch look(Replica replica, Newsroom news) {
+    private @Nullable Batch look(Replica replica, SyncNotifier news) {
       news.forget(this);
       if (found || answer.isDone()) return null;
       Batch batch = news.read(query);
-      if (query.isStock()) batch = new Prompter(replica, library, query, nowMillis()).prompt(batch);
-      found = !batch.isEmpty() || impatience.isDone();
+      if (query.isStock())
+        batch = new StockClientAdapter(replica, cache, query, nowMillis()).adapt(batch);
+      found = !batch.isEmpty() || timeout.isDone();
       if (found) return batch;
       query = query.from(batch.next());
       news.await(query.user(), this);

@@ -34,19 +34,19 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final InetAddress peer;
   private final Routes routes;
   private final RateLimit requests;
-  private final long patienceMillis;
+  private final long maxWaitMillis;
   private @Nullable Future<?> deadline;
   // Set while a request is under way.
   private @Nullable CompletableFuture<@Nullable Void> hungUp;
   private CompletableFuture<?> work = completedFuture(true);
 
   Connection(
-      Channel channel, InetAddress peer, Routes routes, RateLimit requests, long patienceMillis) {
+      Channel channel, InetAddress peer, Routes routes, RateLimit requests, long maxWaitMillis) {
     this.channel = channel;
     this.peer = peer;
     this.routes = routes;
     this.requests = requests;
-    this.patienceMillis = patienceMillis;
+    this.maxWaitMillis = maxWaitMillis;
   }
 
   @Override
@@ -164,7 +164,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     stopWaiting();
     if (!channel.isActive()) return;
     deadline =
-        channel.eventLoop().schedule(() -> channel.close(), patienceMillis, TimeUnit.MILLISECONDS);
+        channel.eventLoop().schedule(() -> channel.close(), maxWaitMillis, TimeUnit.MILLISECONDS);
   }
 
   private void stopWaiting() {

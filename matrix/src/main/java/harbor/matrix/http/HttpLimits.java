@@ -4,14 +4,14 @@ package harbor.matrix.http;
  * What strangers may cost.
  *
  * @param backlogBytes of unanswered requests and responses not yet taken, on all connections
- * @param patienceMillis how long a client has to send a whole request, or to take a whole response
+ * @param maxWaitMillis how long a client has to send a whole request, or to take a whole response
  * @param requestBurst how far one address may run ahead of {@link #REQUEST_GAP_MILLIS}
  */
 public record HttpLimits(
     int connections,
     int connectionsPerAddress,
     long backlogBytes,
-    long patienceMillis,
+    long maxWaitMillis,
     int requestBurst) {
   /** Each message ends the long polls of all 750 browsers that may be behind one address. */
   static final double REQUEST_GAP_MILLIS = 0.2;

@@ -69,8 +69,9 @@ public final class HttpServer implements AutoCloseable {
     private final Routes routes;
     private final HttpLimits limits;
     private final ChannelGroup connections;
-    private final Headcount served;
-    private final Headcount turnedAway = new Headcount(TURNED_AWAY_MAX, TURNED_AWAY_MAX / 2);
+    private final ConnectionCounter served;
+    private final ConnectionCounter turnedAway =
+        new ConnectionCounter(TURNED_AWAY_MAX, TURNED_AWAY_MAX / 2);
     private final Backlog backlog;
     private final RateLimit requests;
 
@@ -80,7 +81,7 @@ public final class HttpServer implements AutoCloseable {
       this.routes = routes;
       this.limits = limits;
       this.connections = connections;
-      this.served = new Headcount(limits.connections(), limits.connectionsPerAddress());
+      this.served = new ConnectionCounter(limits.connections(), limits.connectionsPerAddress());
       this.backlog = new Backlog(limits.backlogBytes());
       this.requests =
           new RateLimit(limits.requestBurst(), HttpLimits.REQUEST_GAP_MILLIS, Clock.SYSTEM);
@@ -108,14 +109,14 @@ public final class HttpServer implements AutoCloseable {
 
     private ChannelHandler serve(Channel channel, InetAddress peer) {
       Connection connection =
-          new Connection(channel, peer, routes, requests, limits.patienceMillis());
+          new Connection(channel, peer, routes, requests, limits.maxWaitMillis());
       connection.whenDone(() -> served.release(peer));
       return connection;
     }
 
     private ChannelHandler turnAway(Channel channel, InetAddress peer) {
       channel.closeFuture().addListener(closed -> turnedAway.release(peer));
-      return new FullHouse();
+      return new OverloadResponder();
     }
   }
 }

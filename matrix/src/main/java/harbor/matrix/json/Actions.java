@@ -3,7 +3,7 @@ package harbor.matrix.json;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.StateKey;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
@@ -59,11 +59,11 @@ public final class Actions {
     return Ids.parseEvent(relation.text("event_id"));
   }
 
-  public static Action ofState(Slot slot, Fields content, UserId creator) {
-    if (slot.equals(Slot.sole(Slot.LEVELS))) {
+  public static Action ofState(StateKey slot, Fields content, UserId creator) {
+    if (slot.equals(StateKey.sole(StateKey.LEVELS))) {
       return new Action.SetPower(LevelsJson.read(content, creator));
     }
-    if (slot.equals(Slot.sole(Slot.JOIN_RULE))) {
+    if (slot.equals(StateKey.sole(StateKey.JOIN_RULE))) {
       return switch (content.text("join_rule")) {
         case "public" -> new Action.SetJoinRule(JoinRule.PUBLIC);
         case "invite" -> new Action.SetJoinRule(JoinRule.INVITE);

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Line;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.Body;
 import harbor.room.event.JoinRule;
@@ -20,7 +20,7 @@ public final class ContentJson {
 
   private ContentJson() {}
 
-  public static ObjectNode of(Line line) {
+  public static ObjectNode of(ClientEvent line) {
     Entry entry = line.entry();
     if (entry.redaction() != null || !entry.verdict().isAccepted()) return Json.object();
     return line.slot() == null ? ofTalk(line.placed()) : ofState(line, line.slot());
@@ -67,21 +67,21 @@ public final class ContentJson {
     return Ids.event(requireNonNull(placed.target()));
   }
 
-  private static ObjectNode ofState(Line line, Slot slot) {
+  private static ObjectNode ofState(ClientEvent line, StateKey slot) {
     Body body = line.placed().roomEvent().body();
     ObjectNode content = Json.object();
     return switch (slot.type()) {
-      case Slot.CREATE ->
+      case StateKey.CREATE ->
           content.put("creator", Ids.user(line.creator())).put("room_version", ROOM_VERSION);
-      case Slot.MEMBER -> ofMember(requireNonNull(line.subject()));
-      case Slot.LEVELS -> LevelsJson.write(levelsIn(body), line.creator());
-      case Slot.JOIN_RULE -> content.put("join_rule", Ids.word(ruleIn(body)));
+      case StateKey.MEMBER -> ofMember(requireNonNull(line.subject()));
+      case StateKey.LEVELS -> LevelsJson.write(levelsIn(body), line.creator());
+      case StateKey.JOIN_RULE -> content.put("join_rule", Ids.word(ruleIn(body)));
       default -> content.put(settingField(slot), ((Body.Setting) body).value());
     };
   }
 
-  static String settingField(Slot slot) {
-    return slot.type().equals(Slot.SETTING) ? "value" : requireNonNull(slot.settingKey());
+  static String settingField(StateKey slot) {
+    return slot.type().equals(StateKey.SETTING) ? "value" : requireNonNull(slot.settingKey());
   }
 
   private static PowerLevels levelsIn(Body body) {
@@ -92,7 +92,7 @@ public final class ContentJson {
     return body instanceof Body.Create create ? create.rule() : ((Body.SetJoinRule) body).rule();
   }
 
-  private static ObjectNode ofMember(Line.Subject subject) {
+  private static ObjectNode ofMember(ClientEvent.Subject subject) {
     ObjectNode content = Json.object().put("membership", word(subject.membership()));
     if (subject.displayName() != null) content.put("displayname", subject.displayName());
     return content;

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.Session;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Line;
-import harbor.matrix.view.Places;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.StateKey;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.event.Kind;
@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class EventJson {
   private EventJson() {}
 
-  public static ArrayNode of(List<Line> lines, Session reader) {
+  public static ArrayNode of(List<ClientEvent> lines, Session reader) {
     ArrayNode events = Json.array();
-    for (Line line : lines) events.add(of(line, reader));
+    for (ClientEvent line : lines) events.add(of(line, reader));
     return events;
   }
 
-  public static ObjectNode of(Line line, Session reader) {
+  public static ObjectNode of(ClientEvent line, Session reader) {
     Entry entry = line.entry();
     ObjectNode event = envelope(line.placed(), line.slot());
     event.set("content", ContentJson.of(line));
@@ -52,7 +52,7 @@ public final class EventJson {
   }
 
   /** The short form that invitations carry. */
-  public static ObjectNode stripped(Line line, Session reader) {
+  public static ObjectNode stripped(ClientEvent line, Session reader) {
     return of(line, reader).retain("type", "state_key", "sender", "content");
   }
 
@@ -66,10 +66,10 @@ public final class EventJson {
     return envelope(placed, null).set("content", ContentJson.ofTalk(placed));
   }
 
-  private static ObjectNode envelope(Placed placed, @Nullable Slot slot) {
+  private static ObjectNode envelope(Placed placed, @Nullable StateKey slot) {
     String type = slot != null ? slot.type() : typeOfTalk(placed.kind());
     // A creation is up to four Matrix events, and clients tell events apart by id.
-    boolean implied = placed.kind() == Kind.CREATE && !type.equals(Slot.CREATE);
+    boolean implied = placed.kind() == Kind.CREATE && !type.equals(StateKey.CREATE);
     ObjectNode event =
         Json.object()
             .put("type", type)
@@ -79,7 +79,7 @@ public final class EventJson {
             .put("origin_server_ts", placed.time());
     if (slot != null) event.put("state_key", slot.key());
     if (placed.kind() == Kind.REDACTION) event.put("redacts", ContentJson.target(placed));
-    event.putObject("unsigned").put("chat.harbor.order", Places.orderKey(placed.key()));
+    event.putObject("unsigned").put("chat.harbor.order", PageTokens.orderKey(placed.key()));
     return event;
   }
 

@@ -5,7 +5,7 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.StateKey;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.identity.UserId;
@@ -26,8 +26,8 @@ public final class LevelsJson {
       if (right != Right.GOVERN) json.put(fieldOf(right), levels.neededFor(right));
     }
     json.putObject("events")
-        .put(Slot.LEVELS, levels.neededFor(Right.GOVERN))
-        .put(Slot.JOIN_RULE, levels.neededFor(Right.GOVERN));
+        .put(StateKey.LEVELS, levels.neededFor(Right.GOVERN))
+        .put(StateKey.JOIN_RULE, levels.neededFor(Right.GOVERN));
     json.put("users_default", levels.usersDefault());
     ObjectNode users = json.putObject("users").put(Ids.user(creator), CREATOR_LEVEL);
     levels.users().forEach((user, level) -> users.put(Ids.user(user), level));
@@ -58,8 +58,8 @@ public final class LevelsJson {
   private static void checkKept(String type, Fields events, PowerLevels levels) {
     Right right =
         switch (type) {
-          case Slot.LEVELS, Slot.JOIN_RULE -> Right.GOVERN;
-          case Slot.NAME, Slot.TOPIC, Slot.SETTING -> Right.SETTINGS;
+          case StateKey.LEVELS, StateKey.JOIN_RULE -> Right.GOVERN;
+          case StateKey.NAME, StateKey.TOPIC, StateKey.SETTING -> Right.SETTINGS;
           case "m.room.message", "m.reaction" -> Right.POST;
           default -> throw MatrixError.unsupported("A level is given for an unknown event type.");
         };
@@ -73,7 +73,7 @@ public final class LevelsJson {
     return switch (right) {
       case POST -> "events_default";
       case SETTINGS -> "state_default";
-      case GOVERN -> Slot.LEVELS;
+      case GOVERN -> StateKey.LEVELS;
       case INVITE, REDACT, KICK, BAN -> Ids.word(right);
     };
   }

@@ -3,13 +3,13 @@ package harbor.matrix.json;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.feed.Batch;
-import harbor.matrix.feed.Cue;
 import harbor.matrix.feed.RoomBatch;
+import harbor.matrix.feed.SyntheticEvent;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Session;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Line;
 import harbor.room.event.EventId;
 import java.util.List;
 
@@ -18,7 +18,7 @@ public final class SyncJson {
   /** Kept as account data, and given as an ephemeral event. */
   public static final String RECEIPT = "m.receipt";
 
-  private final Press press = new Press();
+  private final EventJsonCache jsonCache = new EventJsonCache();
 
   public byte[] write(Batch batch, Session reader) {
     ObjectNode json = Json.object().put("next_batch", batch.next());
@@ -31,9 +31,9 @@ public final class SyncJson {
               Ids.room(room.id()),
               section.equals("invite") ? invitation(room, reader) : room(room, reader));
     }
-    for (Cue cue : batch.cues()) {
-      ObjectNode room = joined(json, Ids.room(cue.about().room()));
-      CueJson.add(cue, room.withObjectProperty("timeline"), batch.next());
+    for (SyntheticEvent synthetic : batch.synthetics()) {
+      ObjectNode room = joined(json, Ids.room(synthetic.about().room()));
+      SyntheticEventJson.add(synthetic, room.withObjectProperty("timeline"), batch.next());
     }
     for (AccountData.Item item : batch.accountData()) add(item, json);
     json.put("chat.harbor.afresh", batch.afresh());
@@ -69,7 +69,7 @@ public final class SyncJson {
   private static ObjectNode invitation(RoomBatch room, Session reader) {
     ObjectNode json = Json.object();
     ArrayNode events = json.putObject("invite_state").putArray("events");
-    for (Line line : room.state()) events.add(EventJson.stripped(line, reader));
+    for (ClientEvent line : room.state()) events.add(EventJson.stripped(line, reader));
     return json;
   }
 
@@ -77,11 +77,11 @@ public final class SyncJson {
     ObjectNode json = Json.object();
     json.putObject("state")
         .put("chat.harbor.whole", room.wholeState())
-        .set("events", press.print(room.state(), reader));
+        .set("events", jsonCache.print(room.state(), reader));
     ObjectNode timeline = json.putObject("timeline").put("limited", room.limited());
-    timeline.set("events", press.print(room.timeline(), reader));
+    timeline.set("events", jsonCache.print(room.timeline(), reader));
     if (room.earlier() != null) timeline.put("prev_batch", room.earlier());
-    json.set("chat.harbor.superseded", press.print(room.superseded(), reader));
+    json.set("chat.harbor.superseded", jsonCache.print(room.superseded(), reader));
     ObjectNode withdrawn = json.putObject("chat.harbor.withdrawn");
     room.withdrawn().forEach((id, verdict) -> withdrawn.put(Ids.event(id), Ids.word(verdict)));
     ArrayNode returned = json.putArray("chat.harbor.returned");

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lines in the direction of reading
  * @param next the token to go on from; null if there is no more
  */
-public record Page(List<Line> lines, @Nullable String next) {
+public record Page(List<ClientEvent> lines, @Nullable String next) {
   public static final int LINES_MAX = 1_000;
   public static final int BYTES_MAX = 1 << 20;
 
@@ -28,7 +28,7 @@ public record Page(List<Line> lines, @Nullable String next) {
     }
 
     String tokenPast(OrderKey key) {
-      return backwards ? Places.tokenBefore(key) : Places.tokenAfter(key);
+      return backwards ? PageTokens.tokenBefore(key) : PageTokens.tokenAfter(key);
     }
   }
 
@@ -37,7 +37,7 @@ public record Page(List<Line> lines, @Nullable String next) {
   private static final int STEP_MIN = 32;
 
   public static Page read(RoomView view, Query query) {
-    List<Line> lines = new ArrayList<>();
+    List<ClientEvent> lines = new ArrayList<>();
     int step = Math.max(STEP_MIN, Math.min(query.limit() + 1, 8 * STEP_MIN));
     int scanned = 0;
     int bytes = 0;
@@ -52,7 +52,7 @@ public record Page(List<Line> lines, @Nullable String next) {
         at = entry.placed().key();
         scanned++;
         if (!entry.verdict().isAccepted() || !view.mayRead(entry.placed())) continue;
-        Line line = view.line(entry);
+        ClientEvent line = view.line(entry);
         lines.add(line);
         bytes += line.weightBytes();
       }

@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** A room as one user may read it. For the node's thread, and for one question only. */
 public final class RoomView {
   private final Replica replica;
-  private final Library library;
+  private final ReadCache cache;
   private final Room room;
   private final UserId reader;
   private final boolean mayReadAll;
 
-  RoomView(Replica replica, Library library, Room room, UserId reader) {
-    this.library = library;
+  RoomView(Replica replica, ReadCache cache, Room room, UserId reader) {
+    this.cache = cache;
     this.replica = replica;
     this.room = room;
     this.reader = reader;
@@ -55,7 +55,7 @@ public final class RoomView {
   }
 
   public boolean isOfficial() {
-    return library.isOfficial(room, replica);
+    return cache.isOfficial(room, replica);
   }
 
   public Room room() {
@@ -75,15 +75,15 @@ public final class RoomView {
 
   /** Of an event that is placed in this room. */
   public Entry entry(EventId id) {
-    return library.entry(replica.history(), room, id);
+    return cache.entry(replica.history(), room, id);
   }
 
   /** As {@link Room#pageBefore} or {@link Room#pageAfter}. */
   public List<Entry> page(boolean backwards, @Nullable OrderKey from, int limit) {
-    return library.page(room, backwards, from, limit);
+    return cache.page(room, backwards, from, limit);
   }
 
-  public Line line(Entry entry) {
+  public ClientEvent line(Entry entry) {
     Placed placed = entry.placed();
     Membership membership =
         switch (placed.kind()) {
@@ -93,16 +93,17 @@ public final class RoomView {
           case LEAVE, KICK, UNBAN -> Membership.LEFT;
           default -> null;
         };
-    Line.Subject subject =
+    ClientEvent.Subject subject =
         membership == null ? null : subject(requireNonNull(placed.subject()), membership);
-    return line(entry, Slot.of(placed), subject);
+    return line(entry, StateKey.of(placed), subject);
   }
 
-  private Line line(Entry entry, @Nullable Slot slot, Line.@Nullable Subject subject) {
+  private ClientEvent line(
+      Entry entry, @Nullable StateKey slot, ClientEvent.@Nullable Subject subject) {
     Placed placed = entry.placed();
     OwnEvent own = reader.equals(placed.roomEvent().sender()) ? replica.own(placed.id()) : null;
     UserId creator = room.creation().roomEvent().sender();
-    return new Line(entry, creator, slot, subject, own, answered(placed));
+    return new ClientEvent(entry, creator, slot, subject, own, answered(placed));
   }
 
   private @Nullable Verdict answered(Placed placed) {
@@ -111,13 +112,13 @@ public final class RoomView {
     return history.verdict(requireNonNull(history.placed(placed.target())));
   }
 
-  private Line.Subject subject(UserId user, Membership membership) {
-    return new Line.Subject(membership, replica.history().displayName(user));
+  private ClientEvent.Subject subject(UserId user, Membership membership) {
+    return new ClientEvent.Subject(membership, replica.history().displayName(user));
   }
 
   /** What fills a slot now, if anything. */
-  public @Nullable Line current(Slot slot) {
-    if (slot.type().equals(Slot.MEMBER)) {
+  public @Nullable ClientEvent current(StateKey slot) {
+    if (slot.type().equals(StateKey.MEMBER)) {
       Member member = room.member(Ids.parseUser(slot.key()));
       return member == null ? null : line(member);
     }
@@ -125,37 +126,37 @@ public final class RoomView {
     return placed == null ? null : line(room.entry(placed), slot, null);
   }
 
-  private @Nullable Placed filling(Slot slot) {
-    if (slot.equals(Slot.sole(Slot.CREATE))) return room.creation();
-    if (slot.equals(Slot.sole(Slot.LEVELS))) return room.levelsEvent();
-    if (slot.equals(Slot.sole(Slot.JOIN_RULE))) return room.joinRuleEvent();
+  private @Nullable Placed filling(StateKey slot) {
+    if (slot.equals(StateKey.sole(StateKey.CREATE))) return room.creation();
+    if (slot.equals(StateKey.sole(StateKey.LEVELS))) return room.levelsEvent();
+    if (slot.equals(StateKey.sole(StateKey.JOIN_RULE))) return room.joinRuleEvent();
     String key = slot.settingKey();
     return key == null ? null : room.settings().get(key);
   }
 
-  private Line line(Member member) {
+  private ClientEvent line(Member member) {
     return line(
         room.entry(member.since()),
-        Slot.member(member.user()),
+        StateKey.member(member.user()),
         subject(member.user(), member.membership()));
   }
 
-  public List<Line> members() {
-    List<Line> lines = new ArrayList<>();
+  public List<ClientEvent> members() {
+    List<ClientEvent> lines = new ArrayList<>();
     for (Member member : room.members()) lines.add(line(member));
     return lines;
   }
 
   /** These members, and for each a namesake if there is one. */
-  public List<Line> members(Collection<UserId> users) {
+  public List<ClientEvent> members(Collection<UserId> users) {
     Set<UserId> wanted = new LinkedHashSet<>(users);
     if (mayReadAll) {
       for (UserId user : users) {
-        UserId namesake = library.namesakeOf(replica.history(), room, user);
+        UserId namesake = cache.namesakeOf(replica.history(), room, user);
         if (namesake != null) wanted.add(namesake);
       }
     }
-    List<Line> lines = new ArrayList<>();
+    List<ClientEvent> lines = new ArrayList<>();
     for (UserId user : wanted) {
       Member member = room.member(user);
       if (member != null) lines.add(line(member));
@@ -164,54 +165,55 @@ public final class RoomView {
   }
 
   /** The members whom a client must know to show these lines. */
-  public List<Line> membersIn(List<Line> lines) {
-    return members(Line.peopleIn(lines));
+  public List<ClientEvent> membersIn(List<ClientEvent> lines) {
+    return members(ClientEvent.peopleIn(lines));
   }
 
   /** All of the state, or else what an outsider may keep of it. */
-  public List<Line> state() {
-    if (!mayReadAll) return keepsake();
-    List<Line> lines = stateBesidesMembers();
+  public List<ClientEvent> state() {
+    if (!mayReadAll) return stateAtDeparture();
+    List<ClientEvent> lines = stateBesidesMembers();
     lines.addAll(members());
     return lines;
   }
 
-  public List<Line> stateBesidesMembers() {
-    List<Slot> slots = new ArrayList<>();
-    for (String type : List.of(Slot.CREATE, Slot.LEVELS, Slot.JOIN_RULE))
-      slots.add(Slot.sole(type));
-    for (String key : room.settings().keySet()) slots.add(Slot.setting(key));
+  public List<ClientEvent> stateBesidesMembers() {
+    List<StateKey> slots = new ArrayList<>();
+    for (String type : List.of(StateKey.CREATE, StateKey.LEVELS, StateKey.JOIN_RULE))
+      slots.add(StateKey.sole(type));
+    for (String key : room.settings().keySet()) slots.add(StateKey.setting(key));
     return currentOf(slots);
   }
 
   /**
    * Enough to say which room it was and who ended the reader's stay, but nothing from after that.
    */
-  private List<Line> keepsake() {
+  private List<ClientEvent> stateAtDeparture() {
     Member member = room.member(reader);
     if (member == null) return List.of();
-    List<Line> lines = preview();
+    List<ClientEvent> lines = preview();
     lines.removeIf(line -> line.placed().key().compareTo(member.since().key()) > 0);
     return lines;
   }
 
   /** What an invitation shows of the room, and who sent it. */
-  public List<Line> preview() {
-    List<Slot> slots = new ArrayList<>();
-    for (String type : List.of(Slot.CREATE, Slot.JOIN_RULE, Slot.NAME, Slot.TOPIC)) {
-      slots.add(Slot.sole(type));
+  public List<ClientEvent> preview() {
+    List<StateKey> slots = new ArrayList<>();
+    for (String type :
+        List.of(StateKey.CREATE, StateKey.JOIN_RULE, StateKey.NAME, StateKey.TOPIC)) {
+      slots.add(StateKey.sole(type));
     }
     Member member = room.member(reader);
     UserId doer = member == null ? reader : member.since().roomEvent().sender();
-    if (!doer.equals(reader)) slots.add(Slot.member(doer));
-    slots.add(Slot.member(reader));
+    if (!doer.equals(reader)) slots.add(StateKey.member(doer));
+    slots.add(StateKey.member(reader));
     return currentOf(slots);
   }
 
-  public List<Line> currentOf(Collection<Slot> slots) {
-    List<Line> lines = new ArrayList<>();
-    for (Slot slot : slots) {
-      Line line = current(slot);
+  public List<ClientEvent> currentOf(Collection<StateKey> slots) {
+    List<ClientEvent> lines = new ArrayList<>();
+    for (StateKey slot : slots) {
+      ClientEvent line = current(slot);
       if (line != null) lines.add(line);
     }
     return lines;

@@ -33,7 +33,7 @@ public final class Search {
   private final int limit;
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparing(Cursor::at).reversed());
-  private final TreeMap<OrderKey, Line> found = new TreeMap<>(Comparator.reverseOrder());
+  private final TreeMap<OrderKey, ClientEvent> found = new TreeMap<>(Comparator.reverseOrder());
   private int stepsLeft;
 
   public Search(
@@ -46,21 +46,21 @@ public final class Search {
   }
 
   /** Reads on in the room that is least far back. Returns the page, once it is complete. */
-  public @Nullable Page step(Replica replica, Library library) {
-    if (!cursors.isEmpty()) read(replica, library, cursors.remove());
+  public @Nullable Page step(Replica replica, ReadCache cache) {
+    if (!cursors.isEmpty()) read(replica, cache, cursors.remove());
     Cursor front = cursors.peek();
     // What lies behind the front must wait: another room may yet have something later.
-    List<Line> sure =
+    List<ClientEvent> sure =
         new ArrayList<>((front == null ? found : found.headMap(front.at(), true)).values());
     if (sure.size() >= limit) {
-      return new Page(sure, Places.tokenBefore(sure.get(limit - 1).placed().key()));
+      return new Page(sure, PageTokens.tokenBefore(sure.get(limit - 1).placed().key()));
     }
     if (front == null) return new Page(sure, null);
-    return --stepsLeft > 0 ? null : new Page(sure, Places.tokenBefore(front.at()));
+    return --stepsLeft > 0 ? null : new Page(sure, PageTokens.tokenBefore(front.at()));
   }
 
-  private void read(Replica replica, Library library, Cursor cursor) {
-    RoomView view = library.view(replica, requireNonNull(replica.room(cursor.room())), reader);
+  private void read(Replica replica, ReadCache cache, Cursor cursor) {
+    RoomView view = cache.view(replica, requireNonNull(replica.room(cursor.room())), reader);
     if (!view.mayReadAll()) return;
     List<Entry> entries = view.room().pageBefore(cursor.at(), STEP_EVENTS);
     for (Entry entry : entries) {

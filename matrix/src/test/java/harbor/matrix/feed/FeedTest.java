@@ -10,7 +10,7 @@ class FeedTest {
   private final Feed feed = new Feed(3);
 
   private void add(int... users) {
-    for (int user : users) feed.add(new News.Personal(new UserId(user)));
+    for (int user : users) feed.add(new FeedItem.Personal(new UserId(user)));
   }
 
   @Test
@@ -19,7 +19,7 @@ class FeedTest {
     String token = feed.token();
     add(3, 4, 5);
     assertThat(feed.from(requireNonNull(feed.positionOf(token))))
-        .extracting(news -> ((News.Personal) news).user().number())
+        .extracting(news -> ((FeedItem.Personal) news).user().number())
         .containsExactly(3, 4, 5);
 
     add(6);

@@ -7,7 +7,7 @@ import java.math.BigInteger;
 import java.util.regex.Pattern;
 
 /** Places in a room's order, as text. They mean the same on every node, for ever. */
-public final class Places {
+public final class PageTokens {
   /** After every event. */
   public static final OrderKey END = new OrderKey(Long.MAX_VALUE, EventId.VENUE);
 
@@ -15,7 +15,7 @@ public final class Places {
   private static final int DIGITS = TIME_DIGITS + 2 * EventId.BYTES;
   private static final Pattern TOKEN = Pattern.compile("t[0-7][0-9a-f]{" + (DIGITS - 1) + "}");
 
-  private Places() {}
+  private PageTokens() {}
 
   /** These sort as the keys do. */
   public static String orderKey(OrderKey key) {

@@ -1,12 +1,12 @@
 package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.feed.Pace;
-import harbor.matrix.feed.Turns;
+import harbor.matrix.feed.FairScheduler;
+import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.view.Library;
+import harbor.matrix.view.ReadCache;
 import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -16,19 +16,19 @@ import java.util.function.Function;
 
 /** Where users' questions go to the node, in turns, since an answer may be a megabyte. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the client through the answer.
-final class Desk {
+final class ReadQueue {
   private static final int AT_ONCE = 8;
 
   final Node node;
-  final Library library;
-  private final Pace pace;
-  private final Turns turns;
+  final ReadCache cache;
+  private final ReadThrottle throttle;
+  private final FairScheduler scheduler;
 
-  Desk(Node node, Library library, Pace pace, Turns.Timer timer) {
+  ReadQueue(Node node, ReadCache cache, ReadThrottle throttle, FairScheduler.Timer timer) {
     this.node = node;
-    this.library = library;
-    this.pace = pace;
-    this.turns = new Turns(AT_ONCE, Clock.SYSTEM, timer);
+    this.cache = cache;
+    this.throttle = throttle;
+    this.scheduler = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
   }
 
   <T> CompletableFuture<JsonNode> ask(
@@ -39,7 +39,7 @@ final class Desk {
           if (call.hungUp().isDone()) throw MatrixError.invalid("Nobody is listening.");
           return question.apply(replica);
         };
-    turns.take(
+    scheduler.take(
         user,
         () ->
             node.ask(unlessGone)
@@ -49,7 +49,7 @@ final class Desk {
                       if (failure == null) answer.complete(Json.written(bytes));
                       else answer.completeExceptionally(failure);
                     })
-                .thenApply(bytes -> pace.afterReading(bytes.length)));
+                .thenApply(bytes -> throttle.afterReading(bytes.length)));
     return answer;
   }
 }

@@ -7,16 +7,16 @@ import harbor.room.state.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Where to look for a change. What is there is read when a client asks, so it is never stale. */
-sealed interface News {
+sealed interface FeedItem {
   /**
    * @param before null if the event is new
    * @param unsettles it may have changed any of the room's state, not just its own slot
    */
   record Touched(EventId room, EventId id, @Nullable Verdict before, boolean unsettles)
-      implements News {}
+      implements FeedItem {}
 
   /** A new name or a revocation, which shows in every room that the user is in. */
-  record Personal(UserId user) implements News {}
+  record Personal(UserId user) implements FeedItem {}
 
-  record Delivered(UserId sender, EventId id, Delivery delivery) implements News {}
+  record Delivered(UserId sender, EventId id, Delivery delivery) implements FeedItem {}
 }

@@ -12,12 +12,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class TurnsTest {
+class FairSchedulerTest {
   private final List<String> begun = new ArrayList<>();
   private final Map<String, CompletableFuture<Long>> work = new HashMap<>();
   private final Map<Long, Runnable> timers = new HashMap<>();
   private long nowMillis;
-  private final Turns turns = new Turns(1, Clocks.reading(() -> nowMillis), timers::put);
+  private final FairScheduler turns =
+      new FairScheduler(1, Clocks.reading(() -> nowMillis), timers::put);
 
   /** Its first letter is its user. */
   private void ask(String... names) {
@@ -71,9 +72,9 @@ class TurnsTest {
 
   @Test
   void aCrowdRestsAndLongerAfterALargeAnswerButAPhonesOwnerDoesNot() {
-    assertThat(new Pace(() -> 1).afterNews(1 << 20)).isZero();
-    assertThat(new Pace(() -> 3_000).afterNews(500)).isEqualTo(250);
-    assertThat(new Pace(() -> 3_000).afterNews(1 << 20)).isEqualTo(4_000);
-    assertThat(new Pace(() -> 3_000).afterReading(100)).isZero();
+    assertThat(new ReadThrottle(() -> 1).afterNews(1 << 20)).isZero();
+    assertThat(new ReadThrottle(() -> 3_000).afterNews(500)).isEqualTo(250);
+    assertThat(new ReadThrottle(() -> 3_000).afterNews(1 << 20)).isEqualTo(4_000);
+    assertThat(new ReadThrottle(() -> 3_000).afterReading(100)).isZero();
   }
 }

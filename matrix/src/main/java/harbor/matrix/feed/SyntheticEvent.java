@@ -7,18 +7,18 @@ import harbor.room.state.Verdict;
  * An event that is made up for a stock client's sync, to say in plain Matrix what the extensions
  * say. It is in no history, and no other node hears of it.
  */
-public sealed interface Cue {
+public sealed interface SyntheticEvent {
   Placed about();
 
   /** A reaction: this own message is only on this device. */
-  record Unsent(Placed about) implements Cue {}
+  record Unsent(Placed about) implements SyntheticEvent {}
 
   /** The redaction of that reaction. */
-  record Sent(Placed about) implements Cue {}
+  record Sent(Placed about) implements SyntheticEvent {}
 
   /** A redaction that says why. */
-  record Withdrawn(Placed about, Verdict verdict) implements Cue {}
+  record Withdrawn(Placed about, Verdict verdict) implements SyntheticEvent {}
 
   /** No event, but an empty limited timeline: read the history again, back from this one. */
-  record Reread(Placed about) implements Cue {}
+  record Reread(Placed about) implements SyntheticEvent {}
 }

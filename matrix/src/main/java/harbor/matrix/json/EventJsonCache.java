@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.Session;
-import harbor.matrix.view.Line;
-import harbor.matrix.view.Slot;
+import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
 import harbor.room.state.Verdict;
@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Puts each event into JSON once for all its readers. Any thread may call it. */
-final class Press {
+final class EventJsonCache {
   private static final int BYTES_KEPT = 4 << 20;
 
   /** All that a line's JSON depends on, unless it is the reader's own. So no copy goes stale. */
@@ -24,8 +24,8 @@ final class Press {
       Verdict verdict,
       @Nullable EventId edit,
       @Nullable EventId redaction,
-      @Nullable Slot slot,
-      Line.@Nullable Subject subject,
+      @Nullable StateKey slot,
+      ClientEvent.@Nullable Subject subject,
       @Nullable Verdict answered) {}
 
   private final Map<Key, JsonNode> copies = new HashMap<>();
@@ -34,15 +34,15 @@ final class Press {
   /**
    * As {@link EventJson#of(List, Session)}, but only the reader's own events can be looked into.
    */
-  synchronized ArrayNode print(List<Line> lines, Session reader) {
+  synchronized ArrayNode print(List<ClientEvent> lines, Session reader) {
     ArrayNode events = Json.array();
-    for (Line line : lines) {
+    for (ClientEvent line : lines) {
       events.add(line.own() == null ? copyOf(line, reader) : EventJson.of(line, reader));
     }
     return events;
   }
 
-  private JsonNode copyOf(Line line, Session reader) {
+  private JsonNode copyOf(ClientEvent line, Session reader) {
     if (keptBytes > BYTES_KEPT) {
       copies.clear();
       keptBytes = 0;
@@ -56,7 +56,7 @@ final class Press {
         });
   }
 
-  private static Key keyOf(Line line) {
+  private static Key keyOf(ClientEvent line) {
     Entry entry = line.entry();
     return new Key(
         line.id(),

@@ -2,9 +2,9 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.matrix.view.Library;
-import harbor.matrix.view.Line;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Page;
+import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.node.store.Delivery;
@@ -22,47 +22,48 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Adds {@link Cue}s to one sync of a client that knows nothing of Harbor.
+ * Adds {@link SyntheticEvent}s to one sync of a client that knows nothing of Harbor.
  *
  * <p>Matrix cannot move an event. So a late one is given at once, at the bottom, since some clients
  * would never fetch it otherwise. When things have settled, a sync of its own has the client read
  * the room again. See journal/stock-clients.md for what else was tried.
  */
-final class Prompter {
+final class StockClientAdapter {
   /** How far back own messages are looked for, and how much nheko is given afresh. */
   private static final int RECENT = 256;
 
   private final Replica replica;
-  private final Library library;
+  private final ReadCache cache;
   private final SyncQuery query;
   private final long nowMillis;
-  private final List<Cue> cues = new ArrayList<>();
+  private final List<SyntheticEvent> synthetics = new ArrayList<>();
   private final List<EventId> owedMarks = new ArrayList<>();
   private final Set<String> marked;
   private final Set<String> endsOwed;
 
-  Prompter(Replica replica, Library library, SyncQuery query, long nowMillis) {
+  StockClientAdapter(Replica replica, ReadCache cache, SyncQuery query, long nowMillis) {
     this.replica = replica;
-    this.library = library;
+    this.cache = cache;
     this.query = query;
     this.nowMillis = nowMillis;
     this.marked = RoomTag.MARKED.in(query.since());
     this.endsOwed = RoomTag.END_OWED.in(query.since());
   }
 
-  Batch prompt(Batch batch) {
-    Disorder disorder = batch.afresh() ? Disorder.NONE : Disorder.in(query.since());
-    if (disorder.waitMillis(nowMillis) == 0) {
-      List<Room> rooms = joinedRooms(disorder::covers);
+  Batch adapt(Batch batch) {
+    ReloadSchedule reloads =
+        batch.afresh() ? ReloadSchedule.NONE : ReloadSchedule.in(query.since());
+    if (reloads.waitMillis(nowMillis) == 0) {
+      List<Room> rooms = joinedRooms(reloads::covers);
       // matrix-js-sdk keeps a reaction through a reading, but can no longer redact it afterwards.
       if (batch.deliveries().isEmpty() && rooms.stream().noneMatch(this::hasUnsent)) {
         return reread(rooms, batch);
       }
-      disorder = disorder.postponed(nowMillis);
+      reloads = reloads.postponed(nowMillis);
     }
-    if (!batch.afresh()) cueOwedMarks();
+    if (!batch.afresh()) addOwedMarks();
     List<RoomBatch> given = new ArrayList<>(owedEnds(batch));
-    given.forEach(this::cueOwnMessages);
+    given.forEach(this::markOwnMessages);
     for (RoomBatch news : batch.rooms()) {
       if (news.membership() != Membership.JOINED) {
         given.add(news);
@@ -70,26 +71,26 @@ final class Prompter {
       }
       boolean gap = hasGap(news, batch.afresh());
       if (gap && mayReadAtOnce(news.id())) {
-        cueReading(room(news.id()));
+        addReload(room(news.id()));
         endsOwed.add(RoomTag.nameOf(news.id()));
         continue;
       }
       given.add(news);
-      cueOwnMessages(news);
-      cueWithdrawals(news);
-      if (gap) disorder = disorder.withGapIn(news.id(), nowMillis);
-      else if (leavesDisorder(news)) disorder = disorder.with(news.id(), nowMillis);
+      markOwnMessages(news);
+      addWithdrawals(news);
+      if (gap) reloads = reloads.withGapIn(news.id(), nowMillis);
+      else if (needsReload(news)) reloads = reloads.with(news.id(), nowMillis);
     }
     for (EventId id : batch.deliveries().keySet()) {
       Placed placed = placed(id);
       if (placed.kind() == Kind.MESSAGE && isJoined(room(placed.room()))) {
-        cues.add(new Cue.Sent(placed));
+        synthetics.add(new SyntheticEvent.Sent(placed));
       }
     }
     noteMarks();
-    String next = OwedMarks.onto(disorder.onto(batch.next()), owedMarks);
+    String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
     next = RoomTag.END_OWED.onto(RoomTag.MARKED.onto(next, marked), endsOwed);
-    return batch.withRooms(given).withCues(next, cues);
+    return batch.withRooms(given).withSynthetics(next, synthetics);
   }
 
   /**
@@ -114,22 +115,24 @@ final class Prompter {
 
   /** nheko takes any limited timeline for a reading. A mark would outlast one for good. */
   private boolean mayReadAtOnce(EventId room) {
-    return query.audience() != Audience.NHEKO && !marked.contains(RoomTag.nameOf(room));
+    return query.clientKind() != ClientKind.NHEKO && !marked.contains(RoomTag.nameOf(room));
   }
 
   private void noteMarks() {
     Set<EventId> unmarkedIn = new HashSet<>();
-    for (Cue cue : cues) if (cue instanceof Cue.Sent) unmarkedIn.add(cue.about().room());
+    for (SyntheticEvent synthetic : synthetics)
+      if (synthetic instanceof SyntheticEvent.Sent) unmarkedIn.add(synthetic.about().room());
     for (EventId id : unmarkedIn) {
       String name = RoomTag.nameOf(id);
       if (marked.contains(name) && !hasUnsent(room(id))) marked.remove(name);
     }
-    for (Cue cue : cues)
-      if (cue instanceof Cue.Unsent) marked.add(RoomTag.nameOf(cue.about().room()));
+    for (SyntheticEvent synthetic : synthetics)
+      if (synthetic instanceof SyntheticEvent.Unsent)
+        marked.add(RoomTag.nameOf(synthetic.about().room()));
   }
 
-  private void cueReading(Room room) {
-    cues.add(new Cue.Reread(view(room).page(true, null, 1).get(0).placed()));
+  private void addReload(Room room) {
+    synthetics.add(new SyntheticEvent.Reread(view(room).page(true, null, 1).get(0).placed()));
   }
 
   /**
@@ -138,12 +141,12 @@ final class Prompter {
   private Batch reread(List<Room> rooms, Batch waiting) {
     List<RoomBatch> ends = new ArrayList<>();
     for (Room room : rooms) {
-      if (query.audience() == Audience.NHEKO)
+      if (query.clientKind() == ClientKind.NHEKO)
         ends.add(endOf(room, query.forTheLast(RECENT), Page.BYTES_MAX / rooms.size()));
-      else cueReading(room);
+      else addReload(room);
     }
-    String next = Disorder.mendedAt(nowMillis).onto(requireNonNull(query.since()));
-    return Batch.ofOnly(ends, waiting.status()).withCues(next, cues);
+    String next = ReloadSchedule.mendedAt(nowMillis).onto(requireNonNull(query.since()));
+    return Batch.ofOnly(ends, waiting.status()).withSynthetics(next, synthetics);
   }
 
   private RoomBatch endOf(Room room, SyncQuery asked, int bytesMax) {
@@ -152,35 +155,36 @@ final class Prompter {
   }
 
   /** The token comes from the client, so it may name anything. */
-  private void cueOwedMarks() {
+  private void addOwedMarks() {
     for (EventId id : OwedMarks.in(query.since())) {
       Placed message = replica.history().placed(id);
       if (message == null || !isOwnMessage(message) || !isUnsent(message)) continue;
-      if (isJoined(room(message.room()))) cues.add(new Cue.Unsent(message));
+      if (isJoined(room(message.room()))) synthetics.add(new SyntheticEvent.Unsent(message));
     }
   }
 
-  private void cueOwnMessages(RoomBatch news) {
+  private void markOwnMessages(RoomBatch news) {
     if (news.limited()) {
       for (Placed message : recentOwnMessages(room(news.id()))) {
-        if (isUnsent(message)) cues.add(new Cue.Unsent(message));
+        if (isUnsent(message)) synthetics.add(new SyntheticEvent.Unsent(message));
         // The client may have missed the change, as when the node was restarted.
-        else if (query.since() != null) cues.add(new Cue.Sent(message));
+        else if (query.since() != null) synthetics.add(new SyntheticEvent.Sent(message));
       }
       return;
     }
-    for (Line line : news.timeline()) {
+    for (ClientEvent line : news.timeline()) {
       if (!isOwnMessage(line.placed()) || !isUnsent(line.placed())) continue;
       if (owedMarks.size() < OwedMarks.COUNT_MAX) owedMarks.add(line.id());
-      else cues.add(new Cue.Unsent(line.placed()));
+      else synthetics.add(new SyntheticEvent.Unsent(line.placed()));
     }
   }
 
-  private void cueWithdrawals(RoomBatch news) {
+  private void addWithdrawals(RoomBatch news) {
     news.withdrawn()
         .forEach(
             (id, verdict) -> {
-              if (isRedactable(id)) cues.add(new Cue.Withdrawn(placed(id), verdict));
+              if (isRedactable(id))
+                synthetics.add(new SyntheticEvent.Withdrawn(placed(id), verdict));
             });
   }
 
@@ -189,7 +193,7 @@ final class Prompter {
     return query.since() != null && news.limited() && (afresh || !isJoining(news));
   }
 
-  private boolean leavesDisorder(RoomBatch news) {
+  private boolean needsReload(RoomBatch news) {
     if (query.since() == null || news.limited()) return false;
     return !news.returned().isEmpty()
         || !news.withdrawn().keySet().stream().allMatch(this::isRedactable)
@@ -199,7 +203,7 @@ final class Prompter {
   /** A join that has only come back to an empty disk is old, and the client has the room. */
   private boolean isJoining(RoomBatch news) {
     return news.timeline().stream()
-        .map(Line::placed)
+        .map(ClientEvent::placed)
         .anyMatch(
             placed ->
                 (placed.kind() == Kind.JOIN || placed.kind() == Kind.CREATE)
@@ -211,14 +215,14 @@ final class Prompter {
   private boolean comesLate(RoomBatch news) {
     Placed first =
         news.timeline().stream()
-            .map(Line::placed)
-            .filter(Prompter::isLine)
+            .map(ClientEvent::placed)
+            .filter(StockClientAdapter::isLine)
             .findFirst()
             .orElse(null);
     if (first == null) return false;
     Set<EventId> given = new HashSet<>();
-    for (Line line : news.timeline()) given.add(line.id());
-    for (Line line : news.superseded()) given.add(line.id());
+    for (ClientEvent line : news.timeline()) given.add(line.id());
+    for (ClientEvent line : news.superseded()) given.add(line.id());
     int limit = given.size() + RECENT;
     List<Entry> later = view(room(news.id())).page(false, first.key(), limit);
     return later.size() == limit
@@ -271,7 +275,7 @@ final class Prompter {
   }
 
   private RoomView view(Room room) {
-    return library.view(replica, room, query.user());
+    return cache.view(replica, room, query.user());
   }
 
   private Room room(EventId id) {

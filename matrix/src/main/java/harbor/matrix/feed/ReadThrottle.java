@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
  * of messages times the number of readers. One that rests costs much the same at any rate, since
  * what comes meanwhile goes into one answer. A node with few users keeps nobody waiting.
  */
-public final class Pace {
+public final class ReadThrottle {
   private static final int GAP_MILLIS_MAX = 250;
   private static final int USERS_PER_MILLISECOND = 4;
   private static final int BYTES_PER_GAP = 64 << 10;
@@ -17,7 +17,7 @@ public final class Pace {
   /**
    * @param users how many have called lately
    */
-  public Pace(IntSupplier users) {
+  public ReadThrottle(IntSupplier users) {
     this.users = users;
   }
 

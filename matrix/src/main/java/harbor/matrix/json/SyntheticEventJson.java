@@ -3,29 +3,29 @@ package harbor.matrix.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harbor.matrix.feed.Cue;
+import harbor.matrix.feed.SyntheticEvent;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.Places;
+import harbor.matrix.view.PageTokens;
 import harbor.room.graph.Placed;
 
-/** Puts cues into a room's timeline, as events of a user that no badge can be. */
-final class CueJson {
+/** Puts synthetic events into a room's timeline, as events of a user that no badge can be. */
+final class SyntheticEventJson {
   private static final String SENDER = "@harbor:" + Ids.SERVER;
   private static final String UNSENT = "\u26a0 only on this device";
 
-  private CueJson() {}
+  private SyntheticEventJson() {}
 
   /**
    * @param syncToken makes ids new: clients skip an event that they know, and some all before it
    */
-  static void add(Cue cue, ObjectNode timeline, String syncToken) {
+  static void add(SyntheticEvent synthetic, ObjectNode timeline, String syncToken) {
     ArrayNode events = timeline.withArrayProperty("events");
-    Placed about = cue.about();
+    Placed about = synthetic.about();
     String id = Ids.event(about.id());
     String mark = id + ".unsent";
     String once = "." + Integer.toHexString(syncToken.hashCode());
-    if (cue instanceof Cue.Unsent) {
+    if (synthetic instanceof SyntheticEvent.Unsent) {
       ObjectNode reaction = event("m.reaction", mark, about);
       reaction
           .withObjectProperty("content")
@@ -34,13 +34,13 @@ final class CueJson {
           .put("event_id", id)
           .put("key", UNSENT);
       events.insert(indexOf(id, events) + 1, reaction);
-    } else if (cue instanceof Cue.Sent) {
+    } else if (synthetic instanceof SyntheticEvent.Sent) {
       events.add(redaction(id + ".sent" + once, mark, "It has left this device", about));
-    } else if (cue instanceof Cue.Withdrawn withdrawn) {
+    } else if (synthetic instanceof SyntheticEvent.Withdrawn withdrawn) {
       String why = "Withdrawn: " + Ids.word(withdrawn.verdict()).replace('_', ' ');
       events.add(redaction(id + ".withdrawn" + once, id, why, about));
     } else {
-      timeline.put("limited", true).put("prev_batch", Places.tokenAfter(about.key()));
+      timeline.put("limited", true).put("prev_batch", PageTokens.tokenAfter(about.key()));
     }
   }
 

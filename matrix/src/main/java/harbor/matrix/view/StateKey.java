@@ -8,7 +8,7 @@ import harbor.room.identity.UserId;
 import org.jspecify.annotations.Nullable;
 
 /** Where a state event goes in Matrix's map of a room's state. */
-public record Slot(String type, String key) {
+public record StateKey(String type, String key) {
   public static final String CREATE = "m.room.create";
   public static final String MEMBER = "m.room.member";
   public static final String LEVELS = "m.room.power_levels";
@@ -19,24 +19,24 @@ public record Slot(String type, String key) {
   /** A setting that Matrix has no type for. */
   public static final String SETTING = "chat.harbor.setting";
 
-  public static Slot sole(String type) {
-    return new Slot(type, "");
+  public static StateKey sole(String type) {
+    return new StateKey(type, "");
   }
 
-  public static Slot member(UserId user) {
-    return new Slot(MEMBER, Ids.user(user));
+  public static StateKey member(UserId user) {
+    return new StateKey(MEMBER, Ids.user(user));
   }
 
-  static Slot setting(String key) {
+  static StateKey setting(String key) {
     return switch (key) {
       case Body.Setting.NAME -> sole(NAME);
       case Body.Setting.TOPIC -> sole(TOPIC);
-      default -> new Slot(SETTING, key);
+      default -> new StateKey(SETTING, key);
     };
   }
 
   /** Null for what is not state. A creation fills three more slots, until others replace it. */
-  static @Nullable Slot of(Placed placed) {
+  static @Nullable StateKey of(Placed placed) {
     return switch (placed.kind()) {
       case CREATE -> sole(CREATE);
       case SET_POWER -> sole(LEVELS);

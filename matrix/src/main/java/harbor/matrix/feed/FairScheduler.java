@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * connections gets what a guest with one does. Any thread may call it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure is the work's own to report.
-public final class Turns {
+public final class FairScheduler {
   /** Completes with how long the user is to rest, in milliseconds. */
   public interface Work {
     CompletableFuture<Long> begin();
@@ -36,7 +36,7 @@ public final class Turns {
   private final Timer timer;
   private int free;
 
-  public Turns(int atOnce, Clock clock, Timer timer) {
+  public FairScheduler(int atOnce, Clock clock, Timer timer) {
     this.free = atOnce;
     this.clock = clock;
     this.timer = timer;

@@ -13,17 +13,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is searched for. A message must hold every word, as a part, whatever its case and accents.
  */
-public record Words(List<String> all) {
+public record SearchTerms(List<String> all) {
   private static final int LENGTH_MAX = 100;
   private static final int COUNT_MAX = 8;
   private static final Pattern ACCENTS = Pattern.compile("[\\u0300-\\u036f]+");
 
-  public static Words of(String term) {
+  public static SearchTerms of(String term) {
     List<String> words = Arrays.asList(plain(term).trim().split("\\s+"));
     if (term.length() > LENGTH_MAX || words.size() > COUNT_MAX || words.contains("")) {
       throw MatrixError.invalid("Search for one to eight words, of 100 letters at most.");
     }
-    return new Words(words);
+    return new SearchTerms(words);
   }
 
   public boolean areIn(Entry entry) {

@@ -13,21 +13,22 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  *
  * @param rooms the first digits of their ids; a clash costs only a needless reading
- * @param deadlineMillis the latest time for the reading, however long the disorder goes on
+ * @param deadlineMillis the latest time for the reading, however long late events keep coming
  * @param notBeforeMillis the earliest time, so that readings stay apart
  */
-record Disorder(Set<String> rooms, long dueMillis, long deadlineMillis, long notBeforeMillis) {
+record ReloadSchedule(
+    Set<String> rooms, long dueMillis, long deadlineMillis, long notBeforeMillis) {
   /** A catch-up comes in bursts, and one reading at its end is enough. */
   static final long QUIET_MILLIS = 3_000;
 
   static final long PERIOD_MILLIS = 30_000;
-  static final Disorder NONE = new Disorder(Set.of(), 0, 0, 0);
+  static final ReloadSchedule NONE = new ReloadSchedule(Set.of(), 0, 0, 0);
 
   private static final int ROOM_DIGITS = 4;
   private static final Pattern SUFFIX =
       Pattern.compile("-([0-9]{1,15})-([0-9]{1,15})-([0-9]{1,15})-([0-9a-f]*)");
 
-  static Disorder in(@Nullable String token) {
+  static ReloadSchedule in(@Nullable String token) {
     Matcher parts = SUFFIX.matcher(token == null ? "" : token);
     if (!parts.find()) return NONE;
     Set<String> rooms = new TreeSet<>();
@@ -35,14 +36,14 @@ record Disorder(Set<String> rooms, long dueMillis, long deadlineMillis, long not
     for (int end = ROOM_DIGITS; end <= digits.length(); end += ROOM_DIGITS) {
       rooms.add(digits.substring(end - ROOM_DIGITS, end));
     }
-    return new Disorder(
+    return new ReloadSchedule(
         rooms,
         Long.parseLong(parts.group(1)),
         Long.parseLong(parts.group(2)),
         Long.parseLong(parts.group(3)));
   }
 
-  /** The token, with this in place of any other disorder. */
+  /** The token, with this in place of any other schedule. */
   String onto(String token) {
     String bare = SUFFIX.matcher(token).replaceFirst("");
     if (equals(NONE)) return bare;
@@ -59,25 +60,25 @@ record Disorder(Set<String> rooms, long dueMillis, long deadlineMillis, long not
     return rooms.isEmpty() ? Long.MAX_VALUE : Math.max(0, dueMillis - nowMillis);
   }
 
-  Disorder with(EventId room, long nowMillis) {
+  ReloadSchedule with(EventId room, long nowMillis) {
     long deadline = rooms.isEmpty() ? nowMillis + PERIOD_MILLIS : deadlineMillis;
     long due = Math.max(notBeforeMillis, Math.min(nowMillis + QUIET_MILLIS, deadline));
     Set<String> more = new TreeSet<>(rooms);
     more.add(nameOf(room));
-    return new Disorder(more, due, deadline, notBeforeMillis);
+    return new ReloadSchedule(more, due, deadline, notBeforeMillis);
   }
 
   /** The client may lack a message until then, so the reading waits for no quiet. */
-  Disorder withGapIn(EventId room, long nowMillis) {
-    return new Disorder(with(room, nowMillis).rooms, nowMillis, nowMillis, 0);
+  ReloadSchedule withGapIn(EventId room, long nowMillis) {
+    return new ReloadSchedule(with(room, nowMillis).rooms, nowMillis, nowMillis, 0);
   }
 
-  Disorder postponed(long nowMillis) {
-    return new Disorder(rooms, nowMillis + QUIET_MILLIS, deadlineMillis, notBeforeMillis);
+  ReloadSchedule postponed(long nowMillis) {
+    return new ReloadSchedule(rooms, nowMillis + QUIET_MILLIS, deadlineMillis, notBeforeMillis);
   }
 
-  static Disorder mendedAt(long nowMillis) {
-    return new Disorder(Set.of(), 0, 0, nowMillis + PERIOD_MILLIS);
+  static ReloadSchedule mendedAt(long nowMillis) {
+    return new ReloadSchedule(Set.of(), 0, 0, nowMillis + PERIOD_MILLIS);
   }
 
   private static String nameOf(EventId room) {

@@ -5,13 +5,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Counts the open connections. Any thread may call it. */
-final class Headcount {
+final class ConnectionCounter {
   private final int totalMax;
   private final int perAddressMax;
   private final Map<InetAddress, Integer> byAddress = new HashMap<>();
   private int total;
 
-  Headcount(int totalMax, int perAddressMax) {
+  ConnectionCounter(int totalMax, int perAddressMax) {
     this.totalMax = totalMax;
     this.perAddressMax = perAddressMax;
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * What a node's readers have in common. Each message is read by hundreds of them within moments, so
  * what the store has answered is kept until a change could make it untrue. On the node's thread.
  */
-public final class Library implements Listener {
+public final class ReadCache implements Listener {
   private static final int BYTES_KEPT = 2 << 20;
   private static final int REFERENCE_BYTES = 16;
 
@@ -37,12 +37,12 @@ public final class Library implements Listener {
   private final Map<EventId, Boolean> officialByRoom = new HashMap<>();
   private int keptBytes;
 
-  private Library() {}
+  private ReadCache() {}
 
-  public static Library of(Node node) {
-    Library library = new Library();
-    node.tell(replica -> replica.listen(library));
-    return library;
+  public static ReadCache of(Node node) {
+    ReadCache cache = new ReadCache();
+    node.tell(replica -> replica.listen(cache));
+    return cache;
   }
 
   /** The room must have been opened with {@link Replica#room}, so that its changes are told. */
@@ -89,14 +89,14 @@ public final class Library implements Listener {
             : room.pageAfter(stretch.from(), stretch.limit())) {
       page.add(keep(entry));
     }
-    keptBytes += Line.ENVELOPE_BYTES + REFERENCE_BYTES * page.size();
+    keptBytes += ClientEvent.ENVELOPE_BYTES + REFERENCE_BYTES * page.size();
     return Collections.unmodifiableList(page);
   }
 
   private Entry keep(Entry entry) {
     Entry known = entries.putIfAbsent(entry.placed().id(), entry);
     if (known != null) return known;
-    keptBytes += Line.weightBytes(entry);
+    keptBytes += ClientEvent.weightBytes(entry);
     return entry;
   }
 

@@ -3,7 +3,7 @@ package harbor.matrix.feed;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.session.AccountData;
-import harbor.matrix.view.Library;
+import harbor.matrix.view.ReadCache;
 import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Replica;
@@ -23,41 +23,41 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Turns what a replica reports into syncs, and wakes those who wait. On the node's thread only. */
-final class Newsroom implements Listener {
-  private record Waiter(UserId user, Map<EventId, Standings.Standing> standings) {}
+final class SyncNotifier implements Listener {
+  private record Waiter(UserId user, Map<EventId, MembershipTracker.Tracked> memberships) {}
 
   private final Replica replica;
-  private final Library library;
+  private final ReadCache cache;
   private final Feed feed;
-  private final Standings standings;
+  private final MembershipTracker memberships;
   private final AccountChanges accounts;
   private final Map<Runnable, Waiter> waiters = new LinkedHashMap<>();
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
   private final Set<UserId> sendersDelivered = new HashSet<>();
-  private boolean standingsUnsure;
+  private boolean membershipsUnsure;
   private final StatusWatch statusWatch;
   private long statusPosition = -1;
 
-  Newsroom(Replica replica, Library library, int capacity) {
+  SyncNotifier(Replica replica, ReadCache cache, int capacity) {
     this.replica = replica;
-    this.library = library;
+    this.cache = cache;
     this.feed = new Feed(capacity);
-    this.standings = new Standings(feed);
+    this.memberships = new MembershipTracker(feed);
     this.accounts = new AccountChanges(feed);
     this.statusWatch = new StatusWatch(replica.status());
   }
 
   Batch read(SyncQuery query) {
     // These two may add to the feed, so they come before the token is looked at.
-    Map<EventId, Standings.Standing> rooms = standings.refresh(replica, query.user());
+    Map<EventId, MembershipTracker.Tracked> rooms = memberships.refresh(replica, query.user());
     refreshStatus();
     Long position = feed.positionOf(query.since());
     BatchReader reader =
         position == null
-            ? new BatchReader(replica, library, query.afterABreak(), List.of())
-            : new BatchReader(replica, library, query, feed.from(position));
+            ? new BatchReader(replica, cache, query.afterABreak(), List.of())
+            : new BatchReader(replica, cache, query, feed.from(position));
     return new Batch(
         feed.token(),
         position == null,
@@ -76,7 +76,7 @@ final class Newsroom implements Listener {
 
   /** Runs {@code wake} once, when there may be news for the user. */
   void await(UserId user, Runnable wake) {
-    waiters.put(wake, new Waiter(user, standings.refresh(replica, user)));
+    waiters.put(wake, new Waiter(user, memberships.refresh(replica, user)));
   }
 
   void forget(Runnable wake) {
@@ -85,28 +85,28 @@ final class Newsroom implements Listener {
 
   @Override
   public void placed(Placed placed) {
-    standingsUnsure |= placed.kind().isState() || placed.kind() == Kind.REVOCATION;
+    membershipsUnsure |= placed.kind().isState() || placed.kind() == Kind.REVOCATION;
   }
 
   @Override
   public void changed(Change change) {
     Placed placed = change.placed();
-    standingsUnsure |= change.before() != null;
+    membershipsUnsure |= change.before() != null;
     if (placed.room().equals(EventId.VENUE)) {
       UserId user = placed.subject();
       if (user != null) {
-        feed.add(new News.Personal(user));
+        feed.add(new FeedItem.Personal(user));
         usersChanged.add(user);
       }
       return;
     }
     boolean unsettles = placed.kind().governs() || (placed.kind().isState() && change.withdraws());
     if (!change.shows() && !change.withdraws() && !unsettles) return;
-    feed.add(new News.Touched(placed.room(), placed.id(), change.before(), unsettles));
+    feed.add(new FeedItem.Touched(placed.room(), placed.id(), change.before(), unsettles));
     roomsTouched.add(placed.room());
     if (change.withdraws() && (placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION)) {
       // What it had changed reads differently now, and the client may never have seen that text.
-      feed.add(new News.Touched(placed.room(), requireNonNull(placed.target()), null, false));
+      feed.add(new FeedItem.Touched(placed.room(), requireNonNull(placed.target()), null, false));
     }
   }
 
@@ -115,14 +115,14 @@ final class Newsroom implements Listener {
     Placed placed = replica.history().placed(id);
     if (placed == null || placed.room().equals(EventId.VENUE)) return;
     UserId sender = placed.roomEvent().sender();
-    feed.add(new News.Delivered(sender, id, delivery));
+    feed.add(new FeedItem.Delivered(sender, id, delivery));
     sendersDelivered.add(sender);
   }
 
   @Override
   public void settled() {
     wake(this::concerns);
-    standingsUnsure = false;
+    membershipsUnsure = false;
     roomsTouched.clear();
     usersChanged.clear();
     sendersDelivered.clear();
@@ -153,10 +153,11 @@ final class Newsroom implements Listener {
 
   private boolean concerns(Waiter waiter) {
     if (sendersDelivered.contains(waiter.user())) return true;
-    for (Map.Entry<EventId, Standings.Standing> each : waiter.standings().entrySet()) {
+    for (Map.Entry<EventId, MembershipTracker.Tracked> each : waiter.memberships().entrySet()) {
       if (each.getValue().membership() == Membership.JOINED && hasNews(each.getKey())) return true;
     }
-    return standingsUnsure && !standings.refresh(replica, waiter.user()).equals(waiter.standings());
+    return membershipsUnsure
+        && !memberships.refresh(replica, waiter.user()).equals(waiter.memberships());
   }
 
   private boolean hasNews(EventId id) {

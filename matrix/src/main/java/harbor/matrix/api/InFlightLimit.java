@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * Bounds what each guest has under way. A whole hall may share an address, so the limits on those
  * would let one badge queue thousands of searches ahead of everyone. Any thread may call it.
  */
-final class Workloads {
+final class InFlightLimit {
   /** A long poll and a few more requests for each of a device's sessions. */
   private static final int REQUESTS_MAX = 128;
 

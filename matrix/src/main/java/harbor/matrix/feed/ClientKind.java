@@ -1,7 +1,7 @@
 package harbor.matrix.feed;
 
 /** What kind of client a sync is for. */
-public enum Audience {
+public enum ClientKind {
   /** It has said that it knows the extensions, and gets no workaround. */
   HARBOR,
   STOCK,

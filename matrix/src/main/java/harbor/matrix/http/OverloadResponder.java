@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Tells a connection that is one too many when to come back, and closes it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if a close fails.
-final class FullHouse extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class OverloadResponder extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final long PATIENCE_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 5_000;
 

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param own set if it was made on this node, by the reader
  * @param answered for a reply, the verdict on what it answers
  */
-public record Line(
+public record ClientEvent(
     Entry entry,
     UserId creator,
-    @Nullable Slot slot,
+    @Nullable StateKey slot,
     @Nullable Subject subject,
     @Nullable OwnEvent own,
     @Nullable Verdict answered) {
@@ -34,9 +34,9 @@ public record Line(
   public record Subject(Membership membership, @Nullable String displayName) {}
 
   /** Those who sent the lines, and those whom they are about. */
-  public static Set<UserId> peopleIn(List<Line> lines) {
+  public static Set<UserId> peopleIn(List<ClientEvent> lines) {
     Set<UserId> people = new LinkedHashSet<>();
-    for (Line line : lines) {
+    for (ClientEvent line : lines) {
       people.add(line.placed().roomEvent().sender());
       if (line.subject() != null) people.add(requireNonNull(line.placed().subject()));
     }

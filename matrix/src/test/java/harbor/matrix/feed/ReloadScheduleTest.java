@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class DisorderTest {
+class ReloadScheduleTest {
   private static final EventId HALL = EventId.parse("a".repeat(40));
   private static final EventId LOBBY = EventId.parse("b".repeat(40));
 
@@ -28,7 +28,7 @@ class DisorderTest {
 
   @Test
   void onlyTheDisturbedRoomsAreReadAgain() {
-    Disorder disorder = Disorder.in(Disorder.NONE.with(HALL, 0).onto("s1_2"));
+    ReloadSchedule disorder = ReloadSchedule.in(ReloadSchedule.NONE.with(HALL, 0).onto("s1_2"));
 
     assertThat(disorder.covers(HALL)).isTrue();
     assertThat(disorder.covers(LOBBY)).isFalse();
@@ -39,10 +39,10 @@ class DisorderTest {
     List<Long> readings = new ArrayList<>();
     String token = "s1_2";
     for (long now = 0; now < 200_000; now += 100) {
-      Disorder disorder = Disorder.in(token);
+      ReloadSchedule disorder = ReloadSchedule.in(token);
       if (disorder.waitMillis(now) == 0) {
         readings.add(now);
-        disorder = Disorder.mendedAt(now);
+        disorder = ReloadSchedule.mendedAt(now);
       }
       if (now < untilMillis && now % gapMillis == 0) disorder = disorder.with(HALL, now);
       token = disorder.onto(token);
