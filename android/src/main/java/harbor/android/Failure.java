@@ -10,6 +10,7 @@ public enum Failure {
   PORT_TAKEN(R.string.port_taken, R.string.port_taken_text, R.string.port_taken_mend),
   KEY_LOST(R.string.key_lost, R.string.key_lost_text, R.string.key_lost_mend),
   DAMAGED(R.string.damaged, R.string.damaged_text, R.string.damaged_mend),
+  TOO_OLD(R.string.too_old, R.string.too_old_text, R.string.damaged_mend),
   OTHER(R.string.failed, R.string.failed_text, R.string.try_again);
 
   public final int title;
@@ -29,6 +30,7 @@ public enum Failure {
       if (cause instanceof StorageException storage) {
         if (storage.reason() == StorageException.Reason.FULL) return NO_ROOM;
         if (storage.reason() == StorageException.Reason.DAMAGED) return DAMAGED;
+        if (storage.reason() == StorageException.Reason.TOO_OLD) return TOO_OLD;
       }
       // Java gives a full disk no exception of its own.
       if (String.valueOf(cause.getMessage()).contains("No space left")) return NO_ROOM;
@@ -37,6 +39,6 @@ public enum Failure {
   }
 
   boolean mayPass() {
-    return this != KEY_LOST && this != DAMAGED;
+    return this != KEY_LOST && this != DAMAGED && this != TOO_OLD;
   }
 }

@@ -179,7 +179,7 @@ public final class MainActivity extends Activity {
   private void mend(Failure failure) {
     switch (failure) {
       case NO_ROOM, OTHER -> NodeService.start(this);
-      case DAMAGED -> NodeService.startAfresh(this);
+      case DAMAGED, TOO_OLD -> NodeService.startAfresh(this);
       case PORT_TAKEN -> {
         preferences.forgetPort();
         NodeService.start(this);

@@ -71,7 +71,7 @@ final class Standby {
           switch (e.reason()) {
             case LOST, FULL -> true;
             case FAILED -> postgres.wasReached();
-            case DAMAGED, TOO_NEW, IN_USE -> false;
+            case DAMAGED, TOO_NEW, TOO_OLD, IN_USE -> false;
           };
       if (!mayPass) throw e;
       say(String.valueOf(e.getMessage()));

@@ -85,8 +85,8 @@ public final class Postgres implements AutoCloseable {
       }
       database.rollback();
     }
-    // Refuses a newer Harbor's tables now, rather than when we are needed.
-    var unused = new SqlStore(database);
+    // Refuses tables that we could not use now, rather than when we are needed.
+    SqlStore.checkSupported(database);
     prepared = true;
   }
 

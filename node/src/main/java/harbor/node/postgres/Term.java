@@ -50,14 +50,16 @@ final class Term implements Tenure {
             commitWith(Lease.FENCED_COMMIT, grant.epoch(), grant.holder());
           }
         };
-    try {
-      this.store = new SqlStore(writer);
-    } catch (StorageException e) {
-      writer.abort();
-      throw e;
-    }
     keeper.setDaemon(true);
     keeper.start();
+    try {
+      // Only under the lease: a standby must not change the tables beneath an older writer.
+      SqlStore.migrate(writer);
+      this.store = new SqlStore(writer);
+    } catch (StorageException e) {
+      close();
+      throw e;
+    }
   }
 
   private void keep() {

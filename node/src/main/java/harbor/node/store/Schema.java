@@ -14,7 +14,7 @@ import java.util.Set;
  * PostgreSQL's type names as they are.
  */
 final class Schema {
-  static final int VERSION = 1;
+  static final int VERSION = Migrations.OLDEST + Migrations.STEPS.size();
 
   private static final List<String> DEFINITIONS =
       List.of(
@@ -75,14 +75,62 @@ final class Schema {
     return statements.stream().map(each -> each.replaceAll("\\s", "")).collect(toSet());
   }
 
-  static void check(Database database) {
+  /**
+   * Brings the tables up to date in one transaction, so that a failure or a crash leaves them as
+   * they were.
+   *
+   * @param verify runs on the final tables, before any commit, and throws to refuse them
+   */
+  static void migrate(Database database, Runnable verify) {
+    int version = checkSupported(database, Migrations.OLDEST);
+    if (version == VERSION) {
+      verify.run();
+      return;
+    }
+    database.begin();
+    try {
+      for (int from = version; from < VERSION; from++) {
+        Migrations.STEPS.get(from - Migrations.OLDEST).accept(database);
+      }
+      verify.run();
+      database.setSchemaVersion(VERSION);
+      database.commit();
+    } finally {
+      database.rollback();
+    }
+  }
+
+  static void checkCurrent(Database database) {
+    if (checkSupported(database, Migrations.OLDEST) == VERSION) return;
+    throw new StorageException(
+        Reason.TOO_OLD,
+        "an older Harbor wrote this database: start its node once, which migrates it",
+        null);
+  }
+
+  /** Returns the database's version, if it is from {@code oldest} to the current one. */
+  static int checkSupported(Database database, int oldest) {
     int version = database.schemaVersion();
+    if (version < 1) throw StorageException.damaged("it holds no Harbor tables");
     if (version > VERSION) {
       throw new StorageException(
           Reason.TOO_NEW,
           "a newer Harbor wrote this database (schema " + version + ", not " + VERSION + ")",
           null);
     }
-    if (version != VERSION) throw StorageException.damaged("it holds no Harbor tables");
+    if (version < oldest) throw tooOld(database, version);
+    return version;
+  }
+
+  private static StorageException tooOld(Database database, int version) {
+    long[] unsent = {0};
+    database.query("SELECT COUNT(*) FROM own WHERE delivery = 0", row -> unsent[0] = row.number(0));
+    return new StorageException(
+        Reason.TOO_OLD,
+        ("an older Harbor wrote this database (schema " + version + "), and its signed events")
+            + " cannot be converted. It is not damaged, and was not changed. "
+            + (unsent[0] + " of its events have never left this device. ")
+            + "Use the older Harbor to send or export them, and give this one a new data folder",
+        null);
   }
 }

@@ -21,10 +21,10 @@ public final class SqlStore implements Store {
   /**
    * Takes over a database that {@link #createTables} prepared.
    *
-   * @throws StorageException if it is not Harbor's, or a newer Harbor's
+   * @throws StorageException if it is not Harbor's, or its tables are not the current ones
    */
   public SqlStore(Database database) {
-    Schema.check(database);
+    Schema.checkCurrent(database);
     this.database = database;
     this.group = new CommitGroup(database);
     this.events = new SqlEventStore(group);
@@ -33,6 +33,16 @@ public final class SqlStore implements Store {
   /** Apart from opening, so that a database that lost its content is never taken for a new one. */
   public static void createTables(Database empty) {
     Schema.create(empty);
+  }
+
+  /** Changes nothing, and fails if {@link #migrate} could not make these tables current. */
+  public static void checkSupported(Database database) {
+    Schema.checkSupported(database, Migrations.OLDEST);
+  }
+
+  /** Makes an older Harbor's tables current. Only the database's one writer may call it. */
+  public static void migrate(Database database) {
+    Schema.migrate(database, () -> {});
   }
 
   @Override

@@ -26,10 +26,11 @@ public final class Sqlite {
   private Sqlite() {}
 
   /**
-   * Opens the store, or makes it if there is no such file. It is this caller's alone until closed.
+   * Opens the store, and migrates it if it is old, or makes it if there is no such file. It is this
+   * caller's alone until closed.
    *
    * @param quotaBytes for the file and its log together. The log may overshoot by one commit
-   * @throws StorageException if it is in use, damaged or too new. It is never replaced
+   * @throws StorageException if it is in use, damaged, too old or too new. It is never replaced
    */
   public static Store open(Path file, long quotaBytes) {
     return open(file, quotaBytes, () -> true);
@@ -57,12 +58,13 @@ public final class Sqlite {
     SqliteDatabase database = driver.open(absolute);
     try {
       WitnessedDatabase witnessed = new WitnessedDatabase(database, absolute);
-      Store store = new SqlStore(new RationedDatabase(witnessed, hasRoom));
-      inspect(database);
+      SqlStore.checkSupported(database);
+      checkIntegrity(database);
       syncLog(database);
+      Schema.migrate(witnessed, () -> checkTables(database));
       limit(database, quotaBytes);
       witnessed.vouch();
-      return store;
+      return new SqlStore(new RationedDatabase(witnessed, hasRoom));
     } catch (RuntimeException e) {
       database.close();
       throw e;
@@ -77,12 +79,15 @@ public final class Sqlite {
     return file.resolveSibling(file.getFileName() + "-witness");
   }
 
-  /** A damaged index would silently hide events, and no later read could tell. */
-  private static void inspect(SqliteDatabase database) {
+  private static void checkTables(SqliteDatabase database) {
     List<String> definitions = new ArrayList<>();
     database.query(
         "SELECT sql FROM sqlite_master WHERE sql IS NOT NULL", row -> definitions.add(row.text(0)));
     if (!Schema.isDefinedBy(definitions)) throw StorageException.damaged("its tables have changed");
+  }
+
+  /** A damaged index would silently hide events, and no later read could tell. */
+  private static void checkIntegrity(SqliteDatabase database) {
     String finding = database.pragma("integrity_check(1)");
     if (!finding.equals("ok")) throw StorageException.damaged(finding);
   }

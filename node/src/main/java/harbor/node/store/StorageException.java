@@ -12,6 +12,8 @@ public final class StorageException extends RuntimeException {
     DAMAGED,
     /** A newer Harbor wrote this database. */
     TOO_NEW,
+    /** An older Harbor wrote this database, and it cannot be migrated, or not by this reader. */
+    TOO_OLD,
     IN_USE,
     /** The database is out of reach. This store is of no more use, and a new one may be. */
     LOST,

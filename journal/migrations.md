@@ -1,0 +1,18 @@
+# Migrating a store
+
+**The problem.** A table of weights was added without a new schema number. The check that a file's tables are the expected ones then reported every older
+folder as damaged, and advised moving it away, which strands the messages that never left the device. No test noticed, since every test made its store afresh.
+
+**Chosen.** `Schema` keeps the current tables, and `Migrations` a list of steps. All pending steps run in one transaction. On SQLite, the check of the tables runs
+before the commit, so a step that disagrees with `Schema` changes nothing. `SavedStoresTest` opens a saved folder of every schema, in SQLite and copied into
+PostgreSQL. Since the current schema has one too, changing a table without a step now fails a test.
+The folder `1-without-weights` is the saved folder of schema 1 with that table dropped, which gives the layout from before the table was added.
+
+**Considered, and not tried.**
+- Flyway or Liquibase. Both need JDBC, which the store on Android does not use, and the runner is twenty lines.
+- Building new stores by replaying the steps. The tables could then be read in no one place, and nothing would check the steps.
+- Migrating PostgreSQL on connecting. An upgrade starts the new server as a standby, and it would change the tables beneath the old writer. So the holder of the lease migrates.
+
+**What cannot be migrated.** Events are signed, so a store in an older event format cannot be converted. It is refused as too old, untouched, with a count of its unsent events.
+
+**Known weakness.** A step that locks the `events` table in PostgreSQL for over 4 s blocks the renewal of the lease. A second standby would then take over and begin again.

@@ -1,0 +1,161 @@
+package harbor.node.store;
+
+import static harbor.node.store.Failures.assertFails;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harbor.node.folder.DataFolder;
+import harbor.node.postgres.Keys;
+import harbor.node.postgres.Postgres;
+import harbor.node.store.StorageException.Reason;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the folders that earlier versions left. A change to the tables fails here until it has a
+ * step in {@link Migrations}. Then run this once with {@code -Dharbor.saveStore=true}, and commit
+ * the folder that it saves.
+ */
+class SavedStoresTest {
+  private static final Keys KEYS = new Keys("a", "b");
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void saveIfAsked(@TempDir Path scratch) throws IOException {
+    if (Boolean.getBoolean("harbor.saveStore")) SavedFolder.ofSchema(Schema.VERSION).save(scratch);
+  }
+
+  static Stream<SavedFolder> supported() throws IOException {
+    return SavedFolder.all().stream().filter(saved -> saved.schema() >= Migrations.OLDEST);
+  }
+
+  @Test
+  void everySchemaHasASavedFolder() {
+    for (int version = 1; version <= Schema.VERSION; version++) {
+      assertThat(SavedFolder.ofSchema(version).zip()).exists();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("supported")
+  void itOpensWithItsKeyAndItsUnsentMessagesAndTakesMore(SavedFolder saved) throws IOException {
+    saved.unpackInto(folder);
+    for (int start = 0; start < 2; start++) {
+      try (DataFolder data = new DataFolder(folder);
+          Store store = data.openStore(Sqlite.NO_QUOTA)) {
+        assertThat(requireNonNull(data.device()).id()).isEqualTo(Samples.ANA.id());
+        assertThat(Ledger.audit(store)).isEqualTo(SavedFolder.GROUPS + start);
+        Ledger.append(store);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("supported")
+  void aMigrationThatFailsAtItsEndLeavesTheOldStoreWhole(SavedFolder saved) throws IOException {
+    Path file = saved.unpackInto(folder);
+    try (Database database = new JdbcSqlite.Driver().open(file)) {
+      database.update("CREATE TABLE stranger (name TEXT)");
+    }
+    byte[] before = Files.readAllBytes(file);
+
+    assertFails(Reason.DAMAGED, () -> Sqlite.open(file, Sqlite.NO_QUOTA));
+    assertThat(file).hasBinaryContent(before);
+  }
+
+  @ParameterizedTest
+  @MethodSource("supported")
+  void inPostgresOnlyTheHolderOfTheLeaseMigrates(SavedFolder saved) throws Exception {
+    ScratchPostgres database = new ScratchPostgres();
+    try (Postgres old = new Postgres(database.url(), KEYS);
+        Postgres upgraded = new Postgres(database.url(), KEYS)) {
+      try (Tenure unused = requireNonNull(old.claim())) {
+        load(saved, database);
+        assertThat(upgraded.claim()).isNull();
+        assertThat(database.run("SELECT number FROM version")).isEqualTo("" + saved.schema());
+      }
+      try (Tenure tenure = requireNonNull(upgraded.claim())) {
+        assertThat(Ledger.audit(tenure.store())).isEqualTo(SavedFolder.GROUPS);
+        Ledger.append(tenure.store());
+      }
+    }
+  }
+
+  @Test
+  void aFolderThatCannotBeMigratedIsToldSoAndKept(@TempDir Path other) throws IOException {
+    for (SavedFolder saved : SavedFolder.all()) {
+      if (saved.schema() >= Migrations.OLDEST) continue;
+      Path file = saved.unpackInto(folder.resolve(saved.zip().getFileName()));
+      byte[] before = Files.readAllBytes(file);
+      assertFails(Reason.TOO_OLD, () -> Sqlite.open(file, Sqlite.NO_QUOTA));
+      assertThat(file).hasBinaryContent(before);
+    }
+    Path file = SavedFolder.ofSchema(1).unpackInto(other);
+    try (Database database = new JdbcSqlite.Driver().open(file)) {
+      assertThatThrownBy(() -> Schema.checkSupported(database, 2))
+          .hasMessageContaining("not damaged")
+          .hasMessageContaining("3 of its events have never left");
+    }
+  }
+
+  /** Replaces Harbor's tables in PostgreSQL with the saved ones: the two engines share the SQL. */
+  private void load(SavedFolder saved, ScratchPostgres database) throws IOException, SQLException {
+    Path file = saved.unpackInto(folder);
+    database.run(
+        "DROP TABLE "
+            + database.run(
+                """
+                SELECT string_agg(tablename, ',') FROM pg_tables
+                WHERE schemaname = 'public' AND tablename NOT IN ('lease', 'version')
+                """));
+    database.run("UPDATE version SET number = " + saved.schema());
+    try (Connection from = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Connection to = database.connect()) {
+      for (List<Object> item :
+          rows(from, "SELECT sql, type, name FROM sqlite_master WHERE sql IS NOT NULL")) {
+        database.run((String) item.get(0));
+        if (!item.get(1).equals("table")) continue;
+        for (List<Object> row : rows(from, "SELECT * FROM " + item.get(2))) {
+          String values = " VALUES (?" + ", ?".repeat(row.size() - 1) + ")";
+          try (PreparedStatement insert =
+              to.prepareStatement("INSERT INTO " + item.get(2) + values)) {
+            for (int i = 0; i < row.size(); i++) insert.setObject(i + 1, row.get(i));
+            insert.execute();
+          }
+        }
+      }
+    }
+  }
+
+  private static List<List<Object>> rows(Connection from, String query) throws SQLException {
+    List<List<Object>> rows = new ArrayList<>();
+    try (Statement statement = from.createStatement();
+        ResultSet results = statement.executeQuery(query)) {
+      while (results.next()) {
+        List<Object> row = new ArrayList<>();
+        for (int i = 1; i <= results.getMetaData().getColumnCount(); i++) {
+          row.add(results.getObject(i));
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+}
