@@ -4,6 +4,7 @@ import harbor.lab.record.Line;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
 import harbor.lab.scenario.NodeSpec;
+import harbor.lab.scenario.Places;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import harbor.lab.time.Agenda;
@@ -33,11 +34,19 @@ public final class Air {
     this.agenda = agenda;
     for (NodeSpec node : scenario.nodes()) {
       stations.put(node.id(), new Station(node.id(), stations.size(), agenda));
+      station(node.id()).setScreenOn(!node.pocket());
       if (node.role() == NodeSpec.Role.HOME) home = node.id();
     }
-    for (CellSpec cell : scenario.cells()) open(new Cell(cell, agenda, random.split()));
+    Places places = new Places(scenario);
+    for (CellSpec cell : scenario.cells()) {
+      SplittableRandom own = random.split();
+      open(
+          cell.floor() == null
+              ? new Cell(cell, agenda, own)
+              : new Floor(cell, places, agenda, own));
+    }
     for (Step.Enter step : scenario.steps(Step.Enter.class)) {
-      step.nodes().forEach(node -> equip(station(node), cell(step.cell()).spec));
+      step.nodes().forEach(node -> equip(station(node), cell(step.cell())));
     }
   }
 
@@ -73,7 +82,12 @@ public final class Air {
     for (String node : step.nodes()) {
       Set<String> unheard = station(node).unheard;
       step.others().forEach(step.deaf() ? unheard::add : unheard::remove);
+      station(node).superviseConnections();
     }
+  }
+
+  public void take(Step.Pocket step) {
+    for (String node : step.nodes()) station(node).setScreenOn(!step.inPocket());
   }
 
   /** Reports what each cell carried since the last reading. Silent cells are left out. */
@@ -88,12 +102,13 @@ public final class Air {
   }
 
   private void place(Station station, Cell cell) {
-    equip(station, cell.spec);
+    equip(station, cell);
     station.enter(cell);
   }
 
-  private void equip(Station station, CellSpec kind) {
-    station.equip(kind.medium(), () -> radio(station, kind));
+  private void equip(Station station, Cell cell) {
+    station.equip(cell.spec.medium(), () -> radio(station, cell.spec));
+    if (cell.spec.connects()) station.equipToConnect(cell.random);
   }
 
   private Radio radio(Station station, CellSpec kind) {

@@ -16,14 +16,14 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One channel, and the powered radios on it. */
-final class Cell {
+sealed class Cell permits Floor {
   private static final double JITTER = 0.1;
 
   final CellSpec spec;
   final Meter meter;
   final Lane channel = new Lane();
-  private final Agenda agenda;
-  private final SplittableRandom random;
+  final Agenda agenda;
+  final SplittableRandom random;
   private final Map<String, Set<String>> partners = new HashMap<>();
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   // Frames under way share this list, so it is replaced and never changed.
@@ -59,6 +59,11 @@ final class Cell {
     flownMicros = micros;
   }
 
+  /** How long after a node has sent a frame the air is handed it. */
+  long lagMicros() {
+    return flownMicros;
+  }
+
   void add(Seat seat) {
     seats.put(seat.radio.station.id, seat);
     everyone = null;
@@ -83,6 +88,21 @@ final class Cell {
     return everyone;
   }
 
+  double broadcastKbit() {
+    return conditions.linkKbit();
+  }
+
+  /** The earliest that a frame may have its turn on the sender's link. */
+  long clearMicros(Seat sender) {
+    return agenda.nowMicros();
+  }
+
+  /** Takes a frame that will be on the sender's link between the two times. */
+  void broadcast(Seat sender, byte[] frame, Load load, long turnMicros, long linkDoneMicros) {
+    sender.radio.whenDue(
+        turnMicros, () -> transmit(sender, around(sender), frame, load, linkDoneMicros));
+  }
+
   /**
    * Puts a frame on the channel, now that it has had its turn on the sender's link. Its last bit is
    * out when both have carried it.
@@ -92,10 +112,15 @@ final class Cell {
     if (!sender.isTaken() || channel.isFull(now)) return;
     long sentMicros =
         Math.max(linkDoneMicros, channel.occupy(now, load.bytes(), conditions.channelKbit()));
-    Runnable arrival =
+    fly(
+        sentMicros,
         () -> {
           if (sender.lastedUntil(sentMicros)) deliver(sender, hearers, frame);
-        };
+        });
+  }
+
+  /** Runs a frame's arrival after its flight, and now and then a second time. */
+  void fly(long sentMicros, Runnable arrival) {
     agenda.at(sentMicros + drawDelayMicros(), arrival);
     if (conditions.duplicate() > 0 && random.nextDouble() < conditions.duplicate()) {
       agenda.at(sentMicros + drawDelayMicros(), arrival);
@@ -106,7 +131,7 @@ final class Cell {
     long peer = spec.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : sender.radio.station.address;
     for (Seat hearer : hearers) {
       if (hearer == sender || !hearer.isTaken() || hearer.misses()) continue;
-      if (hearer.radio.station.unheard.contains(sender.radio.station.id)) continue;
+      if (!hearer.radio.station.canHear(sender.radio.station)) continue;
       hearer.radio.station.carried(frame);
       hearer.receiver.heard(hearer.radio, peer, frame);
     }

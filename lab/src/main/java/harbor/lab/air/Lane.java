@@ -15,7 +15,11 @@ final class Lane {
 
   /** Whether a frame that comes now would wait too long, and is dropped. */
   boolean isFull(long nowMicros) {
-    return turnMicros(nowMicros) - nowMicros > WAIT_MAX_MICROS;
+    return isTooLong(turnMicros(nowMicros) - nowMicros);
+  }
+
+  static boolean isTooLong(long waitMicros) {
+    return waitMicros > WAIT_MAX_MICROS;
   }
 
   /** Takes the next turn, and returns when its last bit is out. */

@@ -6,6 +6,7 @@ import harbor.sync.link.Link;
 /** What something costs on the air, and what those bytes are spent on. */
 record Load(int bytes, long[] bytesByKind) {
   static final int KINDS = Traffic.values().length;
+  private static final int BLUETOOTH_OVERHEAD = 20;
 
   static Load of(Traffic kind, int bytes) {
     long[] bytesByKind = new long[KINDS];
@@ -13,10 +14,18 @@ record Load(int bytes, long[] bytesByKind) {
     return new Load(bytes, bytesByKind);
   }
 
+  /** A write to a Bluetooth connection. It is a piece of a stream, so the air cannot read it. */
+  static Load ofWrite(byte[] bytes) {
+    long[] bytesByKind = new long[KINDS];
+    bytesByKind[Traffic.UNREADABLE.ordinal()] = bytes.length;
+    bytesByKind[Traffic.HEADER.ordinal()] = BLUETOOTH_OVERHEAD;
+    return new Load(bytes.length + BLUETOOTH_OVERHEAD, bytesByKind);
+  }
+
   static Load ofFrame(Link.Medium medium, byte[] frame) {
     int overhead =
         switch (medium) {
-          case BLUETOOTH -> 20;
+          case BLUETOOTH -> BLUETOOTH_OVERHEAD;
           case WIFI -> 48;
           case INTERNET -> 0;
         };

@@ -10,4 +10,7 @@ public interface Receiver {
   void peerCame(Link link, long peer);
 
   void peerLeft(Link link, long peer);
+
+  /** Only on a change. At a start, ask {@link Station#isScreenOn}. */
+  default void screenSwitched(boolean on) {}
 }

@@ -1,6 +1,7 @@
 package harbor.lab.air;
 
 import harbor.lab.time.Micros;
+import harbor.sync.link.Link;
 
 /**
  * One unbroken stay of a powered radio in a cell. Frames and streams travel between seats, so what
@@ -29,6 +30,14 @@ final class Seat {
 
   boolean lastedUntil(long micros) {
     return micros <= untilMicros;
+  }
+
+  /** Passes on a broadcast that was heard on a floor. */
+  void overhear(byte[] frame) {
+    radio.station.carried(frame);
+    PhoneRadio phone = radio.station.bluetooth();
+    if (phone != null && phone.isStarted()) phone.tell(listener -> listener.overheard(frame));
+    else receiver.heard(radio, Link.EVERYONE, frame);
   }
 
   /** Draws whether this receiver misses its next frame. */

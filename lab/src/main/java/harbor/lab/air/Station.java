@@ -1,6 +1,8 @@
 package harbor.lab.air;
 
 import harbor.lab.time.Agenda;
+import harbor.lab.time.Micros;
+import harbor.node.link.bluetooth.Radio.Duty;
 import harbor.sync.link.Link;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,9 @@ public final class Station {
         public void peerLeft(Link link, long peer) {}
       };
 
+  /** A radio that does not listen all the time does so for this long at once. */
+  private static final long WINDOW_MICROS = 500 * Micros.MILLISECOND;
+
   final String id;
   final long address;
 
@@ -41,6 +47,8 @@ public final class Station {
   private @Nullable Witness witness;
   private boolean standsIn;
   private boolean paused;
+  private boolean screenOn = true;
+  private @Nullable PhoneRadio bluetooth;
 
   Station(String id, long address, Agenda agenda) {
     this.id = id;
@@ -51,6 +59,44 @@ public final class Station {
   /** One for each kind of cell that the node ever stands in. */
   public List<Link> links() {
     return List.copyOf(radios.values());
+  }
+
+  /**
+   * Null unless the node ever stands on a floor of the mode {@code both}. Once this is started it
+   * gets the broadcasts, in place of the {@link Receiver}.
+   */
+  public @Nullable PhoneRadio bluetooth() {
+    return bluetooth;
+  }
+
+  public boolean isScreenOn() {
+    return screenOn;
+  }
+
+  void setScreenOn(boolean on) {
+    if (on != screenOn) tell(told -> told.screenSwitched(on));
+    screenOn = on;
+  }
+
+  /** Whether its radio on a floor is listening, at this time on the radio's own clock. */
+  boolean listensAt(long micros) {
+    Duty duty = bluetooth != null && bluetooth.isStarted() ? bluetooth.duty() : Duty.FULL;
+    if (duty == null) return false;
+    int windowsPerPeriod =
+        switch (screenOn ? duty : Duty.LOW) {
+          case FULL -> 1;
+          case MEDIUM -> 4;
+          case LOW -> 10;
+        };
+    return Math.floorMod(micros, windowsPerPeriod * WINDOW_MICROS) < WINDOW_MICROS;
+  }
+
+  boolean canHear(Station sender) {
+    return !unheard.contains(sender.id);
+  }
+
+  void superviseConnections() {
+    if (bluetooth != null) bluetooth.superviseConnections();
   }
 
   public void switchOn(Receiver listening) {
@@ -67,11 +113,16 @@ public final class Station {
     paused = false;
     for (Cell cell : cells) radioFor(cell).leave(cell);
     radios.values().forEach(Radio::reset);
+    if (bluetooth != null) bluetooth.switchOff();
   }
 
-  /** A paused node's radios still work, and nobody is told. It only completes no handshake. */
+  /**
+   * A paused node's radios still work, and nobody is told. It completes no handshake, and holds up
+   * its connections.
+   */
   public void setPaused(boolean frozen) {
     paused = frozen;
+    superviseConnections();
   }
 
   /** For a node that does its own TLS. Null if the home server is out of reach. */
@@ -126,6 +177,12 @@ public final class Station {
 
   void equip(Link.Medium medium, Supplier<Radio> radio) {
     radios.computeIfAbsent(medium, unused -> radio.get());
+  }
+
+  void equipToConnect(SplittableRandom random) {
+    if (bluetooth == null && radios.get(Link.Medium.BLUETOOTH) instanceof BroadcastRadio radio) {
+      bluetooth = new PhoneRadio(radio, random.split());
+    }
   }
 
   void enter(Cell cell) {

@@ -31,14 +31,16 @@ record AirCheck(Evidence run, Findings findings) {
       eventBytes += sent.bytes();
       allowedBytes += Math.min(sent.bytes(), text + ENVELOPE_BYTES_MAX);
     }
-    long copies = copies(run.plan.cell(expected.cell()));
+    long copies =
+        expected.copies() > 0 ? expected.copies() : copies(run.plan.cell(expected.cell()));
     double airBytes = airBytes(expected.cell(), expected.from(), expected.to());
     double ratio = airBytes / Math.max(1, copies * allowedBytes);
     findings.figure(
-        "airtime in %s: %sx message bytes, %sx bare text; envelope %s B"
+        "airtime in %s: %sx message bytes%s, %sx bare text; envelope %s B"
             .formatted(
                 expected.cell(),
                 fixed(ratio, 2),
+                expected.copies() > 0 ? " for each of " + copies + " copies" : "",
                 fixed(airBytes / Math.max(1, copies * textBytes), 1),
                 fixed((double) (eventBytes - textBytes) / Math.max(1, messages), 0)));
     if (airBytes == 0 || ratio > expected.maxRatio()) {

@@ -23,6 +23,7 @@ public final class Checker {
     new OrderCheck(run, findings).check();
     new RejectionCheck(run, findings).check();
     new CustodyCheck(run, findings).check();
+    new FloorCheck(run, findings).check();
     for (Expectation expectation : run.scenario().expectations()) {
       if (expectation instanceof Expectation.Latency latency) {
         new LatencyCheck(run, findings, latency).check();

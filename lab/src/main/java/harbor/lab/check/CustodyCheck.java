@@ -34,7 +34,7 @@ record CustodyCheck(Evidence run, Findings findings) {
     Double leftAt = run.observed.leftAt.get(sent.id());
     if (leftAt != null) {
       List<Epoch> meanwhile = run.world.during(run.plan.confirmed(sent.id()).at(), leftAt);
-      if (meanwhile.stream().noneMatch(epoch -> epoch.isInCompany(sent.node()))) {
+      if (meanwhile.stream().noneMatch(epoch -> epoch.mayBeHeard(sent.node()))) {
         findings.broken(Promise.LEFT_TRUTHFUL, sent.id());
       }
     } else if (run.finalViews.list(sent.id())

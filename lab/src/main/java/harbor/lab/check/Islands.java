@@ -1,8 +1,9 @@
 package harbor.lab.check;
 
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Groups of nodes that reach each other, over any number of hops: a union-find. */
 final class Islands {
@@ -21,8 +22,14 @@ final class Islands {
 
   private final Map<String, Place> places = new HashMap<>();
 
-  void join(List<String> nodes) {
-    for (String node : nodes) place(node).root().parent = place(nodes.get(0)).root();
+  /** Joins those of the nodes that are live. */
+  void join(Collection<String> nodes, Predicate<String> isLive) {
+    Place root = null;
+    for (String node : nodes) {
+      if (!isLive.test(node)) continue;
+      if (root == null) root = place(node).root();
+      else place(node).root().parent = root;
+    }
   }
 
   boolean together(String one, String other) {

@@ -5,8 +5,10 @@ import static harbor.lab.scenario.Step.Fault.Kind.RESTORE;
 import static harbor.lab.scenario.Step.Fault.Kind.WIPE;
 
 import harbor.lab.scenario.NodeSpec;
+import harbor.lab.scenario.Places;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
@@ -27,6 +30,7 @@ final class World {
   private static final Set<Step.Fault.Kind> DISK_LOSSES = Set.of(DESTROY, WIPE, RESTORE);
   private static final List<Route> ROUTES = List.of(Route.values());
 
+  final Places places;
   private final List<Epoch> epochs = new ArrayList<>();
   private final NavigableMap<Double, Integer> epochFrom = new TreeMap<>();
   private final Map<String, List<Step.Fault>> faultsByNode = new HashMap<>();
@@ -44,11 +48,23 @@ final class World {
             .orElse(null);
     List<String> fresh =
         scenario.nodes().stream().filter(NodeSpec::fresh).map(NodeSpec::id).toList();
-    begin(Double.NEGATIVE_INFINITY, new Epoch(scenario.cells(), home).with(Trouble.OFF, fresh));
+    places = new Places(scenario);
+    begin(
+        Double.NEGATIVE_INFINITY,
+        new Epoch(scenario.cells(), home, places).with(Trouble.OFF, fresh));
     List<Step> steps = new ArrayList<>(scenario.steps());
     steps.addAll(unplanned);
     steps.sort(Comparator.comparingDouble(Step::at));
-    steps.forEach(this::take);
+    Queue<Long> moves = new ArrayDeque<>(places.moves());
+    for (Step step : steps) {
+      while (!moves.isEmpty() && moves.element() <= step.at()) move(moves.remove());
+      take(step);
+    }
+    moves.forEach(this::move);
+  }
+
+  private void move(long second) {
+    begin((double) second, last().withPlacesAt((double) second));
   }
 
   private void take(Step step) {

@@ -68,6 +68,8 @@ public final class Director {
       agenda.at(t, () -> air.readMeters(stage::write));
     }
     for (Step step : scenario.steps()) {
+      // The air follows the walks by itself.
+      if (step instanceof Step.Walk) continue;
       boolean isPast = step instanceof Step.Chat && step.at() < Math.max(0, stage.now());
       if (!isPast) agenda.at(Micros.ofSeconds(step.at()), taskFor(step, mode));
     }
@@ -92,6 +94,7 @@ public final class Director {
     if (step instanceof Step.Exit exit) return () -> air.exit(exit.cell(), exit.nodes());
     if (step instanceof Step.Tune tune) return () -> air.tune(tune.cell(), tune.conditions());
     if (step instanceof Step.Deafness deafness) return () -> air.take(deafness);
+    if (step instanceof Step.Pocket pocket) return () -> air.take(pocket);
     if (step instanceof Step.TuneDevice tune) {
       return () -> tune.nodes().forEach(node -> attendee(node).tune(tune));
     }

@@ -95,6 +95,15 @@ public final class Fields {
     return textsOf(key, value(key, JsonNode::isArray, "a list"));
   }
 
+  public List<Double> numbers(String key) {
+    List<Double> numbers = new ArrayList<>();
+    for (JsonNode item : value(key, JsonNode::isArray, "a list")) {
+      if (!item.isNumber()) throw wrong(key, "expected numbers, not " + item);
+      numbers.add(item.doubleValue());
+    }
+    return numbers;
+  }
+
   public List<List<String>> listsOfTexts(String key) {
     List<List<String>> lists = new ArrayList<>();
     for (JsonNode list : value(key, JsonNode::isArray, "a list")) lists.add(textsOf(key, list));

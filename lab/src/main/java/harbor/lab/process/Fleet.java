@@ -1,7 +1,9 @@
 package harbor.lab.process;
 
 import harbor.lab.air.Air;
+import harbor.lab.json.BadFile;
 import harbor.lab.record.Line;
+import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.setup.Setup;
@@ -58,6 +60,9 @@ public final class Fleet implements AutoCloseable {
    */
   public Fleet(Scenario scenario, Share share, Program program, Path folder, RealTime time)
       throws IOException {
+    if (scenario.cells().stream().anyMatch(CellSpec::connects)) {
+      throw new BadFile("the lab cannot yet run a node on a floor of the mode 'both'");
+    }
     this.time = time;
     this.share = share;
     this.air = new Air(scenario, time.agenda(), new SplittableRandom(scenario.seed()));

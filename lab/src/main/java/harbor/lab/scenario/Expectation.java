@@ -4,7 +4,11 @@ package harbor.lab.scenario;
 public sealed interface Expectation {
   record Latency(double from, double to, double share) implements Expectation {}
 
-  record Airtime(double from, double to, String cell, double maxRatio) implements Expectation {}
+  /**
+   * @param copies how often each message counts; 0 if that follows from the cell's mode
+   */
+  record Airtime(double from, double to, String cell, double maxRatio, int copies)
+      implements Expectation {}
 
   record Idle(double from, double to, String cell, double maxBytesPerSecond)
       implements Expectation {}

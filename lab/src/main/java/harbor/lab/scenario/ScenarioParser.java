@@ -23,7 +23,8 @@ final class ScenarioParser {
 
   private final Names nodes = new Names("node");
   private final Names rooms = new Names("room");
-  private final CellParser cells = new CellParser(nodes);
+  private final FloorRoster roster = new FloorRoster();
+  private final CellParser cells = new CellParser(nodes, roster);
   private final Fields root;
   private final double durationSeconds;
 
@@ -70,11 +71,14 @@ final class ScenarioParser {
   }
 
   private NodeSpec node(Fields fields) {
+    String id = nodes.declare(fields, "id");
     return new NodeSpec(
-        nodes.declare(fields, "id"),
+        id,
         fields.choice("role", NodeSpec.Role.values()),
         fields.has("clock_skew_s") ? fields.number("clock_skew_s") : 0,
-        fields.flag("fresh"));
+        fields.flag("fresh"),
+        fields.has("xy") ? roster.place(id, fields) : null,
+        fields.flag("pocket"));
   }
 
   private RoomSpec room(Fields fields) {
@@ -86,7 +90,7 @@ final class ScenarioParser {
   }
 
   private List<Step> steps() {
-    StepParser parser = new StepParser(nodes, rooms, cells, durationSeconds);
+    StepParser parser = new StepParser(nodes, rooms, cells, roster, durationSeconds);
     List<Step> steps = root.objects("steps", parser::step);
     root.objects("steps", step -> step).forEach(parser::checkReply);
     return steps;
@@ -100,7 +104,12 @@ final class ScenarioParser {
           new Expectation.Latency(
               from, to, fields.has("share") ? fields.number("share", 0, 1) : SHARE_DEFAULT);
       case "airtime" ->
-          new Expectation.Airtime(from, to, cells.named(fields), fields.atLeast("max_ratio", 0));
+          new Expectation.Airtime(
+              from,
+              to,
+              cells.named(fields),
+              fields.atLeast("max_ratio", 0),
+              fields.has("copies") ? fields.count("copies") : 0);
       case "idle" ->
           new Expectation.Idle(from, to, cells.named(fields), fields.atLeast("max_bytes_per_s", 0));
       case "caught_up" ->

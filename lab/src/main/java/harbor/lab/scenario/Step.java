@@ -27,6 +27,16 @@ public sealed interface Step {
     }
   }
 
+  /** On a floor, in a straight line from where the node is. */
+  record Walk(double at, String node, Point to, double seconds) implements Step {}
+
+  /** Screens go off, or on again. */
+  record Pocket(double at, List<String> nodes, boolean inPocket) implements Step {
+    public Pocket {
+      nodes = List.copyOf(nodes);
+    }
+  }
+
   /** The cell's conditions from now on, whole: what the file leaves out is filled in. */
   record Tune(double at, String cell, Conditions conditions) implements Step {}
 

@@ -14,6 +14,7 @@ final class StepParser {
   private final Names nodes;
   private final Names rooms;
   private final CellParser cells;
+  private final FloorRoster roster;
   private final Names messages = new Names("message");
   private final Names texts = new Names("message with the text");
   private final Set<String> backedUp = new HashSet<>();
@@ -21,10 +22,12 @@ final class StepParser {
   private double latestAt = Double.NEGATIVE_INFINITY;
   private int index = -1;
 
-  StepParser(Names nodes, Names rooms, CellParser cells, double durationSeconds) {
+  StepParser(
+      Names nodes, Names rooms, CellParser cells, FloorRoster roster, double durationSeconds) {
     this.nodes = nodes;
     this.rooms = rooms;
     this.cells = cells;
+    this.roster = roster;
     this.durationSeconds = durationSeconds;
   }
 
@@ -43,8 +46,11 @@ final class StepParser {
       case "kick" -> chat(fields, new Deed.Kick(target(fields)));
       case "set_power" -> chat(fields, new Deed.SetPower(target(fields), level(fields)));
       case "set_topic" -> chat(fields, new Deed.SetTopic(text(fields)));
-      case "enter" -> new Step.Enter(at, cells.named(fields), nodes.all(fields, "nodes"));
-      case "exit" -> new Step.Exit(at, cells.named(fields), nodes.all(fields, "nodes"));
+      case "enter" -> enter(at, fields);
+      case "exit" -> exit(at, fields);
+      case "walk" -> walk(at, fields);
+      case "pocket" -> new Step.Pocket(at, nodes.all(fields, "nodes"), true);
+      case "unpocket" -> new Step.Pocket(at, nodes.all(fields, "nodes"), false);
       case "tune" -> cells.tune(at, fields);
       case "deafen" -> deafness(at, fields, true);
       case "undeafen" -> deafness(at, fields, false);
@@ -71,6 +77,24 @@ final class StepParser {
         text(fields),
         fields.textOrNull("reply_to"),
         fields.flag("destroy_on_left"));
+  }
+
+  private Step enter(double at, Fields fields) {
+    Step.Enter enter = new Step.Enter(at, cells.named(fields), nodes.all(fields, "nodes"));
+    roster.enter(enter.cell(), enter.nodes(), fields);
+    return enter;
+  }
+
+  private Step exit(double at, Fields fields) {
+    Step.Exit exit = new Step.Exit(at, cells.named(fields), nodes.all(fields, "nodes"));
+    roster.exit(exit.cell(), exit.nodes());
+    return exit;
+  }
+
+  private Step walk(double at, Fields fields) {
+    String node = nodes.one(fields, "node");
+    roster.requirePlace(node, fields, "node");
+    return new Step.Walk(at, node, FloorRoster.point(fields, "to"), fields.atLeast("for_s", 0));
   }
 
   private Step deafness(double at, Fields fields, boolean deaf) {

@@ -3,7 +3,9 @@ package harbor.lab.sim;
 import harbor.lab.air.Air;
 import harbor.lab.drive.Director;
 import harbor.lab.drive.Machine;
+import harbor.lab.json.BadFile;
 import harbor.lab.record.Line;
+import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.setup.Setup;
@@ -46,6 +48,9 @@ public final class Simulation {
   private final @Nullable Auditor auditor;
 
   private Simulation(Scenario scenario, boolean audited, Function<Agenda, Engine> engines) {
+    if (scenario.cells().stream().anyMatch(CellSpec::connects)) {
+      throw new BadFile("the lab cannot yet run a node on a floor of the mode 'both'");
+    }
     engine = engines.apply(agenda);
     auditor = audited ? new Auditor(agenda) : null;
     Notary notary = new CachingNotary();

@@ -34,6 +34,58 @@ class ScenarioTest {
        "expect": [{"check": "latency", "from": 5}]}
       """;
 
+  private static final String FLOORS =
+      """
+      {"name": "floors", "duration_s": 60, "rooms": [],
+       "nodes": [{"id": "p1", "role": "phone", "xy": [1, 2], "pocket": true}, {"id": "p2", "role": "phone"}],
+       "cells": [{"id": "a", "kind": "bluetooth", "mode": "both", "nodes": ["p1"], "range_m": 15, "fringe_m": 20,
+                  "channel_kbit": 1000, "link_kbit": 100, "rtt_ms": 2000, "loss": 0.1, "mtu": 100},
+                 {"id": "b", "kind": "bluetooth", "nodes": [], "mode":"both", "range_m": 9, "broadcast_kbit": 18,
+                  "channel_kbit": 1000, "link_kbit": 100, "rtt_ms": 2000, "loss": 0.1, "mtu": 100}],
+       "steps": [{"at": 1, "do": "walk", "node": "p1", "to": [5, 6], "for_s": 4},
+                 {"at": 2, "do": "unpocket", "nodes": ["p1"]},
+                 {"at": 3, "do": "exit", "cell": "a", "nodes": ["p1"]},
+                 {"at": 3, "do": "enter", "cell": "b", "nodes": ["p1"]}]}
+      """;
+
+  @Test
+  void floorsHavePlacesWalksAndPockets() {
+    Scenario scenario = Scenario.parse(FLOORS);
+
+    assertThat(scenario.cells().stream().map(CellSpec::floor))
+        .containsExactly(
+            new FloorSpec(15, 20, true, Double.POSITIVE_INFINITY), new FloorSpec(9, 9, true, 18));
+    assertThat(scenario.nodes().get(0).pocket()).isTrue();
+    assertThat(scenario.steps()).contains(new Step.Pocket(2, List.of("p1"), false));
+    assertThat(new Places(scenario).of("p1", 3.9)).isEqualTo(new Point(3, 4));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          "range_m": 15,  | ``                        | cells[0].fringe_m: only for a floor, which has a range_m
+          "range_m": 9,   | ``                        | cells[1].broadcast_kbit: only for a floor, which has a range_m
+          "range_m": 15, "fringe_m": 20, | ``         | cells[0].mode: 'both' is only for a floor, which has a range_m
+          "fringe_m": 20  | "fringe_m": 14            | cells[0].fringe_m: 14 is below 15.0
+          "fringe_m": 20  | "pairs": []               | cells[0].pairs: not on a floor, where distance decides
+          "bluetooth"     | "wifi"                    | cells[0].range_m: only for Bluetooth
+          "both"          | "unicast"                 | cells[0].mode: 'unicast' is none of broadcast, both
+          "mode":"both"   | "mode": "broadcast"       | cells[1].kind: its mode and mtu must be those of cell 'a'
+          "nodes": []     | "nodes": ["p2"]           | cells[1].nodes: 'p2' has no xy
+          "node": "p1"    | "node": "p2"              | steps[0].node: 'p2' has no xy
+          [5, 6]          | [5]                       | steps[0].to: expected [x, y]
+          "exit"          | "enter"                   | steps[3].nodes: 'p1' stands on the floor 'a' already
+          "exit"          | "tune", "range_m": 5      | steps[2].range_m: cannot be tuned
+          """)
+  void aFloorThatCannotBeHonouredIsAnError(String right, String wrong, String message) {
+    assertThatThrownBy(() -> Scenario.parse(FLOORS.replace(right, wrong)))
+        .isInstanceOf(BadFile.class)
+        .hasMessage(message);
+  }
+
   @Test
   void stepsComeInOrderWithWhatTheFileLeavesOutFilledIn() {
     Scenario scenario = Scenario.parse(TINY);

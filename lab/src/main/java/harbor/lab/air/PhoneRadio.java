@@ -1,0 +1,236 @@
+package harbor.lab.air;
+
+import harbor.lab.time.Agenda;
+import harbor.lab.time.Micros;
+import harbor.sync.frame.Traffic;
+import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real phone's Bluetooth, on a floor of the mode {@code both}, behind the interface that it has
+ * on a device. It broadcasts, advertises, scans and dials. A power cut makes it forget everything,
+ * so it must be started again. It throws if it is used against its contract.
+ */
+public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
+  private static final int CONNECTIONS_MAX = 7;
+  private static final double DIAL_FAILURE_CHANCE = 0.3;
+  private static final Load DIAL = Load.of(Traffic.UPKEEP, 200);
+  private static final long ADVERTISE_MILLIS_MIN = 100;
+  private static final long ADVERTISE_MILLIS_DEFAULT = 1_000;
+
+  private record Advertiser(PhoneRadio radio) implements Address {}
+
+  final Station station;
+  final Agenda agenda;
+  private final BroadcastRadio broadcasts;
+  private final SplittableRandom random;
+  private final Address address = new Advertiser(this);
+
+  /** Its connections, and the dials that have a place among them. */
+  private final List<ConnectionEnd> ends = new ArrayList<>();
+
+  /** Those that it has closed, while the far end has yet to learn of it. */
+  private final List<ConnectionEnd> closing = new ArrayList<>();
+
+  private @Nullable Listener listener;
+  private @Nullable Duty duty;
+  private byte @Nullable [] presence;
+  private long advertiseMillis = ADVERTISE_MILLIS_DEFAULT;
+  private boolean broadcasting;
+
+  // Each counts up to cancel what is on the agenda.
+  private int powerCuts;
+  private int advertisingRuns;
+
+  PhoneRadio(BroadcastRadio broadcasts, SplittableRandom random) {
+    this.station = broadcasts.station;
+    this.agenda = broadcasts.agenda;
+    this.broadcasts = broadcasts;
+    this.random = random;
+  }
+
+  /** The largest broadcast, and the largest write. */
+  public int mtu() {
+    return broadcasts.mtu();
+  }
+
+  /** How many connections are open. */
+  public int connections() {
+    return (int) ends.stream().filter(ConnectionEnd::isOpen).count();
+  }
+
+  @Override
+  public void start(Listener told) {
+    require(listener == null && station.isOn(), "a second start, or one without power");
+    listener = told;
+    tellAt(agenda.nowMicros(), it -> it.switchedOn(true));
+  }
+
+  @Override
+  public void advertise(byte[] bytes) {
+    require(bytes.length <= PRESENCE_MAX, "too long an advertisement");
+    if (listener == null) return;
+    if (presence == null) restartAdvertising();
+    presence = bytes.clone();
+  }
+
+  public void advertiseEvery(long millis) {
+    require(millis >= ADVERTISE_MILLIS_MIN, "too short an advertising interval");
+    if (listener == null || millis == advertiseMillis) return;
+    advertiseMillis = millis;
+    restartAdvertising();
+  }
+
+  /** Nobody can dial it any more. */
+  public void stopAdvertising() {
+    presence = null;
+  }
+
+  private void restartAdvertising() {
+    int run = ++advertisingRuns;
+    agenda.after(random.nextLong(advertiseMillis * Micros.MILLISECOND), () -> advertiseOnce(run));
+  }
+
+  private void advertiseOnce(int run) {
+    if (run != advertisingRuns || presence == null) return;
+    Seat seat = seat();
+    if (seat != null) ((Floor) seat.cell).advertise(seat, this, presence);
+    // The gaps vary, or one that missed a listener's window would miss it for ever.
+    long gapMicros = Math.round(advertiseMillis * Micros.MILLISECOND * random.nextDouble(0.9, 1.1));
+    agenda.after(gapMicros, () -> advertiseOnce(run));
+  }
+
+  @Override
+  public void scan(Duty wanted) {
+    if (listener != null) duty = wanted;
+  }
+
+  public void stopScanning() {
+    duty = null;
+  }
+
+  @Override
+  public void broadcast(byte[] frame) {
+    if (listener == null) return;
+    require(!broadcasting, "a broadcast before the last was done");
+    broadcasting = true;
+    broadcasts.send(Link.EVERYONE, frame);
+    tellAt(
+        broadcasts.readyMicros(),
+        it -> {
+          broadcasting = false;
+          it.broadcastDone();
+        });
+  }
+
+  @Override
+  public Connection dial(Address callee) {
+    ConnectionEnd end = new ConnectionEnd(this);
+    if (listener == null) return end;
+    if (ends.size() < CONNECTIONS_MAX) ends.add(end);
+    long micros = random.nextLong(Micros.SECOND, 4 * Micros.SECOND);
+    Seat seat = seat();
+    if (seat != null) {
+      broadcasts.meter(seat.cell, DIAL);
+      ((Floor) seat.cell).occupy(seat, DIAL);
+      micros += seat.cell.roundTripMicros();
+    }
+    tellAt(agenda.nowMicros() + micros, it -> answer(end, ((Advertiser) callee).radio));
+    return end;
+  }
+
+  private void answer(ConnectionEnd end, PhoneRadio callee) {
+    if (end.isClosed()) return;
+    boolean connects =
+        ends.contains(end)
+            && callee.presence != null
+            && callee.ends.size() < CONNECTIONS_MAX
+            && reaches(callee)
+            && random.nextDouble() >= DIAL_FAILURE_CHANCE;
+    if (!connects) {
+      end.lose();
+      return;
+    }
+    ConnectionEnd far = new ConnectionEnd(callee);
+    callee.ends.add(far);
+    ConnectionEnd.join(end, far);
+    tell(it -> it.opened(end));
+    callee.tell(it -> it.opened(far));
+  }
+
+  /** Whether a frame could pass between the two now, in either direction. */
+  boolean reaches(PhoneRadio other) {
+    Seat here = seat();
+    Seat there = other.seat();
+    return here != null
+        && there != null
+        && ((Floor) here.cell).joins(here, there)
+        && station.canHear(other.station)
+        && other.station.canHear(station);
+  }
+
+  /** Null while it is off, or on no floor. */
+  @Nullable Seat seat() {
+    List<Seat> seats = broadcasts.seats();
+    return seats.isEmpty() ? null : seats.get(0);
+  }
+
+  boolean isStarted() {
+    return listener != null;
+  }
+
+  /** Null while it does not scan. */
+  @Nullable Duty duty() {
+    return duty;
+  }
+
+  void sighted(PhoneRadio advertiser, byte[] bytes, int signalDbm) {
+    if (listener != null) listener.sighted(advertiser.address, bytes, signalDbm);
+  }
+
+  void tell(Consumer<Listener> news) {
+    if (listener != null) news.accept(listener);
+  }
+
+  /** Unless the power fails first. */
+  void tellAt(long micros, Consumer<Listener> news) {
+    int cuts = powerCuts;
+    agenda.at(
+        micros,
+        () -> {
+          if (cuts == powerCuts) tell(news);
+        });
+  }
+
+  void release(ConnectionEnd end) {
+    ends.remove(end);
+    closing.add(end);
+    closing.removeIf(ConnectionEnd::isOver);
+  }
+
+  void superviseConnections() {
+    for (ConnectionEnd end : ends) end.superviseBothEnds();
+    for (ConnectionEnd end : closing) end.superviseBothEnds();
+  }
+
+  void switchOff() {
+    powerCuts++;
+    listener = null;
+    duty = null;
+    presence = null;
+    advertiseMillis = ADVERTISE_MILLIS_DEFAULT;
+    broadcasting = false;
+    for (ConnectionEnd end : ends) end.losePower();
+    for (ConnectionEnd end : closing) end.losePower();
+    ends.clear();
+    closing.clear();
+  }
+
+  static void require(boolean condition, String otherwise) {
+    if (!condition) throw new IllegalStateException(otherwise);
+  }
+}
