@@ -1,6 +1,7 @@
 package harbor.cli;
 
 import harbor.lab.fuzz.Campaign;
+import harbor.lab.fuzz.Extra;
 import harbor.lab.fuzz.Trial;
 import harbor.lab.scenario.Scenario;
 import java.io.IOException;
@@ -8,7 +9,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,6 +43,14 @@ final class LabFuzzCommand implements Callable<Integer> {
       description = "Try this file instead, such as a failure that was cut down.")
   @Nullable Path file;
 
+  @Option(
+      names = "--with",
+      split = ",",
+      paramLabel = "EXTRA",
+      description =
+          "Draw these too: floors, connections, walkers, pockets, frame_sizes, filtered_wifi, overload.")
+  Set<Extra> extras = EnumSet.noneOf(Extra.class);
+
   @Option(names = "--threads", paramLabel = "N", description = "By default one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -61,7 +72,7 @@ final class LabFuzzCommand implements Callable<Integer> {
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     if (last < first || threads < 1) throw new Failure("that leaves nothing to run");
-    Campaign.run(first, last, threads, this::report);
+    Campaign.run(first, last, extras, threads, this::report);
     out().println(failed + " of " + (last - first + 1) + " seeds failed");
     return failed == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }

@@ -1,8 +1,12 @@
 package harbor.lab.fuzz;
 
+import static java.util.stream.Collectors.joining;
+
+import harbor.lab.json.Fields;
 import harbor.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,9 +15,10 @@ import java.util.function.Consumer;
 /** Tries a range of seeds, side by side. */
 public final class Campaign {
   /** A seed whose scenario, given as the text of its file, went wrong. */
-  public record Failure(long seed, String scenario, List<String> findings) {
+  public record Failure(long seed, Set<Extra> extras, String scenario, List<String> findings) {
     public String replay() {
-      return "./harbor lab fuzz --seeds " + seed;
+      String with = extras.stream().sorted().map(Fields::nameOf).collect(joining(","));
+      return "./harbor lab fuzz --seeds " + seed + (extras.isEmpty() ? "" : " --with " + with);
     }
   }
 
@@ -22,7 +27,8 @@ public final class Campaign {
   /**
    * @param failures is told of each, in the order of the seeds and on the caller's thread
    */
-  public static void run(long firstSeed, long lastSeed, int threads, Consumer<Failure> failures) {
+  public static void run(
+      long firstSeed, long lastSeed, Set<Extra> extras, int threads, Consumer<Failure> failures) {
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     try {
       List<CompletableFuture<List<String>>> trials = new ArrayList<>();
@@ -30,13 +36,13 @@ public final class Campaign {
         long seed = next;
         trials.add(
             CompletableFuture.supplyAsync(
-                () -> Trial.findings(Scenario.parse(Generator.scenario(seed))), pool));
+                () -> Trial.findings(Scenario.parse(Generator.scenario(seed, extras))), pool));
       }
       long seed = firstSeed;
       for (CompletableFuture<List<String>> trial : trials) {
         List<String> findings = trial.join();
         if (!findings.isEmpty())
-          failures.accept(new Failure(seed, Generator.scenario(seed), findings));
+          failures.accept(new Failure(seed, extras, Generator.scenario(seed, extras), findings));
         seed++;
       }
     } finally {

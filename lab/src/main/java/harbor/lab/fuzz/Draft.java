@@ -23,6 +23,11 @@ final class Draft {
     nodes.add(with(with("id", id), fields));
   }
 
+  /** Gives a node further keys. */
+  void mark(String id, Object... fields) {
+    for (ObjectNode node : nodes) if (node.get("id").asText().equals(id)) with(node, fields);
+  }
+
   /** The result takes further keys. */
   ObjectNode cell(String id, Object... fields) {
     ObjectNode cell = with(with("id", id), fields);
@@ -50,7 +55,9 @@ final class Draft {
   void postpone(String node, Predicate<String> deeds, double from, double to) {
     for (ObjectNode step : steps) {
       boolean meant =
-          node.equals(step.path("node").asText()) && deeds.test(step.get("do").asText());
+          step.has("room")
+              && node.equals(step.path("node").asText())
+              && deeds.test(step.get("do").asText());
       if (meant && from <= timeOf(step) && timeOf(step) < to) {
         step.put("at", Dice.rounded(to + timeOf(step) / 10));
       }

@@ -2,6 +2,7 @@ package harbor.lab.fuzz;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Makes a scenario from a seed: a storm of talk and faults, then healing, time to settle, and a
@@ -16,15 +17,25 @@ public final class Generator {
 
   /** The text of its file. */
   public static String scenario(long seed) {
+    return scenario(seed, Set.of());
+  }
+
+  public static String scenario(long seed, Set<Extra> extras) {
     Dice dice = new Dice(seed);
     Draft draft = new Draft();
     double stormSeconds = dice.count(40, 240);
-    Guests guests = new Guests(dice, draft);
-    Layout layout = new Layout(dice, draft, guests);
+    Guests guests = new Guests(dice, draft, extras.stream().anyMatch(Extra::needsAFloor) ? 40 : 20);
+    Layout layout = new Layout(dice, draft, guests, extras);
     Talk talk = new Talk(dice, draft, guests);
     Villains villains = new Villains(dice, draft, guests, talk);
     talk.fill(stormSeconds, villains.nodes);
-    new Weather(dice, draft, guests, layout, stormSeconds).brew();
+    Weather weather = new Weather(dice, draft, guests, layout, stormSeconds);
+    weather.brew();
+    if (extras.contains(Extra.OVERLOAD)) weather.overload(talk);
+    if (layout.floor != null) {
+      if (extras.contains(Extra.WALKERS)) layout.floor.stroll(stormSeconds);
+      if (extras.contains(Extra.POCKETS)) layout.floor.pocket(guests.phones(), stormSeconds);
+    }
     Mishaps mishaps = new Mishaps(dice, draft, guests, talk, stormSeconds);
     mishaps.strike(villains.nodes);
     List<String> survivors = new ArrayList<>(mishaps.survivors);

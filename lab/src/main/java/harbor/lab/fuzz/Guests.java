@@ -22,10 +22,10 @@ final class Guests {
 
   final boolean hasWrongClocks;
 
-  Guests(Dice dice, Draft draft) {
+  Guests(Dice dice, Draft draft, int phonesMax) {
     double wrongClocks = dice.oneOf(List.of(0.0, 0.0, 0.2, 1.0));
     hasWrongClocks = wrongClocks > 0;
-    int phones = (int) dice.scale(2, 21);
+    int phones = (int) dice.scale(2, phonesMax + 1);
     for (int i = 1; i <= phones; i++) all.add("p" + i);
     for (int i = dice.count(-2, 2); i > 0; i--) fresh.add("n" + i);
     all.addAll(fresh);
@@ -48,6 +48,10 @@ final class Guests {
   /** All but the home server. */
   List<String> onSite() {
     return all.stream().filter(node -> !node.equals(HOME)).toList();
+  }
+
+  List<String> phones() {
+    return all.stream().filter(node -> roleOf(node).equals("phone")).toList();
   }
 
   /** Those who were there for the set-up. */

@@ -43,6 +43,11 @@ final class Talk {
     for (int i = dice.count(-3, 6); i > 0; i--) moderate(dice.between(0, endSeconds));
   }
 
+  /** Hundreds of messages, all within the span. */
+  void rush(double from, double to) {
+    for (int i = dice.count(100, 400); i > 0; i--) chatter(dice.between(from, to));
+  }
+
   /** The node posts in one of its rooms, if it has any. */
   void post(double at, String node, Object... more) {
     List<Room> own = roomsOf(node);

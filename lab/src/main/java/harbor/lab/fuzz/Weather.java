@@ -26,6 +26,18 @@ final class Weather {
     for (int i = dice.count(0, 8); i > 0; i--) dice.oneOf(kinds).run();
   }
 
+  /** Everyone talks at once, while every channel is narrow. */
+  void overload(Talk talk) {
+    double from = dice.between(0, endSeconds / 2);
+    double to = from + dice.between(5, endSeconds / 2);
+    talk.rush(from, to);
+    for (Area area : layout.areas) {
+      if (!area.isRadio()) continue;
+      draft.step(from, "tune", "cell", area.id(), "channel_kbit", dice.scale(5, 100));
+      draft.step(to, "tune", "cell", area.id(), "channel_kbit", area.channelKbit());
+    }
+  }
+
   private void split() {
     Area area = dice.oneOf(layout.areas);
     double from = moment();

@@ -38,6 +38,9 @@ public final class Simulation {
   /** Fewer take under a minute on one thread, where no effect need lag. */
   private static final int PARALLEL_FROM_NODES = 600;
 
+  /** On a floor each node hears many relays, and so does several times the work. */
+  private static final int PARALLEL_FROM_NODES_ON_FLOORS = 200;
+
   private final Agenda agenda = new Agenda(-WARM_UP_MICROS);
   private final Engine engine;
   private final MemoryStore prepared = new MemoryStore();
@@ -68,7 +71,10 @@ public final class Simulation {
    */
   public static void run(Scenario scenario, Consumer<Line> lines, DoubleConsumer progress) {
     int cores = Runtime.getRuntime().availableProcessors();
-    boolean large = scenario.nodes().size() >= PARALLEL_FROM_NODES;
+    boolean large =
+        scenario.nodes().size() >= PARALLEL_FROM_NODES
+            || scenario.nodes().stream().filter(node -> node.place() != null).count()
+                >= PARALLEL_FROM_NODES_ON_FLOORS;
     run(
         scenario,
         lines,

@@ -44,6 +44,12 @@ class RefereeAgreementTest {
     assertAgreesOn(Scrambler.story(seed));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onFloorsWithWalkers(long seed) throws Exception {
+    assertAgreesOn(Scrambler.storyOnAFloor(seed));
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("scrambles", 100));
   }

@@ -42,6 +42,22 @@ final class Scrambler {
     return scrambler.story;
   }
 
+  static Story storyOnAFloor(long seed) {
+    Scrambler scrambler = new Scrambler(seed);
+    Random random = scrambler.random;
+    int lengthMetres = 10 + random.nextInt(70);
+    scrambler.story.onAFloor(node -> random.nextInt(lengthMetres));
+    for (int left = random.nextInt(10); left > 0; left--) {
+      scrambler.story.walk(
+          random.nextInt(100) / 4.0,
+          scrambler.any(NODES),
+          random.nextInt(lengthMetres),
+          0.5 + random.nextInt(20));
+      if (random.nextBoolean()) scrambler.alter();
+    }
+    return scrambler.story;
+  }
+
   private void alter() {
     double t = random.nextInt(100) / 2.0;
     String node = any(NODES);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +187,26 @@ public final class Story {
     return change(
         Line.Refused.class,
         it -> new Line.Refused(it.t(), it.node(), moved.apply(it.step()), it.why()));
+  }
+
+  /**
+   * Makes the hall a floor with a range of 15 m and a fringe to 20 m, and takes the Wi-Fi away.
+   *
+   * @param metres where each node stands on a line
+   */
+  Story onAFloor(ToDoubleFunction<String> metres) {
+    for (JsonNode node : scenario.get("nodes")) {
+      ((ObjectNode) node).putArray("xy").add(metres.applyAsDouble(node.get("id").asText())).add(0);
+    }
+    ((ObjectNode) scenario.at("/cells/0")).put("range_m", 15).put("fringe_m", 20);
+    ((ObjectNode) scenario.at("/cells/1")).put("kind", "internet").putArray("nodes");
+    ((ObjectNode) scenario.at("/expect/1")).put("copies", 2);
+    return this;
+  }
+
+  Story walk(double at, String node, double toMetres, double seconds) {
+    return step(
+        Map.of("at", at, "do", "walk", "node", node, "to", List.of(toMetres, 0), "for_s", seconds));
   }
 
   Story fault(double at, String kind, String node) {

@@ -9,12 +9,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class FuzzTest {
@@ -27,7 +30,11 @@ class FuzzTest {
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     Campaign.run(
-        1, SEEDS, threads, failure -> failures.add(failure.replay() + ": " + failure.findings()));
+        1,
+        SEEDS,
+        Set.of(),
+        threads,
+        failure -> failures.add(failure.replay() + ": " + failure.findings()));
 
     assertThat(failures).isEmpty();
   }
@@ -48,6 +55,39 @@ class FuzzTest {
   @Test
   void aSeedAlwaysGivesTheSameScenario() {
     assertThat(Generator.scenario(7)).isEqualTo(Generator.scenario(7));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FLOORS        | "fringe_m"
+          CONNECTIONS   | "mode":"both"
+          WALKERS       | "do":"walk"
+          POCKETS       | "do":"unpocket"
+          FRAME_SIZES   | "mtu":1\\d\\d,
+          OVERLOAD      | "do":"tune","cell":"\\w+","channel_kbit"
+          """)
+  void anExtraIsDrawnOnlyWhenItIsAskedFor(Extra extra, String sign) {
+    assertThat(twentyScenarios(Set.of(extra))).containsPattern(sign);
+    assertThat(twentyScenarios(EnumSet.allOf(Extra.class))).containsPattern(sign);
+    assertThat(twentyScenarios(Set.of())).doesNotContainPattern(sign);
+  }
+
+  @Test
+  void filteredWifiHasNoMulticast() {
+    assertThat(twentyScenarios(Set.of(Extra.FILTERED_WIFI)))
+        .contains("\"wifi\",\"mode\":\"unicast\"")
+        .doesNotContain("\"wifi\",\"mode\":\"broadcast\"");
+  }
+
+  /** Each is parsed, so each is valid. */
+  private static String twentyScenarios(Set<Extra> extras) {
+    List<String> files =
+        LongStream.rangeClosed(1, 20).mapToObj(seed -> Generator.scenario(seed, extras)).toList();
+    files.forEach(Scenario::parse);
+    return String.join("", files);
   }
 
   @Test

@@ -7,17 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.lab.check.Checker;
+import harbor.lab.fuzz.Extra;
 import harbor.lab.fuzz.Generator;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.time.Agenda;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ParallelEngineTest {
@@ -37,6 +40,24 @@ class ParallelEngineTest {
     List<Line> shared = record(scenario, onThreads(4));
 
     assertThat(Checker.judge(scenario, shared).brokenLines()).isEmpty();
+    assertThat(shared.subList(0, shared.size() - 1)).isEqualTo(alone.subList(0, alone.size() - 1));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FLOORS"})
+  void theRecordOfAFloorIsTheSameOnAnyNumberOfThreads(Extra radio) {
+    Set<Extra> extras = Set.of(radio, Extra.WALKERS, Extra.POCKETS);
+    Scenario scenario =
+        LongStream.iterate(1, seed -> seed + 1)
+            .mapToObj(seed -> Scenario.parse(Generator.scenario(seed, extras)))
+            .filter(drawn -> drawn.nodes().size() >= 25)
+            .findFirst()
+            .orElseThrow();
+
+    List<Line> alone = record(scenario, onThreads(1));
+    List<Line> shared = record(scenario, onThreads(4));
+
+    assertThat(alone).anyMatch(line -> line instanceof Line.Air air && air.cell().equals("floor"));
     assertThat(shared.subList(0, shared.size() - 1)).isEqualTo(alone.subList(0, alone.size() - 1));
   }
 
