@@ -20,6 +20,7 @@ import harbor.sync.custody.Receipted;
 import harbor.sync.held.Holdings;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
+import harbor.sync.link.Power;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class Replica {
     archive = new Archive(device.venue(), store, notary);
     Holdings holdings = new StoredHoldings(store.events(), archive::history);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
+    sync.setPower(usualPower(device));
     recovery = new Recovery(store, clock);
     readiness = new Readiness(sync, device.id(), clock, recovery);
     deliveries = new Deliveries(archive, isHome(device));
@@ -96,6 +98,16 @@ public final class Replica {
 
   public void attach(Link link) {
     sync().attach(link);
+  }
+
+  /** What a node is taken to run on, until it is told otherwise. */
+  public static Power usualPower(Device device) {
+    Role role = device.enrolment().badge().role();
+    return role == Role.HOME || role == Role.GATEWAY ? Power.MAINS : Power.SCREEN_ON;
+  }
+
+  public void setPower(Power power) {
+    sync().setPower(power);
   }
 
   public void listen(Listener listener) {

@@ -19,6 +19,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
+import harbor.sync.link.Power;
 import harbor.sync.relay.Bridge;
 import harbor.sync.time.Timers;
 import harbor.sync.tour.Guide;
@@ -310,6 +311,10 @@ public final class Sync {
 
   public void hasLeft(EventId id) {
     claimant.remove(id);
+  }
+
+  public void setPower(Power power) {
+    local.power = power;
   }
 
   public void setCanStore(boolean canStore) {

@@ -60,7 +60,7 @@ final class AndroidRadio implements Radio {
   }
 
   @Override
-  public void advertise(byte[] presence) {
+  public void advertise(byte[] presence, int intervalMillis) {
     ifOn(radio -> radio.advertise(presence));
   }
 

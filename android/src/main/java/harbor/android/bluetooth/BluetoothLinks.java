@@ -5,6 +5,7 @@ import android.os.Handler;
 import android.os.HandlerThread;
 import harbor.node.Clock;
 import harbor.node.link.bluetooth.Bluetooth;
+import harbor.sync.link.Power;
 import harbor.web.assembly.Assembly;
 import java.security.SecureRandom;
 
@@ -38,7 +39,7 @@ public final class BluetoothLinks implements AutoCloseable {
   public void review(boolean batteryLow) {
     handler.post(
         () -> {
-          bluetooth.batteryLow(batteryLow);
+          bluetooth.setPower(batteryLow ? Power.BATTERY_LOW : Power.SCREEN_ON);
           radio.look();
         });
   }

@@ -41,10 +41,12 @@ final class Scan {
 
   void at(Duty wanted) {
     duty = wanted;
-    restart();
+    if (wanted != Duty.OFF) restart();
+    else lifetime.release(running);
   }
 
   private void restart() {
+    if (duty == Duty.OFF) return;
     startIsDue = resting;
     if (resting) return;
     resting = true;
@@ -70,7 +72,7 @@ final class Scan {
   private ScanSettings settings() {
     int mode =
         switch (duty) {
-          case LOW -> ScanSettings.SCAN_MODE_LOW_POWER;
+          case OFF, LOW -> ScanSettings.SCAN_MODE_LOW_POWER;
           case MEDIUM -> ScanSettings.SCAN_MODE_BALANCED;
           case FULL -> ScanSettings.SCAN_MODE_LOW_LATENCY;
         };

@@ -13,7 +13,7 @@ public class AdvertisingTest extends TwoRadios {
   @Test
   public void theLatestPresenceIsShownWithoutANewSet() {
     start();
-    for (int size = 1; size <= Radio.PRESENCE_MAX; size++) ana.radio.advertise(noise(size));
+    for (int size = 1; size <= Radio.PRESENCE_MAX; size++) ana.radio.advertise(noise(size), 250);
     air.pass(500);
     assertThat(ben.presences).last().isEqualTo(noise(Radio.PRESENCE_MAX));
     assertThat(ana.chip.setsStarted()).isEqualTo(1);
@@ -23,7 +23,7 @@ public class AdvertisingTest extends TwoRadios {
   public void aSetThatWasSilencedComesBackWithTheNextPresence() {
     start();
     ana.chip.silenceAdvertising();
-    ana.radio.advertise(noise(5));
+    ana.radio.advertise(noise(5), 250);
     air.pass(500);
     assertThat(ben.presences).last().isEqualTo(noise(5));
   }
@@ -32,8 +32,8 @@ public class AdvertisingTest extends TwoRadios {
   public void aReportThatNeverComesDoesNotFreezeThePresence() {
     start();
     ana.chip.reportsAdvertisingData = false;
-    ana.radio.advertise(noise(5));
-    ana.radio.advertise(noise(6));
+    ana.radio.advertise(noise(5), 250);
+    ana.radio.advertise(noise(6), 250);
     air.pass(11_000);
     assertThat(ben.presences).last().isEqualTo(noise(6));
   }

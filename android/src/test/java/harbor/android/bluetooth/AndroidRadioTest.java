@@ -55,7 +55,7 @@ public class AndroidRadioTest extends TwoRadios {
     connection.write(noise(10));
     connection.close();
     ana.dial().close();
-    ana.radio.advertise(noise(10));
+    ana.radio.advertise(noise(10), 250);
     air.pass(20_000);
     assertThat(ana.news).isEmpty();
     assertThat(ana.chip.held()).isEmpty();
@@ -76,7 +76,7 @@ public class AndroidRadioTest extends TwoRadios {
     start();
     connect();
     ana.chip.forbids = true;
-    ana.radio.advertise(noise(5));
+    ana.radio.advertise(noise(5), 250);
     air.pass(60_000);
     assertThat(ana.news).containsOnlyOnce("on").last().isEqualTo("off");
     assertThat(ana.chip.held()).doesNotContain("socket", "server socket", "GATT server");

@@ -50,7 +50,7 @@ final class Station implements Radio.Listener {
   @Override
   public void switchedOn(boolean broadcasts) {
     news.add(broadcasts ? "on, broadcasts" : "on");
-    radio.advertise(new byte[Radio.PRESENCE_MAX]);
+    radio.advertise(new byte[Radio.PRESENCE_MAX], 250);
     radio.scan(Radio.Duty.FULL);
   }
 

@@ -44,6 +44,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void seekPeers(int count) {
+    outbox.execute(() -> link.seekPeers(count));
+  }
+
+  @Override
   public void hangUp(long peer) {
     outbox.execute(() -> link.hangUp(peer));
   }

@@ -122,7 +122,10 @@ final class Crowd {
     return seconds;
   }
 
-  /** The largest mesh, judged by the connections that really carry. */
+  /**
+   * The largest mesh, judged by the connections that really carry and the broadcasts that are
+   * heard.
+   */
   Set<ModelRadio> mesh() {
     Set<ModelRadio> largest = Set.of();
     for (Phone phone : present()) {
@@ -162,6 +165,7 @@ final class Crowd {
   private static void explore(ModelRadio radio, Set<ModelRadio> found) {
     if (!found.add(radio)) return;
     for (ModelRadio.End end : radio.ends) if (end.carries()) explore(end.peer(), found);
+    for (ModelRadio other : radio.broadcastPartners()) explore(other, found);
   }
 
   private void watch(Phone phone) {

@@ -3,6 +3,7 @@ package harbor.lab.bluetooth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.sync.link.Power;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.parallel.Execution;
@@ -99,7 +100,7 @@ class CrowdTest {
   @MethodSource("seeds")
   void newcomersGetIntoAFullCrowd(long seed) {
     Crowd crowd = new Crowd(seed, 0);
-    crowd.phones.forEach(each -> each.bluetooth.batteryLow(true));
+    crowd.phones.forEach(each -> each.bluetooth.setPower(Power.BATTERY_LOW));
     List<Phone> seven = crowd.phones.subList(0, 7);
     seven.forEach(each -> sitDown(crowd, each));
     for (int i = 0; i < seven.size(); i++)

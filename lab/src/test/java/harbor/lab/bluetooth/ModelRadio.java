@@ -76,6 +76,16 @@ final class ModelRadio implements Radio {
     open(end, other);
   }
 
+  /** Those with whom it can talk by broadcast alone, since both listen all the time. */
+  List<ModelRadio> broadcastPartners() {
+    if (!hearsAllBroadcasts()) return List.of();
+    return ether.radios.stream().filter(it -> it.hearsAllBroadcasts() && reaches(it)).toList();
+  }
+
+  private boolean hearsAllBroadcasts() {
+    return broadcasts && duty == Duty.FULL && !deaf;
+  }
+
   boolean reaches(ModelRadio other) {
     return on && other.on && !other.equals(this) && metresTo(other) < Ether.RANGE_METRES;
   }
@@ -86,7 +96,7 @@ final class ModelRadio implements Radio {
   }
 
   @Override
-  public void advertise(byte[] presence) {
+  public void advertise(byte[] presence, int intervalMillis) {
     require(presence.length <= PRESENCE_MAX, "too long a presence");
     this.presence = presence;
   }
@@ -142,7 +152,7 @@ final class ModelRadio implements Radio {
   }
 
   private boolean isListening() {
-    if (deaf || duty == null) return false;
+    if (deaf || duty == null || duty == Duty.OFF) return false;
     return windows % (duty == Duty.FULL ? 1 : duty == Duty.MEDIUM ? 4 : 10) == 0;
   }
 

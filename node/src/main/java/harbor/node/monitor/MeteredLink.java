@@ -59,6 +59,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public void seekPeers(int count) {
+    link.seekPeers(count);
+  }
+
+  @Override
   public void hangUp(long peer) {
     link.hangUp(peer);
   }

@@ -4,6 +4,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Frame;
+import harbor.sync.link.Power;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,8 @@ public final class Local {
 
   /** It is new, or has lost its disk. */
   public final boolean startedEmpty;
+
+  public Power power = Power.SCREEN_ON;
 
   private boolean canStore = true;
 

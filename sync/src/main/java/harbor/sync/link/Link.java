@@ -43,6 +43,12 @@ public interface Link {
    */
   default void dial() {}
 
+  /**
+   * Asks a Bluetooth radio to keep at least so many connections, until it is told otherwise. Left
+   * alone, it keeps none where broadcasts will do.
+   */
+  default void seekPeers(int count) {}
+
   /** Closes a stream that has gone silent. Its peer need not be reported as gone. */
   default void hangUp(long peer) {}
 }

@@ -4,6 +4,7 @@ import harbor.node.Clock;
 import harbor.node.link.Inbox;
 import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
+import harbor.sync.link.Power;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Bluetooth {
   public static final long TICK_MILLIS = 250;
 
+  /** With its screen on, a radio that has only connections can afford spare ones. */
+  private static final int PEERS_WITHOUT_BROADCAST = 3;
+
   /** All that ends when the radio goes off. */
   private record On(
       Neighbourhood neighbourhood, ScanDuty duty, Broadcaster broadcaster, boolean broadcasts) {}
@@ -32,7 +36,8 @@ public final class Bluetooth {
   private final Link unicast = new BluetoothLink(Link.Mode.UNICAST);
   private final Link broadcast = new BluetoothLink(Link.Mode.BROADCAST);
   private @Nullable On on;
-  private boolean batteryLow;
+  private Power power = Power.SCREEN_ON;
+  private int peersSought;
   private long peersNumbered;
   private volatile int neighbours;
 
@@ -58,13 +63,14 @@ public final class Bluetooth {
   /** Call this every {@link #TICK_MILLIS}. */
   public void tick() {
     if (on == null) return;
-    on.neighbourhood.tick(now());
-    on.duty.tick(on.neighbourhood.size() == 0, isBroadcasting(), batteryLow, now());
+    int peersMin = power.listens() && !on.broadcasts ? PEERS_WITHOUT_BROADCAST : 0;
+    on.neighbourhood.tick(on.broadcasts && power.listens(), Math.max(peersMin, peersSought), now());
+    on.duty.tick(on.neighbourhood, power, now());
     on.broadcaster.tick(now());
   }
 
-  public void batteryLow(boolean low) {
-    batteryLow = low;
+  public void setPower(Power power) {
+    this.power = power;
   }
 
   /** How many phones are connected. */
@@ -72,9 +78,8 @@ public final class Bluetooth {
     return neighbours;
   }
 
-  /** A phone that scans little would miss most frames, and have the crowd repeat them for it. */
   private boolean isBroadcasting() {
-    return on != null && on.broadcasts && !batteryLow;
+    return on != null && on.broadcasts && power != Power.BATTERY_LOW;
   }
 
   private void ifOn(Consumer<On> action) {
@@ -104,12 +109,17 @@ public final class Bluetooth {
 
     @Override
     public int mtu() {
-      return mode == Mode.UNICAST ? Framer.FRAME_MAX : Radio.BROADCAST_MAX;
+      return mode == Mode.UNICAST ? Framer.FRAME_MAX : radio.broadcastMax();
     }
 
     @Override
     public void send(long peer, byte[] frame) {
       radioThread.execute(() -> ifOn(it -> transmit(it, peer, frame)));
+    }
+
+    @Override
+    public void seekPeers(int count) {
+      if (mode == Mode.UNICAST) radioThread.execute(() -> peersSought = count);
     }
 
     private void transmit(On it, long peer, byte[] frame) {
@@ -163,7 +173,7 @@ public final class Bluetooth {
 
     @Override
     public void overheard(byte[] frame) {
-      if (isBroadcasting() && frame.length <= Radio.BROADCAST_MAX)
+      if (isBroadcasting() && frame.length <= radio.broadcastMax())
         inbox.heard(broadcast, Link.EVERYONE, frame);
     }
 

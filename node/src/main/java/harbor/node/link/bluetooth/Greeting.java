@@ -6,20 +6,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Opens a connection, and is repeated as a sign of life.
  *
- * @param beat the latest that the sender has heard of its mesh's leader
- * @param leansOnYou whether that came first over this connection
+ * @param leansOnYou whether the sender's latest beat came first over this connection
+ * @param wanted whether the sender has any use for the connection. If neither end has, it is closed
  */
-record Greeting(Presence presence, int beat, boolean leansOnYou) {
-  static final int BYTES = Presence.BYTES + 5;
+record Greeting(Presence presence, boolean leansOnYou, boolean wanted) {
+  static final int BYTES = Presence.BYTES + 1;
+
+  private static final int LEANS = 1;
+  private static final int WANTED = 2;
 
   static @Nullable Greeting decode(int tag, byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     Presence presence = Presence.read(tag, in);
-    return presence == null ? null : new Greeting(presence, in.getInt(), in.get() != 0);
+    if (presence == null) return null;
+    int bits = in.get();
+    return new Greeting(presence, (bits & LEANS) != 0, (bits & WANTED) != 0);
   }
 
   byte[] encode(int tag) {
-    ByteBuffer out = ByteBuffer.allocate(BYTES).put(presence.encode(tag));
-    return out.putInt(beat).put((byte) (leansOnYou ? 1 : 0)).array();
+    int bits = (leansOnYou ? LEANS : 0) | (wanted ? WANTED : 0);
+    return ByteBuffer.allocate(BYTES).put(presence.encode(tag)).put((byte) bits).array();
   }
 }

@@ -1,8 +1,10 @@
 package harbor.node.link.bluetooth;
 
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A note on each of the last few phones. Strangers can make up any number of them. */
@@ -22,6 +24,11 @@ final class Latest<V> {
 
   @Nullable V get(int phone) {
     return notes.get(phone);
+  }
+
+  void removeOldestWhile(Predicate<V> isOld) {
+    Iterator<V> oldestFirst = notes.values().iterator();
+    while (oldestFirst.hasNext() && isOld.test(oldestFirst.next())) oldestFirst.remove();
   }
 
   Collection<V> values() {

@@ -9,13 +9,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses whom to dial and whom to give up. Every new connection costs routes and a reconciliation,
- * so there are three reasons only to dial: too few neighbours, a phone of another mesh in sight,
- * and a rare turn. Among equals the choice is random, which keeps paths short. See
- * journal/bluetooth-neighbours.md.
+ * Chooses whom to dial and whom to give up. Listeners (see {@link Presence}) reach one another by
+ * broadcast, and need no connection. Any other phone needs one that leads to a listener, or several
+ * where there is no listener. Every new connection costs sync a reconciliation, so there are few
+ * reasons to dial: too few neighbours, a phone of another mesh in sight, and a rare turn. Among
+ * equals the choice is random, which keeps paths short. See journal/bluetooth-neighbours.md.
  */
 final class Matchmaker {
-  /** A phone dials until it has so many. Others dial it too. */
+  /** A phone that is far from any listener dials until it has so many. Others dial it too. */
   private static final int NEIGHBOURS_WANTED = 4;
 
   /** One less than a radio holds, so that a newcomer can always connect. */
@@ -31,6 +32,9 @@ final class Matchmaker {
   private static final long SHUN_MILLIS = 30_000;
   private static final long PAUSE_MAX_MILLIS = 16_000;
   private static final int WEAK_DBM = -88;
+
+  /** A phone two hops from a listener dials one that has room about once in this time. */
+  private static final long SHORTCUT_MEAN_MILLIS = 10_000;
 
   /** The oldest neighbours are never given up, so callers cannot take over a phone. */
   private static final int ELDERS = 2;
@@ -49,6 +53,18 @@ final class Matchmaker {
     sightings.put(sighting.presence().phone(), sighting);
   }
 
+  void forgetOld(long nowMillis) {
+    sightings.removeOldestWhile(each -> nowMillis - each.atMillis() >= SIGHTING_LASTS_MILLIS);
+  }
+
+  int inSight() {
+    return sightings.values().size();
+  }
+
+  static int neighboursWanted(Presence self, int sought) {
+    return Math.max(sought, self.hops() == Presence.FAR ? NEIGHBOURS_WANTED : 0);
+  }
+
   void dialSucceeded() {
     pauseMillis = 0;
   }
@@ -65,18 +81,27 @@ final class Matchmaker {
   }
 
   /** Asked once a tick while no dial is under way. */
-  @Nullable Sighting whomToDial(Presence self, List<Channel> neighbours, long nowMillis) {
+  @Nullable Sighting whomToDial(
+      Presence self, int sought, List<Channel> neighbours, long nowMillis) {
     if (nowMillis < pausedUntilMillis) return null;
-    sightings.values().removeIf(each -> nowMillis - each.atMillis() >= SIGHTING_LASTS_MILLIS);
+    boolean isShort = neighbours.size() < neighboursWanted(self, sought);
+    if (isShort && neighbours.isEmpty()) return best(others(neighbours), nowMillis);
+    int foreign = 0;
+    for (Sighting each : sightings.values()) if (isForeign(each.presence(), self)) foreign++;
+    if (foreign > 0 && happens((1L + inSight() - foreign) * MERGE_MEAN_MILLIS))
+      return best(those(others(neighbours), each -> isForeign(each.presence(), self)), nowMillis);
+    Predicate<Sighting> welcome = each -> !isShunned(each, nowMillis);
+    if (isShort || (self.hops() == Presence.FAR && happens(TURN_MEAN_MILLIS)))
+      return best(those(others(neighbours), welcome), nowMillis);
+    if (self.hops() < 2 || !happens(SHORTCUT_MEAN_MILLIS)) return null;
+    Predicate<Sighting> shortcut = each -> each.presence().isListener() && hasRoom(each);
+    return best(those(others(neighbours), welcome.and(shortcut)), nowMillis);
+  }
+
+  private List<Sighting> others(List<Channel> neighbours) {
     List<Sighting> others = new ArrayList<>(sightings.values());
     for (Channel each : neighbours) others.removeIf(it -> it.presence().phone() == each.phone());
-    if (neighbours.isEmpty()) return best(others, nowMillis);
-    int inSight = others.size() + neighbours.size();
-    List<Sighting> foreign = those(others, each -> isForeign(each.presence(), self));
-    long ours = 1L + inSight - foreign.size();
-    if (!foreign.isEmpty() && happens(ours * MERGE_MEAN_MILLIS)) return best(foreign, nowMillis);
-    if (neighbours.size() >= NEIGHBOURS_WANTED && !happens(TURN_MEAN_MILLIS)) return null;
-    return best(those(others, each -> !isShunned(each, nowMillis)), nowMillis);
+    return others;
   }
 
   /**
@@ -89,18 +114,30 @@ final class Matchmaker {
     Comparator<Channel> bySpareness =
         Comparator.comparing(each -> each.peer != source && !each.greeting().leansOnYou());
     return Collections.max(
-        candidates, bySpareness.thenComparingInt(each -> each.greeting().presence().neighbours()));
+        candidates,
+        bySpareness
+            .thenComparing(each -> !each.greeting().wanted())
+            .thenComparingInt(each -> each.greeting().presence().neighbours()));
   }
 
+  /** Two listeners come to share a name without a connection. */
   private static boolean isForeign(Presence other, Presence self) {
+    if (other.isListener() && self.isListener()) return false;
     return other.mesh() != self.mesh() && other.settled() && self.settled();
   }
 
   private @Nullable Sighting best(List<Sighting> candidates, long nowMillis) {
     candidates = preferring(candidates, each -> !isShunned(each, nowMillis));
     candidates = preferring(candidates, each -> each.signalDbm() > WEAK_DBM);
-    candidates = preferring(candidates, each -> each.presence().neighbours() < NEIGHBOURS_MAX);
+    candidates = preferring(candidates, Matchmaker::hasRoom);
+    candidates = preferring(candidates, each -> each.presence().hops() <= 1);
+    candidates = preferring(candidates, each -> each.presence().isListener());
+    candidates = preferring(candidates, each -> !each.presence().seeking());
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+  }
+
+  private static boolean hasRoom(Sighting sighting) {
+    return sighting.presence().neighbours() < NEIGHBOURS_MAX;
   }
 
   private boolean isShunned(Sighting sighting, long nowMillis) {

@@ -4,8 +4,9 @@ package harbor.node.link.bluetooth;
  * Tells whether another phone is in our mesh, without connecting to it.
  *
  * <p>A mesh goes by the lowest number among its phones. That phone, the leader, counts a beat which
- * greetings pass on. Those who stop hearing new beats have been cut off, and choose again. The
- * connections over which each beat came first span the mesh, so any other can be given up.
+ * greetings pass on, as do the advertisements of listeners, who need no connection to hear one
+ * another. Those who stop hearing new beats have been cut off, and choose again. The connections
+ * over which each beat came first span the mesh, so any other can be given up.
  */
 final class MeshName {
   static final long NOBODY = -1;
@@ -43,7 +44,7 @@ final class MeshName {
     return beat;
   }
 
-  /** The peer from which the latest beat came first. */
+  /** The peer from which the latest beat came first, or {@link #NOBODY} if it was advertised. */
   long source() {
     return source;
   }
@@ -81,8 +82,8 @@ final class MeshName {
     beatAtMillis = nowMillis;
   }
 
-  /** Beats wrap round, so that none is the last. */
+  /** Beats wrap round at 2^16, so that none is the last. */
   private static boolean isLater(int beat, int than) {
-    return beat - than > 0;
+    return (short) (beat - than) > 0;
   }
 }

@@ -1,6 +1,7 @@
 package harbor.node.link.bluetooth;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class Neighbourhood {
   /** What Android's radios commonly hold. Dials and callers that have yet to greet count. */
   static final int CONNECTIONS_MAX = Matchmaker.NEIGHBOURS_MAX + 1;
+
+  /** Until then the beats have not shown whether the mesh needs a connection. */
+  private static final long SPARE_AFTER_MILLIS = 20_000;
 
   interface Observer {
     void came(long peer);
@@ -35,6 +39,10 @@ final class Neighbourhood {
 
   private @Nullable Channel dialling;
   private @Nullable Presence advertised;
+  private int intervalMillis;
+  private boolean listener;
+  private int sought;
+  private long changedAtMillis;
 
   Neighbourhood(
       Radio radio,
@@ -47,6 +55,7 @@ final class Neighbourhood {
     this.tag = tag;
     this.observer = observer;
     this.peerNumbers = peerNumbers;
+    this.changedAtMillis = nowMillis;
     this.self = random.nextInt();
     this.name = new MeshName(self, nowMillis);
     this.matchmaker = new Matchmaker(random);
@@ -56,14 +65,40 @@ final class Neighbourhood {
     return neighbours.size();
   }
 
-  void tick(long nowMillis) {
+  boolean isListener() {
+    return listener;
+  }
+
+  int inSight() {
+    return matchmaker.inSight();
+  }
+
+  /** Whether it has no way to hear anyone. */
+  boolean isAlone() {
+    return neighbours.isEmpty() && !(listener && inSight() > 0);
+  }
+
+  /** How long it has had the neighbours that it has, and wanted no more. */
+  long millisUnchanged(long nowMillis) {
+    return nowMillis - changedAtMillis;
+  }
+
+  /**
+   * @param listens whether this phone hears broadcasts all the time
+   * @param peersSought how many connections sync has asked for
+   */
+  void tick(boolean listens, int peersSought, long nowMillis) {
+    listener = listens;
+    sought = peersSought;
     for (Channel each : new ArrayList<>(channels.values()))
-      if (each.isDead(nowMillis)) close(each, nowMillis);
+      if (each.isDead(nowMillis) || isUnwanted(each, nowMillis)) close(each, nowMillis);
     name.tick(nowMillis);
+    matchmaker.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
-    if (!presence.equals(advertised)) radio.advertise(presence.encode(tag));
-    advertised = presence;
+    advertise(presence.asAdvertised());
     for (Channel each : channels.values()) greet(each, nowMillis);
+    if (neighbours.size() < Matchmaker.neighboursWanted(presence, sought))
+      changedAtMillis = nowMillis;
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
   }
 
@@ -75,6 +110,8 @@ final class Neighbourhood {
     Presence presence = Presence.decode(tag, bytes);
     if (presence == null || presence.phone() == self) return;
     matchmaker.sighted(new Sighting(address, presence, signalDbm, nowMillis));
+    if (listener && presence.isListener())
+      name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
   }
 
   void opened(Radio.Connection connection, long nowMillis) {
@@ -113,8 +150,49 @@ final class Neighbourhood {
     for (Channel each : new ArrayList<>(channels.values())) close(each, nowMillis);
   }
 
+  private void advertise(Presence presence) {
+    int wantedMillis = intervalFor(presence);
+    if (presence.equals(advertised) && wantedMillis == intervalMillis) return;
+    advertised = presence;
+    intervalMillis = wantedMillis;
+    radio.advertise(presence.encode(tag), intervalMillis);
+  }
+
+  /**
+   * Advertisements collide with broadcasts and wake every phone that scans, so they thin out as the
+   * crowd grows. The shortest interval fits in the half second for which a pocketed phone listens.
+   */
+  private int intervalFor(Presence presence) {
+    if (!listener && presence.hops() < Presence.FAR) return 4_000;
+    return inSight() < 8 ? 400 : inSight() < 32 ? 1_000 : 2_000;
+  }
+
+  private boolean isUnwanted(Channel channel, long nowMillis) {
+    return neighbours.contains(channel)
+        && nowMillis - channel.beganAtMillis >= SPARE_AFTER_MILLIS
+        && !channel.greeting().wanted()
+        && !isWanted(channel);
+  }
+
+  private boolean isWanted(Channel channel) {
+    if (channel.peer == name.source() || hops() == Presence.FAR) return true;
+    // The best are those nearest to a listener; among them the source, and then the oldest.
+    List<Channel> best = new ArrayList<>(neighbours);
+    best.sort(
+        Comparator.comparingInt((Channel each) -> each.greeting().presence().hops())
+            .thenComparing(each -> each.peer != name.source()));
+    return best.indexOf(channel) < Math.max(sought, listener ? 0 : 1);
+  }
+
+  private int hops() {
+    if (listener) return 0;
+    int hops = Presence.FAR;
+    for (Channel each : neighbours) hops = Math.min(hops, each.greeting().presence().hops() + 1);
+    return hops;
+  }
+
   private void dial(Presence presence, long nowMillis) {
-    Sighting chosen = matchmaker.whomToDial(presence, neighbours, nowMillis);
+    Sighting chosen = matchmaker.whomToDial(presence, sought, neighbours, nowMillis);
     if (chosen != null) dialling = add(radio.dial(chosen.address()), chosen.presence(), nowMillis);
   }
 
@@ -140,7 +218,7 @@ final class Neighbourhood {
     }
     channel.greeted(greeting, nowMillis);
     if (isFirst && !admit(channel, nowMillis)) return;
-    name.heard(channel.peer, greeting.presence().mesh(), greeting.beat(), nowMillis);
+    name.heard(channel.peer, greeting.presence().mesh(), greeting.presence().beat(), nowMillis);
   }
 
   private boolean admit(Channel channel, long nowMillis) {
@@ -156,6 +234,7 @@ final class Neighbourhood {
       if (!replaces) return false;
     }
     neighbours.add(channel);
+    changedAtMillis = nowMillis;
     observer.came(channel.peer);
     if (neighbours.size() > Matchmaker.NEIGHBOURS_MAX)
       close(matchmaker.whomToGiveUp(neighbours, name.source()), nowMillis);
@@ -174,6 +253,7 @@ final class Neighbourhood {
       matchmaker.dialFailed(channel.dialled.phone(), nowMillis);
     }
     if (neighbours.remove(channel)) {
+      changedAtMillis = nowMillis;
       matchmaker.parted(channel.phone(), nowMillis);
       observer.left(channel.peer);
     }
@@ -181,10 +261,17 @@ final class Neighbourhood {
 
   private void greet(Channel channel, long nowMillis) {
     boolean leans = channel.peer == name.source();
-    channel.greet(tag, new Greeting(presence(nowMillis), name.beat(), leans), nowMillis);
+    channel.greet(tag, new Greeting(presence(nowMillis), leans, isWanted(channel)), nowMillis);
   }
 
   private Presence presence(long nowMillis) {
-    return new Presence(self, name.leader(), name.isSettled(nowMillis), neighbours.size());
+    return new Presence(
+        self,
+        name.leader(),
+        (short) name.beat(),
+        name.isSettled(nowMillis),
+        hops(),
+        sought > 0,
+        neighbours.size());
   }
 }

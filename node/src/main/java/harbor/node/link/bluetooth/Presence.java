@@ -5,17 +5,27 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a phone advertises.
+ * What a phone advertises. A <em>listener</em> is a node that hears broadcasts all the time.
  *
  * @param phone drawn whenever its radio comes on: addresses rotate, and cannot name it
  * @param mesh the phone that leads its mesh; see {@link MeshName}
- * @param settled whether that has been so for long enough to mean something
+ * @param beat the latest that it has heard of that leader, modulo 2^16
+ * @param settled whether the mesh has had that name for long enough to mean something
+ * @param hops connections between it and the nearest listener, up to {@link #FAR}
+ * @param seeking whether its sync has asked for connections, and so has little to give
  */
-record Presence(int phone, int mesh, boolean settled, int neighbours) {
-  static final int BYTES = 13;
+record Presence(
+    int phone, int mesh, short beat, boolean settled, int hops, boolean seeking, int neighbours) {
+  static final int BYTES = 15;
 
-  private static final int VERSION = 1;
+  /** No listener is near enough to rely on. */
+  static final int FAR = 3;
+
+  private static final int VERSION = 2;
   private static final int SETTLED = 0x80;
+  private static final int SEEKING = 0x40;
+  private static final int HOPS_SHIFT = 4;
+  private static final int NEIGHBOURS_MASK = 0x0f;
 
   /** Tells other venues and other versions apart. */
   static int tagOf(Venue venue) {
@@ -30,12 +40,31 @@ record Presence(int phone, int mesh, boolean settled, int neighbours) {
     if (in.getInt() != tag) return null;
     int phone = in.getInt();
     int mesh = in.getInt();
-    int last = in.get() & 0xff;
-    return new Presence(phone, mesh, (last & SETTLED) != 0, last & ~SETTLED);
+    short beat = in.getShort();
+    int bits = in.get();
+    return new Presence(
+        phone,
+        mesh,
+        beat,
+        (bits & SETTLED) != 0,
+        (bits >> HOPS_SHIFT) & FAR,
+        (bits & SEEKING) != 0,
+        bits & NEIGHBOURS_MASK);
   }
 
   byte[] encode(int tag) {
-    byte last = (byte) (neighbours | (settled ? SETTLED : 0));
-    return ByteBuffer.allocate(BYTES).putInt(tag).putInt(phone).putInt(mesh).put(last).array();
+    int bits = (settled ? SETTLED : 0) | (seeking ? SEEKING : 0) | hops << HOPS_SHIFT | neighbours;
+    ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(tag).putInt(phone).putInt(mesh);
+    return out.putShort(beat).put((byte) bits).array();
+  }
+
+  boolean isListener() {
+    return hops == 0;
+  }
+
+  /** Only listeners take beats from advertisements, so others need not advertise each new one. */
+  Presence asAdvertised() {
+    if (isListener()) return this;
+    return new Presence(phone, mesh, (short) 0, settled, hops, seeking, neighbours);
   }
 }

@@ -17,6 +17,8 @@ public interface Radio {
 
   /** The share of the time that is spent listening. */
   enum Duty {
+    /** No scan at all. Connections still work. */
+    OFF,
     /** Android's {@code SCAN_MODE_LOW_POWER}: about a tenth. */
     LOW,
     /** {@code SCAN_MODE_BALANCED}: about a quarter. */
@@ -83,15 +85,24 @@ public interface Radio {
     void closed(Connection connection);
   }
 
+  /** The largest broadcast. It never changes. */
+  default int broadcastMax() {
+    return BROADCAST_MAX;
+  }
+
   /** Called once. The radio counts as off until it reports otherwise. */
   void start(Listener listener);
 
-  /** Advertises these bytes from now on, in place of the last, and lets others connect. */
-  void advertise(byte[] presence);
+  /**
+   * Advertises these bytes from now on, in place of the last, and lets others connect.
+   *
+   * @param intervalMillis between two advertisements; at least 100
+   */
+  void advertise(byte[] presence, int intervalMillis);
 
   /**
-   * Scans for presences and broadcasts from now on. Android allows five starts in 30 s, so the duty
-   * changes at most once in 10 s.
+   * Scans for presences and broadcasts from now on. Android allows five starts in 30 s, so a scan
+   * starts at most once in 10 s.
    */
   void scan(Duty duty);
 

@@ -30,6 +30,7 @@ final class Bench implements Radio, Clock {
   final List<Duty> duties = new ArrayList<>();
   final List<String> broadcasts = new ArrayList<>();
 
+  int advertisingMillis;
   private @Nullable Listener listener;
   private @Nullable Presence presence;
   private long nowMillis;
@@ -76,7 +77,17 @@ final class Bench implements Radio, Clock {
 
   /** A phone of our own mesh. */
   Presence mate(int phone, int neighbours) {
-    return new Presence(phone, presence().mesh(), true, neighbours);
+    return far(phone, presence().mesh(), true, neighbours);
+  }
+
+  /** A phone with no listener near it. */
+  static Presence far(int phone, int mesh, boolean settled, int neighbours) {
+    return new Presence(phone, mesh, (short) 0, settled, Presence.FAR, false, neighbours);
+  }
+
+  /** A phone of our own mesh that hears broadcasts. */
+  Presence listener(int phone) {
+    return new Presence(phone, presence().mesh(), (short) 0, true, 0, false, 0);
   }
 
   List<Pipe> held() {
@@ -99,7 +110,8 @@ final class Bench implements Radio, Clock {
   }
 
   @Override
-  public void advertise(byte[] bytes) {
+  public void advertise(byte[] bytes, int intervalMillis) {
+    advertisingMillis = intervalMillis;
     presence = Presence.decode(TAG, bytes);
   }
 
@@ -148,7 +160,7 @@ final class Bench implements Radio, Clock {
     }
 
     Pipe greet(Presence as) {
-      return greet(new Greeting(as, 0, false));
+      return greet(new Greeting(as, false, !as.isListener()));
     }
 
     Pipe greet(Greeting with) {

@@ -3,12 +3,14 @@ package harbor.node.link.bluetooth;
 import static harbor.node.link.bluetooth.Radio.Duty.FULL;
 import static harbor.node.link.bluetooth.Radio.Duty.LOW;
 import static harbor.node.link.bluetooth.Radio.Duty.MEDIUM;
+import static harbor.node.link.bluetooth.Radio.Duty.OFF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.link.bluetooth.Bench.At;
 import harbor.node.link.bluetooth.Bench.Pipe;
 import harbor.sync.link.Link;
+import harbor.sync.link.Power;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -86,8 +88,8 @@ class BluetoothTest {
   void aFullPhoneGivesUpANeighbourThatHasManyAndThatTheMeshCanSpare() {
     bench.call().greet(bench.mate(1, 6));
     bench.call().greet(bench.mate(2, 6));
-    bench.call().greet(new Greeting(new Presence(3, Integer.MIN_VALUE, true, 6), 1, false));
-    bench.call().greet(new Greeting(bench.mate(4, 6), 0, true));
+    bench.call().greet(Bench.far(3, Integer.MIN_VALUE, true, 6));
+    bench.call().greet(new Greeting(bench.mate(4, 6), true, true));
     Pipe spare = bench.call().greet(bench.mate(5, 5));
     bench.call().greet(bench.mate(6, 4));
     bench.call().greet(bench.mate(7, 6));
@@ -108,12 +110,12 @@ class BluetoothTest {
     bench.passInCompany(15);
     for (int second = 0; second < 30; second++) {
       bench.sight(bench.mate(50, 2), -60);
-      bench.sight(new Presence(51, 51, false, 2), -60);
+      bench.sight(Bench.far(51, 51, false, 2), -60);
       bench.passInCompany(1);
     }
     assertThat(bench.dials()).isEmpty();
     for (int second = 0; second < 30; second++) {
-      bench.sight(new Presence(52, 52, true, 6), -95);
+      bench.sight(Bench.far(52, 52, true, 6), -95);
       bench.passInCompany(1);
     }
     assertThat(bench.dials()).first().extracting(it -> it.dialled).isEqualTo(new At(52));
@@ -200,7 +202,7 @@ class BluetoothTest {
     Bench able = new Bench(true);
     able.call().greet(able.mate(1, 1));
     able.passInCompany(30);
-    able.bluetooth.batteryLow(true);
+    able.bluetooth.setPower(Power.BATTERY_LOW);
     able.passInCompany(30);
     able.broadcast.send(Link.EVERYONE, HI);
     able.reports().overheard(HI);
@@ -230,6 +232,67 @@ class BluetoothTest {
       bench.pass(1_000);
     }
     assertThat(bench.duties).hasSizeLessThan(5);
+  }
+
+  @Test
+  void listenersShareAMeshWithoutAConnectionAndAdvertiseLessInACrowd() {
+    Bench able = new Bench(true);
+    int aloneMillis = able.advertisingMillis;
+
+    for (short second = 0; second < 120; second++) {
+      for (int phone = 0; phone < 40; phone++)
+        able.sight(new Presence(phone, Integer.MIN_VALUE, second, true, 0, false, 0), -60);
+      able.pass(1_000);
+    }
+
+    assertThat(able.dials()).isEmpty();
+    assertThat(able.presence().mesh()).isEqualTo(Integer.MIN_VALUE);
+    assertThat(able.duties).containsExactly(FULL);
+    assertThat(able.advertisingMillis).isGreaterThanOrEqualTo(4 * aloneMillis);
+  }
+
+  @Test
+  void aPocketedPhoneKeepsOneConnectionToAListenerAndStopsScanningUntilItEnds() {
+    Bench able = new Bench(true);
+    able.bluetooth.setPower(Power.SCREEN_OFF);
+    for (int phone = 100; phone < 120; phone++) able.sight(able.mate(phone, 0), -60);
+    Pipe pipe = dialListener(able);
+
+    passAmongListeners(able, 100);
+
+    assertThat(able.dials()).containsExactly(pipe);
+    assertThat(able.duties).endsWith(LOW, OFF);
+    able.reports().closed(pipe);
+    able.pass(Bluetooth.TICK_MILLIS);
+    assertThat(able.duties).endsWith(OFF, MEDIUM);
+  }
+
+  @Test
+  void aListenerKeepsAConnectionOnlyWhileSyncSeeksOne() {
+    Bench able = new Bench(true);
+    able.unicast.seekPeers(1);
+    Pipe pipe = dialListener(able);
+
+    passAmongListeners(able, 60);
+    assertThat(able.held()).containsExactly(pipe);
+
+    able.unicast.seekPeers(0);
+    passAmongListeners(able, 1);
+    assertThat(able.held()).isEmpty();
+  }
+
+  private static Pipe dialListener(Bench able) {
+    able.sight(able.listener(7), -60);
+    able.pass(Bluetooth.TICK_MILLIS);
+    assertThat(able.dials()).extracting(it -> it.dialled).containsExactly(new At(7));
+    return able.dials().get(0).answer().greet(able.listener(7));
+  }
+
+  private static void passAmongListeners(Bench able, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (int phone = 0; phone < 20; phone++) able.sight(able.listener(phone), -60);
+      able.passInCompany(1);
+    }
   }
 
   private Pipe dial(int phone) {

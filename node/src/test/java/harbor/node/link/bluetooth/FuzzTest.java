@@ -43,11 +43,18 @@ class FuzzTest {
     Pipe pipe = pipes.get(random.nextInt(pipes.size()));
     int phone = random.nextInt(30) == 0 ? bench.presence().phone() : bench.pipes.indexOf(pipe) % 12;
     Presence presence =
-        new Presence(phone, random.nextInt(), random.nextBoolean(), random.nextInt(128));
+        new Presence(
+            phone,
+            random.nextInt(),
+            (short) random.nextInt(),
+            random.nextBoolean(),
+            random.nextInt(4),
+            random.nextBoolean(),
+            random.nextInt(16));
     Radio.Listener reports = bench.reports();
     switch (random.nextInt(10)) {
       case 0, 1, 2 -> {
-        Greeting greeting = new Greeting(presence, random.nextInt(), random.nextBoolean());
+        Greeting greeting = new Greeting(presence, random.nextBoolean(), random.nextBoolean());
         receiveInTwo(reports, pipe, perhapsDamaged(Bench.framed(greeting)));
       }
       case 3, 4 -> receiveInTwo(reports, pipe, perhapsDamaged(framed()));
