@@ -314,7 +314,7 @@ public final class Sync {
   }
 
   public void setPower(Power power) {
-    local.power = power;
+    local.setPower(power);
   }
 
   public void setCanStore(boolean canStore) {

@@ -68,7 +68,7 @@ final class ConnectionEnd implements Connection {
 
   @Override
   public int writeMax() {
-    return radio.mtu();
+    return radio.broadcastMax();
   }
 
   @Override

@@ -7,6 +7,7 @@ import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,6 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   private static final double DIAL_FAILURE_CHANCE = 0.3;
   private static final Load DIAL = Load.of(Traffic.UPKEEP, 200);
   private static final long ADVERTISE_MILLIS_MIN = 100;
-  private static final long ADVERTISE_MILLIS_DEFAULT = 1_000;
 
   private record Advertiser(PhoneRadio radio) implements Address {}
 
@@ -37,9 +37,10 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   private final List<ConnectionEnd> closing = new ArrayList<>();
 
   private @Nullable Listener listener;
-  private @Nullable Duty duty;
+  private Executor reports = Runnable::run;
+  private Duty duty = Duty.OFF;
   private byte @Nullable [] presence;
-  private long advertiseMillis = ADVERTISE_MILLIS_DEFAULT;
+  private long advertiseMillis;
   private boolean broadcasting;
 
   // Each counts up to cancel what is on the agenda.
@@ -53,9 +54,15 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     this.random = random;
   }
 
-  /** The largest broadcast, and the largest write. */
-  public int mtu() {
+  /** It is the largest write too. */
+  @Override
+  public int broadcastMax() {
     return broadcasts.mtu();
+  }
+
+  /** Until the next power cut, what it reports goes through this, which may hold it back. */
+  void reportOn(Executor thread) {
+    reports = thread;
   }
 
   /** How many connections are open. */
@@ -71,23 +78,14 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   }
 
   @Override
-  public void advertise(byte[] bytes) {
+  public void advertise(byte[] bytes, int intervalMillis) {
     require(bytes.length <= PRESENCE_MAX, "too long an advertisement");
+    require(intervalMillis >= ADVERTISE_MILLIS_MIN, "too short an advertising interval");
     if (listener == null) return;
-    if (presence == null) restartAdvertising();
+    boolean restarts = presence == null || intervalMillis != advertiseMillis;
     presence = bytes.clone();
-  }
-
-  public void advertiseEvery(long millis) {
-    require(millis >= ADVERTISE_MILLIS_MIN, "too short an advertising interval");
-    if (listener == null || millis == advertiseMillis) return;
-    advertiseMillis = millis;
-    restartAdvertising();
-  }
-
-  /** Nobody can dial it any more. */
-  public void stopAdvertising() {
-    presence = null;
+    advertiseMillis = intervalMillis;
+    if (restarts) restartAdvertising();
   }
 
   private void restartAdvertising() {
@@ -107,10 +105,6 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   @Override
   public void scan(Duty wanted) {
     if (listener != null) duty = wanted;
-  }
-
-  public void stopScanning() {
-    duty = null;
   }
 
   @Override
@@ -183,17 +177,18 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     return listener != null;
   }
 
-  /** Null while it does not scan. */
-  @Nullable Duty duty() {
+  Duty duty() {
     return duty;
   }
 
   void sighted(PhoneRadio advertiser, byte[] bytes, int signalDbm) {
-    if (listener != null) listener.sighted(advertiser.address, bytes, signalDbm);
+    if (listener != null && !station.isPaused())
+      listener.sighted(advertiser.address, bytes, signalDbm);
   }
 
   void tell(Consumer<Listener> news) {
-    if (listener != null) news.accept(listener);
+    Listener told = listener;
+    if (told != null) reports.execute(() -> news.accept(told));
   }
 
   /** Unless the power fails first. */
@@ -220,9 +215,9 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   void switchOff() {
     powerCuts++;
     listener = null;
-    duty = null;
+    reports = Runnable::run;
+    duty = Duty.OFF;
     presence = null;
-    advertiseMillis = ADVERTISE_MILLIS_DEFAULT;
     broadcasting = false;
     for (ConnectionEnd end : ends) end.losePower();
     for (ConnectionEnd end : closing) end.losePower();

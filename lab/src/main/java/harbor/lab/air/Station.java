@@ -39,7 +39,7 @@ public final class Station {
   /** Those whose radio frames do not reach it, even in range. */
   final Set<String> unheard = new HashSet<>();
 
-  private final Agenda agenda;
+  final Agenda agenda;
   private final Map<Link.Medium, Radio> radios = new EnumMap<>(Link.Medium.class);
   private final Set<Cell> cells = new LinkedHashSet<>();
   private @Nullable Receiver receiver;
@@ -81,12 +81,12 @@ public final class Station {
   /** Whether its radio on a floor is listening, at this time on the radio's own clock. */
   boolean listensAt(long micros) {
     Duty duty = bluetooth != null && bluetooth.isStarted() ? bluetooth.duty() : Duty.FULL;
-    if (duty == null) return false;
+    if (duty == Duty.OFF) return false;
     int windowsPerPeriod =
         switch (screenOn ? duty : Duty.LOW) {
           case FULL -> 1;
           case MEDIUM -> 4;
-          case LOW -> 10;
+          case LOW, OFF -> 10;
         };
     return Math.floorMod(micros, windowsPerPeriod * WINDOW_MICROS) < WINDOW_MICROS;
   }

@@ -54,6 +54,11 @@ final class Cable implements Receiver, Executor {
     berth.toNode(() -> node().peerLeft(link, peer));
   }
 
+  @Override
+  public void screenSwitched(boolean on) {
+    berth.toNode(() -> node().screenSwitched(on));
+  }
+
   private Receiver node() {
     return Objects.requireNonNull(node);
   }

@@ -44,8 +44,8 @@ final class OutboxLink implements Link {
   }
 
   @Override
-  public void seekPeers(int count) {
-    outbox.execute(() -> link.seekPeers(count));
+  public boolean isLossless() {
+    return link.isLossless();
   }
 
   @Override

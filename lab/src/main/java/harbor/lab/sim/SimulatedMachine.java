@@ -1,5 +1,6 @@
 package harbor.lab.sim;
 
+import harbor.lab.air.LinkStack;
 import harbor.lab.air.Station;
 import harbor.lab.drive.Machine;
 import harbor.lab.drive.Outcome;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,9 @@ final class SimulatedMachine implements Machine {
   private final Audit audit;
   private final Random seeds;
   private final Set<EventId> rooms;
+  private final Random linkRandom;
   private @Nullable Cable cable;
+  private @Nullable LinkStack links;
 
   // These, the disk and the rooms belong to the node's side of the berth.
   private long wallAtZeroMillis;
@@ -53,7 +57,7 @@ final class SimulatedMachine implements Machine {
   private @Nullable Running running;
 
   SimulatedMachine(
-      String node, World world, Station station, SlowDisk disk, Audit audit, Random seeds) {
+      String node, World world, Station station, SlowDisk disk, Audit audit, long seed) {
     this.audit = audit;
     this.wallAtZeroMillis = world.setup.wallAtZeroMillis(node);
     this.node = node;
@@ -61,7 +65,8 @@ final class SimulatedMachine implements Machine {
     this.berth = world.engine.berth();
     this.station = station;
     this.disk = disk;
-    this.seeds = seeds;
+    this.seeds = new Random(seed);
+    this.linkRandom = new Random(new SplittableRandom(seed).nextLong());
     this.rooms = world.setup.roomsOf(node);
   }
 
@@ -69,16 +74,19 @@ final class SimulatedMachine implements Machine {
   public void start(Screen screen) {
     Cable plugged = new Cable(berth);
     cable = plugged;
-    station.switchOn(plugged);
-    List<Link> radios = station.links();
-    berth.toNode(() -> boot(screen, plugged, radios));
+    LinkStack started =
+        new LinkStack(station, world.setup.cast().device(node), plugged, linkRandom);
+    links = started;
+    boolean screenOn = station.isScreenOn();
+    berth.toNode(() -> boot(screen, plugged, started.links(), screenOn));
   }
 
-  private void boot(Screen screen, Cable plugged, List<Link> radios) {
+  private void boot(Screen screen, Cable plugged, List<Link> radios, boolean screenOn) {
     VirtualClock clock = new VirtualClock(berth.agenda(), seeds.nextInt(), () -> wallAtZeroMillis);
     Random random = new Random(seeds.nextLong());
     Replica replica =
         new Replica(world.setup.cast().device(node), disk, world.notary, clock, random);
+    replica.setPower(LinkStack.powerOf(replica.device(), screenOn));
     if (hasRun) replica.hasRunBefore();
     hasRun = true;
     // Starting takes no time, even if it writes.
@@ -100,12 +108,12 @@ final class SimulatedMachine implements Machine {
           running().uptime.end();
           running = null;
         });
-    station.switchOff();
+    Objects.requireNonNull(links).switchOff();
   }
 
   @Override
   public void setPaused(boolean paused) {
-    station.setPaused(paused);
+    Objects.requireNonNull(links).setPaused(paused);
     berth.toNode(() -> running().uptime.setPaused(paused));
   }
 

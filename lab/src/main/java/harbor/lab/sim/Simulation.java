@@ -3,9 +3,7 @@ package harbor.lab.sim;
 import harbor.lab.air.Air;
 import harbor.lab.drive.Director;
 import harbor.lab.drive.Machine;
-import harbor.lab.json.BadFile;
 import harbor.lab.record.Line;
-import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.setup.Setup;
@@ -19,7 +17,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -51,9 +48,6 @@ public final class Simulation {
   private final @Nullable Auditor auditor;
 
   private Simulation(Scenario scenario, boolean audited, Function<Agenda, Engine> engines) {
-    if (scenario.cells().stream().anyMatch(CellSpec::connects)) {
-      throw new BadFile("the lab cannot yet run a node on a floor of the mode 'both'");
-    }
     engine = engines.apply(agenda);
     auditor = audited ? new Auditor(agenda) : null;
     Notary notary = new CachingNotary();
@@ -123,9 +117,9 @@ public final class Simulation {
   private Machine machine(NodeSpec node) {
     SlowDisk disk = new SlowDisk(node.fresh() ? new MemoryStore() : prepared.copy());
     disks.add(disk);
-    Random seeds = new Random(random.nextLong());
+    long seed = random.nextLong();
     Audit audit = auditor == null ? Audit.NONE : auditor.watch(node.id(), disk);
-    return new SimulatedMachine(node.id(), world, air.station(node.id()), disk, audit, seeds);
+    return new SimulatedMachine(node.id(), world, air.station(node.id()), disk, audit, seed);
   }
 
   /** Memory and CPU are this whole process's. The disks count as the events that they hold. */

@@ -1,13 +1,14 @@
 package harbor.lab.sim;
 
+import harbor.lab.air.LinkStack;
 import harbor.lab.air.Receiver;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Replica;
 import harbor.sync.link.Link;
 import java.util.ArrayDeque;
-import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,7 @@ final class Uptime implements Receiver {
   private final Agenda agenda;
   private final Audit audit;
   private final Runnable afterAdvance;
-  private final Map<Link.Medium, Link> links = new EnumMap<>(Link.Medium.class);
+  private final Map<Link, Link> links = new LinkedHashMap<>();
   private final Queue<Runnable> inputs = new ArrayDeque<>();
   private final Set<Peer> peers = new HashSet<>();
   private long deadlineMicros = Long.MIN_VALUE;
@@ -63,7 +64,7 @@ final class Uptime implements Receiver {
   }
 
   void begin(List<Link> radios) {
-    for (Link radio : radios) links.put(radio.medium(), new OutboxLink(radio, outbox, audit));
+    for (Link radio : radios) links.put(radio, new OutboxLink(radio, outbox, audit));
     links.values().forEach(replica::attach);
     work();
   }
@@ -113,8 +114,13 @@ final class Uptime implements Receiver {
         });
   }
 
+  @Override
+  public void screenSwitched(boolean on) {
+    tell(() -> replica.setPower(LinkStack.powerOf(replica.device(), on)));
+  }
+
   private Link attached(Link radio) {
-    return Objects.requireNonNull(links.get(radio.medium()));
+    return Objects.requireNonNull(links.get(radio));
   }
 
   private void work() {

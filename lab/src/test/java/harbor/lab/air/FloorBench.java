@@ -140,8 +140,7 @@ final class FloorBench {
     }
 
     void advertise(int intervalMillis) {
-      radio().advertise(new byte[] {Byte.parseByte(id.substring(1))});
-      radio().advertiseEvery(intervalMillis);
+      radio().advertise(new byte[] {Byte.parseByte(id.substring(1))}, (int) intervalMillis);
     }
 
     /** The other must have been sighted by somebody. */

@@ -34,7 +34,8 @@ class PhoneRadioTest {
   void anAdvertisementHoldsTwentyBytesAndComesTenTimesASecondAtMost() {
     Probe phone = both(Map.of(), 0).node(0);
 
-    assertThatThrownBy(() -> phone.radio().advertise(new byte[21])).hasMessageContaining("long");
+    assertThatThrownBy(() -> phone.radio().advertise(new byte[21], 100))
+        .hasMessageContaining("long");
     assertThatThrownBy(() -> phone.advertise(99)).hasMessageContaining("interval");
   }
 
@@ -62,7 +63,7 @@ class PhoneRadioTest {
     floor.node(2).radio().scan(Duty.MEDIUM);
     floor.node(3).radio().scan(Duty.LOW);
     floor.pocket(floor.node(4), true);
-    floor.node(5).radio().stopScanning();
+    floor.node(5).radio().scan(Duty.OFF);
     floor.node(0).advertise(100);
     floor.broadcastEvery(0.1, 2_000);
 

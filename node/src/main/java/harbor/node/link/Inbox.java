@@ -5,16 +5,9 @@ import harbor.room.identity.DeviceId;
 import harbor.sync.link.Link;
 
 /** Where a link puts what arrives. It is called on the network's thread, and must not block. */
-public interface Inbox {
-  void peerCame(Link link, long peer);
-
+public interface Inbox extends LinkListener {
   /** In place of {@link #peerCame}, where the peer has proved which device it is. */
   void streamOpened(Link link, long peer, DeviceId device);
-
-  void peerLeft(Link link, long peer);
-
-  /** A datagram, which a busy node may drop. */
-  void heard(Link link, long peer, byte[] frame);
 
   /** A frame of a stream. It is never dropped: the stream waits for {@code whenTaken} instead. */
   void streamed(Link link, long peer, byte[] frame, Runnable whenTaken);

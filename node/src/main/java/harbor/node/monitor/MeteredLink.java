@@ -59,8 +59,8 @@ final class MeteredLink implements Link {
   }
 
   @Override
-  public void seekPeers(int count) {
-    link.seekPeers(count);
+  public boolean isLossless() {
+    return link.isLossless();
   }
 
   @Override

@@ -27,7 +27,7 @@ public final class Local {
   /** It is new, or has lost its disk. */
   public final boolean startedEmpty;
 
-  public Power power = Power.SCREEN_ON;
+  private Power power = Power.SCREEN_ON;
 
   private boolean canStore = true;
 
@@ -48,6 +48,14 @@ public final class Local {
 
   public DeviceId self() {
     return device.id();
+  }
+
+  public Power power() {
+    return power;
+  }
+
+  public void setPower(Power power) {
+    this.power = power;
   }
 
   /** A node that cannot store asks for nothing, acknowledges nothing and holds no office. */

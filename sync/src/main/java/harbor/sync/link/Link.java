@@ -34,6 +34,11 @@ public interface Link {
   /** The largest frame, at least 244 bytes. */
   int mtu();
 
+  /** Whether frames to a peer arrive, and in order, for as long as it is one and is not swamped. */
+  default boolean isLossless() {
+    return medium() == Medium.INTERNET;
+  }
+
   void send(long peer, byte[] frame);
 
   /**
@@ -42,12 +47,6 @@ public interface Link {
    * end of an internet link.
    */
   default void dial() {}
-
-  /**
-   * Asks a Bluetooth radio to keep at least so many connections, until it is told otherwise. Left
-   * alone, it keeps none where broadcasts will do.
-   */
-  default void seekPeers(int count) {}
 
   /** Closes a stream that has gone silent. Its peer need not be reported as gone. */
   default void hangUp(long peer) {}

@@ -1,7 +1,7 @@
 package harbor.node.link.bluetooth;
 
 import harbor.node.Clock;
-import harbor.node.link.Inbox;
+import harbor.node.link.LinkListener;
 import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
@@ -20,15 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class Bluetooth {
   public static final long TICK_MILLIS = 250;
 
-  /** With its screen on, a radio that has only connections can afford spare ones. */
-  private static final int PEERS_WITHOUT_BROADCAST = 3;
-
   /** All that ends when the radio goes off. */
   private record On(
       Neighbourhood neighbourhood, ScanDuty duty, Broadcaster broadcaster, boolean broadcasts) {}
 
   private final Radio radio;
-  private final Inbox inbox;
+  private final LinkListener inbox;
   private final int tag;
   private final Executor radioThread;
   private final Clock clock;
@@ -37,12 +34,16 @@ public final class Bluetooth {
   private final Link broadcast = new BluetoothLink(Link.Mode.BROADCAST);
   private @Nullable On on;
   private Power power = Power.SCREEN_ON;
-  private int peersSought;
   private long peersNumbered;
   private volatile int neighbours;
 
   public Bluetooth(
-      Radio radio, Inbox inbox, Venue venue, Executor radioThread, Clock clock, Random random) {
+      Radio radio,
+      LinkListener inbox,
+      Venue venue,
+      Executor radioThread,
+      Clock clock,
+      Random random) {
     this.radio = radio;
     this.inbox = inbox;
     this.tag = Presence.tagOf(venue);
@@ -63,8 +64,7 @@ public final class Bluetooth {
   /** Call this every {@link #TICK_MILLIS}. */
   public void tick() {
     if (on == null) return;
-    int peersMin = power.listens() && !on.broadcasts ? PEERS_WITHOUT_BROADCAST : 0;
-    on.neighbourhood.tick(on.broadcasts && power.listens(), Math.max(peersMin, peersSought), now());
+    on.neighbourhood.tick(on.broadcasts && power.listens(), neighboursWanted(on), now());
     on.duty.tick(on.neighbourhood, power, now());
     on.broadcaster.tick(now());
   }
@@ -76,6 +76,16 @@ public final class Bluetooth {
   /** How many phones are connected. */
   public int neighbours() {
     return neighbours;
+  }
+
+  /**
+   * How many connections to keep where a listener is near. A dial takes 5 to 10 s, so a phone keeps
+   * one ready for when its screen goes off, and then a second for when the first breaks.
+   */
+  private int neighboursWanted(On it) {
+    if (!power.listens()) return 2;
+    if (!it.broadcasts) return 3;
+    return power == Power.MAINS ? 0 : 1;
   }
 
   private boolean isBroadcasting() {
@@ -118,8 +128,8 @@ public final class Bluetooth {
     }
 
     @Override
-    public void seekPeers(int count) {
-      if (mode == Mode.UNICAST) radioThread.execute(() -> peersSought = count);
+    public boolean isLossless() {
+      return mode == Mode.UNICAST;
     }
 
     private void transmit(On it, long peer, byte[] frame) {

@@ -60,9 +60,15 @@ final class Channel {
     heardAtMillis = nowMillis;
   }
 
+  void advertised(long nowMillis) {
+    if (isInReserve()) heardAtMillis = nowMillis;
+  }
+
   /** Greets if there is news, or if the other end needs a sign of life. */
   void greet(int tag, Greeting greeting, long nowMillis) {
-    if (!open || (greeting.equals(told) && nowMillis - toldAtMillis < SILENCE_MILLIS / 3)) return;
+    if (!open) return;
+    if (isInReserve() && greeting.asksTheSameAs(Objects.requireNonNull(told))) return;
+    if (greeting.equals(told) && nowMillis - toldAtMillis < SILENCE_MILLIS / 3) return;
     told = greeting;
     toldAtMillis = nowMillis;
     framer.greet(greeting.encode(tag));
@@ -83,6 +89,14 @@ final class Channel {
     if (writing && nowMillis - wroteAtMillis >= SILENCE_MILLIS) return true;
     if (isNeighbour()) return nowMillis - heardAtMillis >= SILENCE_MILLIS;
     return nowMillis - beganAtMillis >= (dialled != null ? DIAL_MILLIS : FIRST_GREETING_MILLIS);
+  }
+
+  /** Two listeners learn all that they need from advertisements, so their connection is silent. */
+  private boolean isInReserve() {
+    return heard != null
+        && heard.presence().isListener()
+        && told != null
+        && told.presence().isListener();
   }
 
   private void write(long nowMillis) {

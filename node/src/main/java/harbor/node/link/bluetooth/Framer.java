@@ -13,8 +13,8 @@ final class Framer {
   static final int FRAME_MAX = 244;
   static final int GREETING = 255;
 
-  /** 2.5 s at 100 kbit/s. Sync paces itself by the delay, and mends what is dropped. */
-  static final int QUEUED_MAX = 128;
+  /** Up to 10 s at 100 kbit/s. Sync paces itself by the delay, and mends what is dropped. */
+  static final int QUEUED_MAX = 512;
 
   private final Queue<byte[]> frames = new ArrayDeque<>();
   private byte @Nullable [] greeting;

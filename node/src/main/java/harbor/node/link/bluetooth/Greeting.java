@@ -23,6 +23,12 @@ record Greeting(Presence presence, boolean leansOnYou, boolean wanted) {
     return new Greeting(presence, (bits & LEANS) != 0, (bits & WANTED) != 0);
   }
 
+  boolean asksTheSameAs(Greeting other) {
+    return presence.hops() == other.presence.hops()
+        && leansOnYou == other.leansOnYou
+        && wanted == other.wanted;
+  }
+
   byte[] encode(int tag) {
     int bits = (leansOnYou ? LEANS : 0) | (wanted ? WANTED : 0);
     return ByteBuffer.allocate(BYTES).put(presence.encode(tag)).put((byte) bits).array();

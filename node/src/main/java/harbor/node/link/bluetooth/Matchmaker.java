@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses whom to dial and whom to give up. Listeners (see {@link Presence}) reach one another by
- * broadcast, and need no connection. Any other phone needs one that leads to a listener, or several
- * where there is no listener. Every new connection costs sync a reconciliation, so there are few
- * reasons to dial: too few neighbours, a phone of another mesh in sight, and a rare turn. Among
- * equals the choice is random, which keeps paths short. See journal/bluetooth-neighbours.md.
+ * broadcast, and keep a connection only in reserve. Any other phone needs some that lead to a
+ * listener, and more where there is no listener. Every new connection costs sync a reconciliation,
+ * so there are few reasons to dial: too few neighbours, a phone of another mesh in sight, and a
+ * rare turn. Among equals the choice is random, which keeps paths short. See
+ * journal/bluetooth-neighbours.md.
  */
 final class Matchmaker {
   /** A phone that is far from any listener dials until it has so many. Others dial it too. */
@@ -32,6 +33,7 @@ final class Matchmaker {
   private static final long SHUN_MILLIS = 30_000;
   private static final long PAUSE_MAX_MILLIS = 16_000;
   private static final int WEAK_DBM = -88;
+  private static final int LISTENERS_COMPARED = 8;
 
   /** A phone two hops from a listener dials one that has room about once in this time. */
   private static final long SHORTCUT_MEAN_MILLIS = 10_000;
@@ -61,8 +63,8 @@ final class Matchmaker {
     return sightings.values().size();
   }
 
-  static int neighboursWanted(Presence self, int sought) {
-    return Math.max(sought, self.hops() == Presence.FAR ? NEIGHBOURS_WANTED : 0);
+  static int neighboursWanted(Presence self, int wanted) {
+    return Math.max(wanted, self.hops() == Presence.FAR ? NEIGHBOURS_WANTED : 0);
   }
 
   void dialSucceeded() {
@@ -82,9 +84,9 @@ final class Matchmaker {
 
   /** Asked once a tick while no dial is under way. */
   @Nullable Sighting whomToDial(
-      Presence self, int sought, List<Channel> neighbours, long nowMillis) {
+      Presence self, int wanted, List<Channel> neighbours, long nowMillis) {
     if (nowMillis < pausedUntilMillis) return null;
-    boolean isShort = neighbours.size() < neighboursWanted(self, sought);
+    boolean isShort = neighbours.size() < neighboursWanted(self, wanted);
     if (isShort && neighbours.isEmpty()) return best(others(neighbours), nowMillis);
     int foreign = 0;
     for (Sighting each : sightings.values()) if (isForeign(each.presence(), self)) foreign++;
@@ -132,8 +134,14 @@ final class Matchmaker {
     candidates = preferring(candidates, Matchmaker::hasRoom);
     candidates = preferring(candidates, each -> each.presence().hops() <= 1);
     candidates = preferring(candidates, each -> each.presence().isListener());
-    candidates = preferring(candidates, each -> !each.presence().seeking());
-    return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+    if (candidates.isEmpty()) return null;
+    Sighting best = candidates.get(random.nextInt(candidates.size()));
+    // A near listener stays in range longer. Between others, far links keep paths short.
+    for (int i = 1; i < LISTENERS_COMPARED && best.presence().isListener(); i++) {
+      Sighting other = candidates.get(random.nextInt(candidates.size()));
+      if (other.signalDbm() > best.signalDbm()) best = other;
+    }
+    return best;
   }
 
   private static boolean hasRoom(Sighting sighting) {

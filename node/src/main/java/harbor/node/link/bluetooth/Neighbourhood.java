@@ -41,7 +41,7 @@ final class Neighbourhood {
   private @Nullable Presence advertised;
   private int intervalMillis;
   private boolean listener;
-  private int sought;
+  private int wanted;
   private long changedAtMillis;
 
   Neighbourhood(
@@ -85,11 +85,11 @@ final class Neighbourhood {
 
   /**
    * @param listens whether this phone hears broadcasts all the time
-   * @param peersSought how many connections sync has asked for
+   * @param wantedNearListener how many connections to keep where a listener is near
    */
-  void tick(boolean listens, int peersSought, long nowMillis) {
+  void tick(boolean listens, int wantedNearListener, long nowMillis) {
     listener = listens;
-    sought = peersSought;
+    wanted = wantedNearListener;
     for (Channel each : new ArrayList<>(channels.values()))
       if (each.isDead(nowMillis) || isUnwanted(each, nowMillis)) close(each, nowMillis);
     name.tick(nowMillis);
@@ -97,7 +97,7 @@ final class Neighbourhood {
     Presence presence = presence(nowMillis);
     advertise(presence.asAdvertised());
     for (Channel each : channels.values()) greet(each, nowMillis);
-    if (neighbours.size() < Matchmaker.neighboursWanted(presence, sought))
+    if (neighbours.size() < Matchmaker.neighboursWanted(presence, wanted))
       changedAtMillis = nowMillis;
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
   }
@@ -110,8 +110,10 @@ final class Neighbourhood {
     Presence presence = Presence.decode(tag, bytes);
     if (presence == null || presence.phone() == self) return;
     matchmaker.sighted(new Sighting(address, presence, signalDbm, nowMillis));
-    if (listener && presence.isListener())
-      name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
+    if (!listener || !presence.isListener()) return;
+    name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
+    for (Channel each : neighbours)
+      if (each.phone() == presence.phone()) each.advertised(nowMillis);
   }
 
   void opened(Radio.Connection connection, long nowMillis) {
@@ -181,7 +183,7 @@ final class Neighbourhood {
     best.sort(
         Comparator.comparingInt((Channel each) -> each.greeting().presence().hops())
             .thenComparing(each -> each.peer != name.source()));
-    return best.indexOf(channel) < Math.max(sought, listener ? 0 : 1);
+    return best.indexOf(channel) < wanted;
   }
 
   private int hops() {
@@ -192,7 +194,7 @@ final class Neighbourhood {
   }
 
   private void dial(Presence presence, long nowMillis) {
-    Sighting chosen = matchmaker.whomToDial(presence, sought, neighbours, nowMillis);
+    Sighting chosen = matchmaker.whomToDial(presence, wanted, neighbours, nowMillis);
     if (chosen != null) dialling = add(radio.dial(chosen.address()), chosen.presence(), nowMillis);
   }
 
@@ -271,7 +273,6 @@ final class Neighbourhood {
         (short) name.beat(),
         name.isSettled(nowMillis),
         hops(),
-        sought > 0,
         neighbours.size());
   }
 }

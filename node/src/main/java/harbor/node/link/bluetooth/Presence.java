@@ -12,10 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param beat the latest that it has heard of that leader, modulo 2^16
  * @param settled whether the mesh has had that name for long enough to mean something
  * @param hops connections between it and the nearest listener, up to {@link #FAR}
- * @param seeking whether its sync has asked for connections, and so has little to give
  */
-record Presence(
-    int phone, int mesh, short beat, boolean settled, int hops, boolean seeking, int neighbours) {
+record Presence(int phone, int mesh, short beat, boolean settled, int hops, int neighbours) {
   static final int BYTES = 15;
 
   /** No listener is near enough to rely on. */
@@ -23,7 +21,6 @@ record Presence(
 
   private static final int VERSION = 2;
   private static final int SETTLED = 0x80;
-  private static final int SEEKING = 0x40;
   private static final int HOPS_SHIFT = 4;
   private static final int NEIGHBOURS_MASK = 0x0f;
 
@@ -48,12 +45,11 @@ record Presence(
         beat,
         (bits & SETTLED) != 0,
         (bits >> HOPS_SHIFT) & FAR,
-        (bits & SEEKING) != 0,
         bits & NEIGHBOURS_MASK);
   }
 
   byte[] encode(int tag) {
-    int bits = (settled ? SETTLED : 0) | (seeking ? SEEKING : 0) | hops << HOPS_SHIFT | neighbours;
+    int bits = (settled ? SETTLED : 0) | hops << HOPS_SHIFT | neighbours;
     ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(tag).putInt(phone).putInt(mesh);
     return out.putShort(beat).put((byte) bits).array();
   }
@@ -65,6 +61,6 @@ record Presence(
   /** Only listeners take beats from advertisements, so others need not advertise each new one. */
   Presence asAdvertised() {
     if (isListener()) return this;
-    return new Presence(phone, mesh, (short) 0, settled, hops, seeking, neighbours);
+    return new Presence(phone, mesh, (short) 0, settled, hops, neighbours);
   }
 }

@@ -82,12 +82,12 @@ final class Bench implements Radio, Clock {
 
   /** A phone with no listener near it. */
   static Presence far(int phone, int mesh, boolean settled, int neighbours) {
-    return new Presence(phone, mesh, (short) 0, settled, Presence.FAR, false, neighbours);
+    return new Presence(phone, mesh, (short) 0, settled, Presence.FAR, neighbours);
   }
 
   /** A phone of our own mesh that hears broadcasts. */
   Presence listener(int phone) {
-    return new Presence(phone, presence().mesh(), (short) 0, true, 0, false, 0);
+    return new Presence(phone, presence().mesh(), (short) 0, true, 0, 0);
   }
 
   List<Pipe> held() {
@@ -144,6 +144,7 @@ final class Bench implements Radio, Clock {
     final @Nullable At dialled;
     final List<String> frames = new ArrayList<>();
     boolean closed;
+    int bytesWritten;
 
     private final Unframer unframer = new Unframer();
     private @Nullable Greeting greeting;
@@ -191,6 +192,7 @@ final class Bench implements Radio, Clock {
       assertThat(writing || closed).as("a write out of turn").isFalse();
       assertThat(bytes).hasSizeBetween(1, writeMax());
       writing = true;
+      bytesWritten += bytes.length;
       unframer.read(bytes, ours -> {}, frame -> frames.add(new String(frame, UTF_8)));
     }
 

@@ -237,11 +237,12 @@ class BluetoothTest {
   @Test
   void listenersShareAMeshWithoutAConnectionAndAdvertiseLessInACrowd() {
     Bench able = new Bench(true);
+    able.bluetooth.setPower(Power.MAINS);
     int aloneMillis = able.advertisingMillis;
 
     for (short second = 0; second < 120; second++) {
       for (int phone = 0; phone < 40; phone++)
-        able.sight(new Presence(phone, Integer.MIN_VALUE, second, true, 0, false, 0), -60);
+        able.sight(new Presence(phone, Integer.MIN_VALUE, second, true, 0, 0), -60);
       able.pass(1_000);
     }
 
@@ -252,33 +253,38 @@ class BluetoothTest {
   }
 
   @Test
-  void aPocketedPhoneKeepsOneConnectionToAListenerAndStopsScanningUntilItEnds() {
+  void aPocketedPhoneKeepsTwoConnectionsAndStopsScanningUntilOneEnds() {
     Bench able = new Bench(true);
     able.bluetooth.setPower(Power.SCREEN_OFF);
     for (int phone = 100; phone < 120; phone++) able.sight(able.mate(phone, 0), -60);
     Pipe pipe = dialListener(able);
+    able.call().greet(able.listener(8));
 
     passAmongListeners(able, 100);
 
     assertThat(able.dials()).containsExactly(pipe);
+    assertThat(able.held()).hasSize(2);
     assertThat(able.duties).endsWith(LOW, OFF);
     able.reports().closed(pipe);
     able.pass(Bluetooth.TICK_MILLIS);
-    assertThat(able.duties).endsWith(OFF, MEDIUM);
+    assertThat(able.duties).endsWith(OFF, LOW);
   }
 
   @Test
-  void aListenerKeepsAConnectionOnlyWhileSyncSeeksOne() {
+  void aListenerKeepsOneSilentConnectionInReserveAndLetsAnyOtherGo() {
     Bench able = new Bench(true);
-    able.unicast.seekPeers(1);
     Pipe pipe = dialListener(able);
+    able.call().greet(able.listener(8));
+    passAmongListeners(able, 30);
+    int bytesBefore = pipe.bytesWritten;
 
-    passAmongListeners(able, 60);
+    for (int second = 0; second < 300; second++) {
+      able.sight(able.listener(7), -60);
+      able.pass(1_000);
+    }
+
     assertThat(able.held()).containsExactly(pipe);
-
-    able.unicast.seekPeers(0);
-    passAmongListeners(able, 1);
-    assertThat(able.held()).isEmpty();
+    assertThat(pipe.bytesWritten).isEqualTo(bytesBefore);
   }
 
   private static Pipe dialListener(Bench able) {

@@ -49,7 +49,6 @@ class FuzzTest {
             (short) random.nextInt(),
             random.nextBoolean(),
             random.nextInt(4),
-            random.nextBoolean(),
             random.nextInt(16));
     Radio.Listener reports = bench.reports();
     switch (random.nextInt(10)) {

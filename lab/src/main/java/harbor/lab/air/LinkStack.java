@@ -1,0 +1,131 @@
+package harbor.lab.air;
+
+import harbor.lab.time.Agenda;
+import harbor.lab.time.Micros;
+import harbor.node.Clock;
+import harbor.node.Replica;
+import harbor.node.link.bluetooth.Bluetooth;
+import harbor.room.event.Device;
+import harbor.sync.link.Link;
+import harbor.sync.link.Power;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shipping link code of one simulated node, between its station and its replica, from a start
+ * to the next power cut. On a device that code has threads of its own, so here it runs on the air's
+ * agenda and never waits for the node's disk. It does freeze with the node.
+ */
+public final class LinkStack implements Receiver, Executor, Clock {
+  private final Station station;
+  private final Agenda agenda;
+  private final Device device;
+  private final Receiver node;
+  private final Random random;
+  private final List<Link> links = new ArrayList<>();
+  private final Queue<Runnable> frozen = new ArrayDeque<>();
+  private @Nullable Bluetooth bluetooth;
+  private boolean paused;
+  private boolean over;
+
+  /** Switches the station on. */
+  public LinkStack(Station station, Device device, Receiver node, Random random) {
+    this.station = station;
+    this.agenda = station.agenda;
+    this.device = device;
+    this.node = node;
+    this.random = random;
+    station.switchOn(this);
+    for (Link link : station.links()) {
+      PhoneRadio radio = link.medium() == Link.Medium.BLUETOOTH ? station.bluetooth() : null;
+      if (radio != null) startBluetooth(radio);
+      else links.add(link);
+    }
+  }
+
+  /** What a node of that device runs on, with its screen on or off. */
+  public static Power powerOf(Device device, boolean screenOn) {
+    return screenOn ? Replica.usualPower(device) : Power.SCREEN_OFF;
+  }
+
+  /** As the replica sees them. */
+  public List<Link> links() {
+    return links;
+  }
+
+  public void setPaused(boolean freeze) {
+    paused = freeze;
+    station.setPaused(freeze);
+    while (!paused && !frozen.isEmpty()) execute(frozen.remove());
+  }
+
+  public void switchOff() {
+    over = true;
+    station.switchOff();
+  }
+
+  private void startBluetooth(PhoneRadio radio) {
+    Bluetooth started = new Bluetooth(radio, node, device.venue(), this, this, random);
+    bluetooth = started;
+    links.addAll(started.links());
+    started.setPower(powerOf(device, station.isScreenOn()));
+    radio.reportOn(this);
+    started.start();
+    every(Bluetooth.TICK_MILLIS, started::tick);
+  }
+
+  private void every(long millis, Runnable task) {
+    long micros = millis * Micros.MILLISECOND;
+    agenda.after(random.nextLong(micros), () -> repeat(micros, task));
+  }
+
+  private void repeat(long micros, Runnable task) {
+    if (over) return;
+    if (!paused) task.run();
+    agenda.after(micros, () -> repeat(micros, task));
+  }
+
+  /** Runs a task of the link code at once, or when the node is resumed. */
+  @Override
+  public void execute(Runnable task) {
+    if (over) return;
+    if (paused) frozen.add(task);
+    else task.run();
+  }
+
+  @Override
+  public void heard(Link link, long peer, byte[] frame) {
+    node.heard(link, peer, frame);
+  }
+
+  @Override
+  public void peerCame(Link link, long peer) {
+    node.peerCame(link, peer);
+  }
+
+  @Override
+  public void peerLeft(Link link, long peer) {
+    node.peerLeft(link, peer);
+  }
+
+  @Override
+  public void screenSwitched(boolean on) {
+    if (bluetooth != null) bluetooth.setPower(powerOf(device, on));
+    node.screenSwitched(on);
+  }
+
+  @Override
+  public long steadyMillis() {
+    return Math.floorDiv(agenda.nowMicros(), Micros.MILLISECOND);
+  }
+
+  @Override
+  public long wallMillis() {
+    return steadyMillis();
+  }
+}
