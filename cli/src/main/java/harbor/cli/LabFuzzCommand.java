@@ -65,7 +65,7 @@ final class LabFuzzCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     // Thousands of disks fill up on purpose, and their warnings would bury the findings.
-    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.harbor", "error");
     if (file != null) return tryFile(file);
     Matcher range = RANGE.matcher(seeds);
     if (!range.matches()) throw new Failure("--seeds takes a number, or a range such as 1..200");
