@@ -27,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class Air {
   private final Agenda agenda;
   private final Map<String, Station> stations = new HashMap<>();
+  private final List<String> nodeIds;
   private final Map<String, Cell> cells = new LinkedHashMap<>();
   private @Nullable String home;
 
   public Air(Scenario scenario, Agenda agenda, SplittableRandom random) {
     this.agenda = agenda;
+    this.nodeIds = scenario.nodes().stream().map(NodeSpec::id).toList();
     for (NodeSpec node : scenario.nodes()) {
       stations.put(node.id(), new Station(node.id(), stations.size(), agenda));
       station(node.id()).setScreenOn(!node.pocket());
@@ -62,6 +64,27 @@ public final class Air {
 
   public Station station(String node) {
     return Objects.requireNonNull(stations.get(node), node);
+  }
+
+  /** Does again what a node's radio did on another machine. Nodes are named by their place. */
+  public void echo(int node, RadioAct act) {
+    PhoneRadio radio = bluetoothOf(node);
+    if (!radio.station.isOn()) return;
+    if (act instanceof RadioAct.Advertised advertised) {
+      radio.echoAdvertisement(advertised.bytes());
+    } else if (act instanceof RadioAct.Dialled) {
+      radio.sendDial();
+    } else if (act instanceof RadioAct.Connected connected) {
+      radio.echoConnection(connected.connection(), bluetoothOf(connected.callee()));
+    } else if (act instanceof RadioAct.Wrote wrote) {
+      radio.end(wrote.connection()).ifPresent(end -> end.echoWrite(wrote.number(), wrote.bytes()));
+    } else {
+      radio.end(((RadioAct.Closed) act).connection()).ifPresent(ConnectionEnd::close);
+    }
+  }
+
+  private PhoneRadio bluetoothOf(int node) {
+    return Objects.requireNonNull(station(nodeIds.get(node)).bluetooth());
   }
 
   public void enter(String cell, List<String> nodes) {

@@ -33,6 +33,8 @@ final class ConnectionEnd implements Connection {
   private final Queue<Frame> inOrder = new ArrayDeque<>();
   private final Queue<Frame> held = new ArrayDeque<>();
   private @Nullable ConnectionEnd far;
+  private long number;
+  private long writes;
   private boolean closed;
   private boolean powered = true;
   private boolean writing;
@@ -48,9 +50,15 @@ final class ConnectionEnd implements Connection {
     this.agenda = radio.agenda;
   }
 
-  static void join(ConnectionEnd one, ConnectionEnd other) {
+  static void join(long number, ConnectionEnd one, ConnectionEnd other) {
+    one.number = number;
+    other.number = number;
     one.far = other;
     other.far = one;
+  }
+
+  long number() {
+    return number;
   }
 
   boolean isOpen() {
@@ -78,7 +86,22 @@ final class ConnectionEnd implements Connection {
     PhoneRadio.require(isOpen() && !writing, "a write out of turn");
     PhoneRadio.require(bytes.length <= writeMax(), "too long a write");
     writing = true;
-    Frame frame = new Frame(bytes.clone());
+    send(bytes.clone());
+  }
+
+  /** If a write was lost between the machines the stream is broken, so the connection ends. */
+  void echoWrite(long index, byte[] bytes) {
+    if (index == writes) {
+      send(bytes);
+    } else {
+      lose();
+      far().lose();
+    }
+  }
+
+  private void send(byte[] bytes) {
+    radio.station.acted(new RadioAct.Wrote(number, writes++, bytes));
+    Frame frame = new Frame(bytes);
     inOrder.add(frame);
     transmit(frame);
   }
@@ -86,8 +109,7 @@ final class ConnectionEnd implements Connection {
   @Override
   public void close() {
     if (closed) return;
-    closed = true;
-    radio.release(this);
+    release();
     Seat seat = radio.seat();
     if (far == null) return;
     agenda.after(
@@ -170,9 +192,14 @@ final class ConnectionEnd implements Connection {
   /** Ends it here, and says so. */
   void lose() {
     if (closed) return;
+    release();
+    radio.tell(it -> it.closed(this));
+  }
+
+  private void release() {
     closed = true;
     radio.release(this);
-    radio.tell(it -> it.closed(this));
+    if (far != null) radio.station.acted(new RadioAct.Closed(number));
   }
 
   void losePower() {

@@ -1,5 +1,6 @@
 package harbor.lab.air;
 
+import java.util.Optional;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.sync.frame.Traffic;
@@ -42,6 +43,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   private byte @Nullable [] presence;
   private long advertiseMillis;
   private boolean broadcasting;
+  private long connectionsMade;
 
   // Each counts up to cancel what is on the agenda.
   private int powerCuts;
@@ -95,11 +97,22 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
 
   private void advertiseOnce(int run) {
     if (run != advertisingRuns || presence == null) return;
-    Seat seat = seat();
-    if (seat != null) ((Floor) seat.cell).advertise(seat, this, presence);
+    sendAdvertisement(presence);
     // The gaps vary, or one that missed a listener's window would miss it for ever.
     long gapMicros = Math.round(advertiseMillis * Micros.MILLISECOND * random.nextDouble(0.9, 1.1));
     agenda.after(gapMicros, () -> advertiseOnce(run));
+  }
+
+  private void sendAdvertisement(byte[] bytes) {
+    Seat seat = seat();
+    if (seat == null) return;
+    station.acted(new RadioAct.Advertised(bytes));
+    ((Floor) seat.cell).advertise(seat, this, bytes);
+  }
+
+  void echoAdvertisement(byte[] bytes) {
+    presence = bytes;
+    sendAdvertisement(bytes);
   }
 
   @Override
@@ -128,32 +141,63 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     if (ends.size() < CONNECTIONS_MAX) ends.add(end);
     long micros = random.nextLong(Micros.SECOND, 4 * Micros.SECOND);
     Seat seat = seat();
-    if (seat != null) {
-      broadcasts.meter(seat.cell, DIAL);
-      ((Floor) seat.cell).occupy(seat, DIAL);
-      micros += seat.cell.roundTripMicros();
-    }
+    if (seat != null) micros += seat.cell.roundTripMicros();
+    sendDial();
     tellAt(agenda.nowMicros() + micros, it -> answer(end, ((Advertiser) callee).radio));
     return end;
+  }
+
+  void sendDial() {
+    Seat seat = seat();
+    if (seat == null) return;
+    station.acted(new RadioAct.Dialled());
+    broadcasts.meter(seat.cell, DIAL);
+    ((Floor) seat.cell).occupy(seat, DIAL);
   }
 
   private void answer(ConnectionEnd end, PhoneRadio callee) {
     if (end.isClosed()) return;
     boolean connects =
         ends.contains(end)
-            && callee.presence != null
-            && callee.ends.size() < CONNECTIONS_MAX
+            && callee.takesCalls()
             && reaches(callee)
             && random.nextDouble() >= DIAL_FAILURE_CHANCE;
     if (!connects) {
       end.lose();
       return;
     }
-    ConnectionEnd far = new ConnectionEnd(callee);
-    callee.ends.add(far);
-    ConnectionEnd.join(end, far);
+    long number = station.address << 32 | connectionsMade++;
+    station.acted(new RadioAct.Connected(number, (int) callee.station.address));
+    ConnectionEnd far = join(number, end, callee);
     tell(it -> it.opened(end));
     callee.tell(it -> it.opened(far));
+  }
+
+  /** The caller's machine knew the callee only as it was a moment ago, so it may yet refuse. */
+  void echoConnection(long number, PhoneRadio callee) {
+    if (!callee.station.isOn()) return;
+    boolean taken = callee.station.standsIn() || callee.takesCalls();
+    ConnectionEnd end = new ConnectionEnd(this);
+    ends.add(end);
+    ConnectionEnd far = join(number, end, callee);
+    if (taken) callee.tell(it -> it.opened(far));
+    else far.close();
+    end.superviseBothEnds();
+  }
+
+  private boolean takesCalls() {
+    return presence != null && ends.size() < CONNECTIONS_MAX;
+  }
+
+  private static ConnectionEnd join(long number, ConnectionEnd end, PhoneRadio callee) {
+    ConnectionEnd far = new ConnectionEnd(callee);
+    callee.ends.add(far);
+    ConnectionEnd.join(number, end, far);
+    return far;
+  }
+
+  Optional<ConnectionEnd> end(long number) {
+    return ends.stream().filter(end -> end.isOpen() && end.number() == number).findAny();
   }
 
   /** Whether a frame could pass between the two now, in either direction. */

@@ -167,6 +167,10 @@ public final class Station {
     if (witness != null) witness.sent(medium, peer, frame);
   }
 
+  void acted(RadioAct act) {
+    if (witness != null) witness.acted(act);
+  }
+
   void carried(byte[] frame) {
     tap.accept(frame);
   }

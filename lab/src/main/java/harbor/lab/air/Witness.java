@@ -7,4 +7,6 @@ public interface Witness {
   void switched(boolean on);
 
   void sent(Link.Medium medium, long peer, byte[] frame);
+
+  void acted(RadioAct act);
 }

@@ -1,5 +1,6 @@
 package harbor.lab.process;
 
+import harbor.lab.air.Station;
 import harbor.lab.drive.Machine;
 import harbor.lab.drive.Outcome;
 import harbor.lab.drive.RoomSight;
@@ -12,14 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A device in another machine's share. That machine does its steps, and records what it shows. */
 final class Elsewhere implements Machine {
+  private final Station station;
+
+  Elsewhere(Station station) {
+    this.station = station;
+  }
+
   @Override
   public void start(Screen screen) {}
 
   @Override
   public void kill() {}
 
+  /** It holds up its connections to the nodes here. */
   @Override
-  public void setPaused(boolean paused) {}
+  public void setPaused(boolean paused) {
+    station.setPaused(paused);
+  }
 
   @Override
   public void snapshot() {}

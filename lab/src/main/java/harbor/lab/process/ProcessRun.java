@@ -107,7 +107,7 @@ public final class ProcessRun {
   }
 
   private Machine machine(Fleet fleet, NodeSpec node) {
-    if (!fleet.share.has(node.id())) return new Elsewhere();
+    if (!fleet.share.has(node.id())) return new Elsewhere(fleet.air().station(node.id()));
     ProcessMachine machine = new ProcessMachine(fleet, fleet.handset(node.id()));
     machines.add(machine);
     return machine;

@@ -1,5 +1,6 @@
 package harbor.lab.share;
 
+import harbor.lab.air.RadioAct;
 import harbor.lab.air.Air;
 import harbor.lab.air.Station;
 import harbor.lab.air.Witness;
@@ -33,6 +34,7 @@ final class Mirror {
   private static final long LEAD_MICROS_MAX = Micros.SECOND;
 
   private final Share share;
+  private final Air air;
   private final RealTime time;
   private final Agenda agenda;
   private final Wires wires;
@@ -45,6 +47,7 @@ final class Mirror {
 
   Mirror(Share share, Air air, RealTime time, Audience audience, Wires wires, Gauges gauges) {
     this.share = share;
+    this.air = air;
     this.time = time;
     this.agenda = time.agenda();
     this.gauges = gauges;
@@ -64,6 +67,7 @@ final class Mirror {
   void heard(News news) {
     if (news instanceof News.Tick tick) tickCame(tick);
     else if (news instanceof News.Power power) stations.get(power.node()).echoPower(power.on());
+    else if (news instanceof News.Act act) air.echo(act.node(), act.act());
     else if (news instanceof News.Frame frame) {
       gauges.frameCame(frame.micros());
       if (isStale(frame.micros())) return;
@@ -144,6 +148,11 @@ final class Mirror {
     @Override
     public void sent(Link.Medium medium, long peer, byte[] frame) {
       wires.tell(peers, new News.Frame(node, medium, peer, agenda.nowMicros(), frame));
+    }
+
+    @Override
+    public void acted(RadioAct act) {
+      wires.tell(peers, new News.Act(node, act));
     }
   }
 }

@@ -1,5 +1,6 @@
 package harbor.lab.share;
 
+import harbor.lab.air.RadioAct;
 import harbor.sync.link.Link;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +29,8 @@ sealed interface News {
   record Frame(int node, Link.Medium medium, long peer, long micros, byte[] bytes)
       implements News {}
 
+  record Act(int node, RadioAct act) implements News {}
+
   default ByteBuf encode() {
     ByteBuf out = Unpooled.buffer();
     if (this instanceof Tick tick) {
@@ -47,6 +50,7 @@ sealed interface News {
     if (this instanceof Power power) {
       return out.writeByte('P').writeInt(power.node).writeBoolean(power.on);
     }
+    if (this instanceof Act act) return encodeAct(act.act, out.writeByte('A').writeInt(act.node));
     Frame frame = (Frame) this;
     return out.writeByte('F')
         .writeInt(frame.node)
@@ -72,7 +76,31 @@ sealed interface News {
               in.readLong(),
               in.readLong(),
               ByteBufUtil.getBytes(in));
+      case 'A' -> new Act(in.readInt(), decodeAct(in));
       default -> throw new IllegalArgumentException("not a lab's news");
+    };
+  }
+
+  private static ByteBuf encodeAct(RadioAct act, ByteBuf out) {
+    if (act instanceof RadioAct.Advertised it) return out.writeByte('a').writeBytes(it.bytes());
+    if (act instanceof RadioAct.Connected it) {
+      return out.writeByte('c').writeLong(it.connection()).writeInt(it.callee());
+    }
+    if (act instanceof RadioAct.Wrote it) {
+      return out.writeByte('w').writeLong(it.connection()).writeLong(it.number()).writeBytes(it.bytes());
+    }
+    if (act instanceof RadioAct.Closed it) return out.writeByte('x').writeLong(it.connection());
+    return out.writeByte('d');
+  }
+
+  private static RadioAct decodeAct(ByteBuf in) {
+    return switch (in.readByte()) {
+      case 'a' -> new RadioAct.Advertised(ByteBufUtil.getBytes(in));
+      case 'c' -> new RadioAct.Connected(in.readLong(), in.readInt());
+      case 'w' -> new RadioAct.Wrote(in.readLong(), in.readLong(), ByteBufUtil.getBytes(in));
+      case 'x' -> new RadioAct.Closed(in.readLong());
+      case 'd' -> new RadioAct.Dialled();
+      default -> throw new IllegalArgumentException("not a radio's act");
     };
   }
 }

@@ -1,5 +1,6 @@
 package harbor.lab.air;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -22,6 +23,8 @@ import java.util.stream.IntStream;
  * otherwise it is perfect: endlessly fast, with no delay and no loss, and a range of 10 m.
  */
 final class FloorBench {
+  static final double HOP_SECONDS = 0.05;
+
   record Heard(int number, double seconds) {}
 
   record Sighting(Radio.Address address, int signalDbm, double seconds) {}
@@ -36,12 +39,13 @@ final class FloorBench {
     final List<Double> closedAt = new ArrayList<>();
     final List<Double> doneAt = new ArrayList<>();
     final List<Boolean> screens = new ArrayList<>();
+    private final Map<String, Radio.Address> addresses = new HashMap<>();
     private int written;
     private int toWrite;
 
-    private Probe(String id) {
+    private Probe(String id, Air home) {
       this.id = id;
-      station = air.station(id);
+      station = home.station(id);
       switchOn();
     }
 
@@ -143,7 +147,7 @@ final class FloorBench {
       radio().advertise(new byte[] {Byte.parseByte(id.substring(1))}, (int) intervalMillis);
     }
 
-    /** The other must have been sighted by somebody. */
+    /** The other must have been sighted. */
     Radio.Connection dial(Probe other) {
       return radio().dial(requireNonNull(addresses.get(other.id)));
     }
@@ -151,8 +155,12 @@ final class FloorBench {
 
   final Agenda agenda = new Agenda(0);
   final Air air;
-  private final List<Probe> probes;
-  private final Map<String, Radio.Address> addresses = new HashMap<>();
+
+  /** While this is set, one machine's copy of the air is not told what happens in another's. */
+  boolean cutOff;
+
+  private final List<Air> copies = new ArrayList<>();
+  private final List<Probe> probes = new ArrayList<>();
 
   /** The nodes are p0, p1 and so on, so many metres along the line. */
   FloorBench(Map<String, Object> cellKeys, double... metres) {
@@ -160,6 +168,11 @@ final class FloorBench {
   }
 
   FloorBench(Map<String, Object> cellKeys, List<Map<String, Object>> walks, double... metres) {
+    this(1, cellKeys, walks, metres);
+  }
+
+  /** The nodes are dealt in turn to so many machines, each with a copy of the air. */
+  FloorBench(int machines, Map<String, Object> cellKeys, List<Map<String, Object>> walks, double... metres) {
     List<String> ids = IntStream.range(0, metres.length).mapToObj(i -> "p" + i).toList();
     List<Object> nodes = new ArrayList<>();
     for (int i = 0; i < metres.length; i++) {
@@ -173,14 +186,53 @@ final class FloorBench {
     Map<String, Object> file = new HashMap<>(Map.of("name", "", "duration_s", 1e4));
     file.putAll(Map.of("nodes", nodes, "cells", List.of(cell), "rooms", List.of(), "steps", walks));
     Scenario scenario = Scenario.parse(new ObjectMapper().valueToTree(file).toString());
-    air = new Air(scenario, agenda, new SplittableRandom(1));
-    probes = ids.stream().map(Probe::new).toList();
-    pass(0);
+    for (int i = 0; i < machines; i++) copies.add(new Air(scenario, agenda, new SplittableRandom(1)));
+    air = copies.get(0);
+    for (int i = 0; i < ids.size(); i++) {
+      Air home = copies.get(i % machines);
+      mirror(i, home);
+      probes.add(new Probe(ids.get(i), home));
+    }
+    pass(machines == 1 ? 0 : HOP_SECONDS);
+  }
+
+  private void mirror(int node, Air home) {
+    String id = "p" + node;
+    List<Air> others = copies.stream().filter(copy -> !copy.equals(home)).toList();
+    others.forEach(copy -> copy.station(id).standIn());
+    home.station(id)
+        .showTo(
+            new Witness() {
+              @Override
+              public void switched(boolean on) {
+                tell(copy -> copy.station(id).echoPower(on));
+              }
+
+              @Override
+              public void sent(Link.Medium medium, long peer, byte[] frame) {
+                tell(copy -> copy.station(id).echoFrame(medium, peer, frame));
+              }
+
+              @Override
+              public void acted(RadioAct act) {
+                tell(copy -> copy.echo(node, act));
+              }
+
+              private void tell(Consumer<Air> news) {
+                if (!cutOff) agenda.after(Micros.ofSeconds(HOP_SECONDS), () -> others.forEach(news));
+              }
+            });
   }
 
   static Map<String, Object> walk(double at, String node, double toMetres, double seconds) {
     return Map.of(
         "at", at, "do", "walk", "node", node, "to", List.of(toMetres, 0), "for_s", seconds);
+  }
+
+  static Map<String, Object> both(Map<String, Object> cellKeys) {
+    Map<String, Object> keys = new HashMap<>(cellKeys);
+    keys.put("mode", "both");
+    return keys;
   }
 
   static byte[] frame(int number) {
@@ -234,7 +286,7 @@ final class FloorBench {
   /** Since the last call. */
   long bytesSent() {
     long[] bytes = {0};
-    air.readMeters(line -> bytes[0] += line.bytes());
+    for (Air copy : copies) copy.readMeters(line -> bytes[0] += line.bytes());
     return bytes[0];
   }
 }

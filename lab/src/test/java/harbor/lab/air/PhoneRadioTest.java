@@ -9,7 +9,6 @@ import harbor.lab.air.FloorBench.Probe;
 import harbor.lab.air.FloorBench.Sighting;
 import harbor.lab.scenario.Conditions;
 import harbor.node.link.bluetooth.Radio.Duty;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -299,9 +298,7 @@ class PhoneRadioTest {
   }
 
   private static FloorBench both(Map<String, Object> cellKeys, double... metres) {
-    Map<String, Object> keys = new HashMap<>(cellKeys);
-    keys.put("mode", "both");
-    return new FloorBench(keys, metres);
+    return new FloorBench(FloorBench.both(cellKeys), metres);
   }
 
   private static List<Integer> signals(Probe probe) {
