@@ -1,12 +1,12 @@
 package harbor.lab.air;
 
-import java.util.Optional;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.sync.frame.Traffic;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package harbor.lab.share;
 
-import harbor.lab.air.RadioAct;
 import harbor.lab.air.Air;
+import harbor.lab.air.RadioAct;
 import harbor.lab.air.Station;
 import harbor.lab.air.Witness;
 import harbor.lab.scenario.NodeSpec;

@@ -87,7 +87,10 @@ sealed interface News {
       return out.writeByte('c').writeLong(it.connection()).writeInt(it.callee());
     }
     if (act instanceof RadioAct.Wrote it) {
-      return out.writeByte('w').writeLong(it.connection()).writeLong(it.number()).writeBytes(it.bytes());
+      return out.writeByte('w')
+          .writeLong(it.connection())
+          .writeLong(it.number())
+          .writeBytes(it.bytes());
     }
     if (act instanceof RadioAct.Closed it) return out.writeByte('x').writeLong(it.connection());
     return out.writeByte('d');

@@ -1,6 +1,5 @@
 package harbor.lab.air;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -172,7 +172,11 @@ final class FloorBench {
   }
 
   /** The nodes are dealt in turn to so many machines, each with a copy of the air. */
-  FloorBench(int machines, Map<String, Object> cellKeys, List<Map<String, Object>> walks, double... metres) {
+  FloorBench(
+      int machines,
+      Map<String, Object> cellKeys,
+      List<Map<String, Object>> walks,
+      double... metres) {
     List<String> ids = IntStream.range(0, metres.length).mapToObj(i -> "p" + i).toList();
     List<Object> nodes = new ArrayList<>();
     for (int i = 0; i < metres.length; i++) {
@@ -186,7 +190,8 @@ final class FloorBench {
     Map<String, Object> file = new HashMap<>(Map.of("name", "", "duration_s", 1e4));
     file.putAll(Map.of("nodes", nodes, "cells", List.of(cell), "rooms", List.of(), "steps", walks));
     Scenario scenario = Scenario.parse(new ObjectMapper().valueToTree(file).toString());
-    for (int i = 0; i < machines; i++) copies.add(new Air(scenario, agenda, new SplittableRandom(1)));
+    for (int i = 0; i < machines; i++)
+      copies.add(new Air(scenario, agenda, new SplittableRandom(1)));
     air = copies.get(0);
     for (int i = 0; i < ids.size(); i++) {
       Air home = copies.get(i % machines);
@@ -219,7 +224,8 @@ final class FloorBench {
               }
 
               private void tell(Consumer<Air> news) {
-                if (!cutOff) agenda.after(Micros.ofSeconds(HOP_SECONDS), () -> others.forEach(news));
+                if (!cutOff)
+                  agenda.after(Micros.ofSeconds(HOP_SECONDS), () -> others.forEach(news));
               }
             });
   }

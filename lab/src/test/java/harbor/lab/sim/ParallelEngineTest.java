@@ -44,7 +44,7 @@ class ParallelEngineTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FLOORS"})
+  @EnumSource(names = {"FLOORS", "CONNECTIONS"})
   void theRecordOfAFloorIsTheSameOnAnyNumberOfThreads(Extra radio) {
     Set<Extra> extras = Set.of(radio, Extra.WALKERS, Extra.POCKETS);
     Scenario scenario =
