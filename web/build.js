@@ -1,12 +1,14 @@
 // Bundles each page under src/main/ts, a folder with an index.html, into the files that a node serves.
 // NAME/index.html becomes NAME.html; NAME/main.tsx, NAME.js; and NAME/style.css, NAME.css.
 // lazy/NAME.ts becomes NAME.js too: a page loads it when it needs it, with import("/NAME.js").
+// What is in src/main/static is served as it is.
 import { execFileSync } from "node:child_process";
 import * as fs from "node:fs";
 import { basename } from "node:path";
 import { gzipSync } from "node:zlib";
 
 const SOURCES = "src/main/ts";
+const STATIC = "src/main/static";
 const SITE = "target/classes/harbor/web/site";
 
 const changed = (file) => fs.statSync(file, { throwIfNoEntry: false })?.mtimeMs ?? 0;
@@ -38,4 +40,5 @@ const keep = (name, bytes) => fs.writeFileSync(`${SITE}/${name}.gz`, gzipSync(by
 fs.rmSync(SITE, { recursive: true, force: true });
 fs.mkdirSync(SITE, { recursive: true });
 for (const file of outputFiles) keep(basename(file.path), file.contents);
+for (const file of fs.readdirSync(STATIC)) keep(file, fs.readFileSync(`${STATIC}/${file}`));
 for (const page of pages) keep(`${page}.html`, fs.readFileSync(`${SOURCES}/${page}/index.html`));

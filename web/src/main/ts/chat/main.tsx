@@ -1,29 +1,52 @@
 import { render } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
-import { Entry } from "./entry/Entry";
-import { requestsWith } from "./model/requests";
+import { arrive } from "./entry/arrival";
+import { Entry, type Login } from "./entry/Entry";
+import { advice } from "./entry/signIn";
+import { requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
+import { keepAppOffline } from "./roaming/offline";
+import { followRoaming, hostsFor } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
 
-function SignedIn({ token, user, signOut }: { token: string; user: string; signOut(): void }) {
-  const session = useMemo(() => new Session(user, requestsWith(token), localStorage), []);
+function sessionOf(login: Login): Session {
+  const hosts = login.device && hostsFor(login, login.device);
+  const request = hosts?.request ?? requestWithin({ token: login.token });
+  return new Session(login.user, request, localStorage, hosts);
+}
+
+function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): void }) {
+  const session = useMemo(() => sessionOf(login), []);
   useEffect(() => {
     const reload = () => session.reload();
+    const leaving = new AbortController();
     addEventListener("storage", reload);
     void session.run();
+    void arrive(login, session.request, leaving.signal);
+    const stopRoaming = session.hosts && followRoaming(session, session.hosts);
     return () => {
       removeEventListener("storage", reload);
+      leaving.abort();
+      stopRoaming?.();
       session.stop();
     };
   }, []);
+  const leave = (why?: string) => {
+    session.request("POST", "/logout").catch(() => {});
+    session.stop();
+    session.shelf.remove("history");
+    signOut(why);
+  };
   const refused = session.connection.value === "refused";
   useEffect(() => {
-    if (refused) signOut();
+    const revoked = session.refusal?.errcode === "CHAT.HARBOR_REVOKED";
+    if (refused) leave(revoked ? advice(session.refusal) : undefined);
   }, [refused]);
-  return <Shell session={session} signOut={signOut} />;
+  return <Shell session={session} signOut={() => leave()} />;
 }
 
 render(
-  <Entry>{(login, signOut) => <SignedIn key={login.token} {...login} signOut={signOut} />}</Entry>,
+  <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>,
   document.body,
 );
+keepAppOffline();

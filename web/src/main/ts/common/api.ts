@@ -10,6 +10,7 @@ export class Refusal extends Error {
     readonly retryAfterMillis?: number,
     /** What the room's rules said of the event, if it was they that refused. */
     readonly verdict?: string,
+    readonly body?: unknown,
   ) {
     super(message);
   }
@@ -21,7 +22,7 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-/** Calls the client API of the node that served this page. */
+/** Calls the client API. A path without an address leads to the node that served this page. */
 export async function call<T>(method: string, path: string, options: CallOptions = {}): Promise<T> {
   const { token, body, signal } = options;
   const response = await fetch(path, {
@@ -33,5 +34,5 @@ export async function call<T>(method: string, path: string, options: CallOptions
   const json = await response.json();
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
-  throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict);
+  throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict, json);
 }

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import java.util.concurrent.CompletableFuture;
 import harbor.room.Refused;
 import harbor.room.event.RoomEvent;
 
@@ -9,4 +10,18 @@ public interface Answer {
   void confirmed(RoomEvent event);
 
   void refused(Refused refusal);
+
+  static Answer completing(CompletableFuture<RoomEvent> future) {
+    return new Answer() {
+      @Override
+      public void confirmed(RoomEvent event) {
+        future.complete(event);
+      }
+
+      @Override
+      public void refused(Refused refusal) {
+        future.completeExceptionally(refusal);
+      }
+    };
+  }
 }

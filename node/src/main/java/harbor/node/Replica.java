@@ -131,6 +131,16 @@ public final class Replica {
     requests.add(new Submission(request, answer, archive, readiness));
   }
 
+  /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
+  public void draft(Request request, long notBefore, Answer answer) {
+    if (canStore()) requests.add(new Drafting(request, notBefore, answer, archive, readiness));
+    else answer.refused(new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
+  }
+
+  public void upload(Upload upload) {
+    chores.add(upload.writeTo(archive, isHome(device)));
+  }
+
   /** Takes in an event from outside the mesh, such as a revocation. */
   public void publish(Event event, Consumer<@Nullable Refused> whenDurable) {
     chores.add(new Chore(() -> admit(event), whenDurable));

@@ -1,5 +1,7 @@
 package harbor.web;
 
+import java.net.URI;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.Document;
@@ -18,7 +20,14 @@ public final class Site {
       Map.of(
           "html", "text/html; charset=utf-8",
           "js", "text/javascript; charset=utf-8",
-          "css", "text/css; charset=utf-8");
+          "css", "text/css; charset=utf-8",
+          "png", "image/png",
+          "webmanifest", "application/manifest+json");
+
+  // Over plain HTTP there is no service worker, so only the browser's cache can open the app while
+  // its host is down. The app has that copy renewed each time it starts.
+  private static final List<String> KEPT = List.of("chat.html", "chat.js", "chat.css");
+  private static final String KEPT_FOR_A_WEEK = "max-age=604800";
 
   // A message that slipped into the page as markup could still run nothing, and fetch nothing.
   // Only a page of this same machine, as the demo's, may put the app in a frame.
@@ -29,24 +38,33 @@ public final class Site {
   private final Map<String, Document> files = new ConcurrentHashMap<>();
 
   private final String policy;
+  private final boolean keptByBrowsers;
 
-  private Site(String policy) {
+  private Site(String policy, boolean keptByBrowsers) {
     this.policy = policy;
+    this.keptByBrowsers = keptByBrowsers;
   }
 
   /** Takes every path of one part, so it is to be added last. */
   public static void addTo(Routes routes) {
-    new Site(POLICY).serve(routes);
+    new Site(POLICY, false).serve(routes);
+  }
+
+  /** For a gateway or the home server, whose pages go on at these other hosts if it fails. */
+  public static void addRoamingTo(Routes routes, List<URI> hosts) {
+    StringBuilder policy = new StringBuilder(POLICY + "; connect-src 'self'");
+    for (URI host : hosts) policy.append(' ').append(host);
+    new Site(policy.toString(), true).serve(routes);
   }
 
   /** For the demo, whose page shows the apps of other nodes of this machine. */
   public static void addFramingTo(Routes routes) {
-    new Site(POLICY + "; frame-src http://127.0.0.1:*").serve(routes);
+    new Site(POLICY + "; frame-src http://127.0.0.1:*", false).serve(routes);
   }
 
   /** One file, for the Android app before it has a node. */
   public static Document bundled(String name) {
-    return new Site(POLICY).file(name);
+    return new Site(POLICY, false).file(name);
   }
 
   private void serve(Routes routes) {
@@ -55,7 +73,7 @@ public final class Site {
   }
 
   private Document file(String name) {
-    if (!name.matches("[a-z-]+(\\.(js|css))?")) throw noSuchPage();
+    if (!name.matches("[a-z-]+(\\.(js|css|png|webmanifest))?")) throw noSuchPage();
     return files.computeIfAbsent(name.contains(".") ? name : name + ".html", this::load);
   }
 
@@ -64,7 +82,7 @@ public final class Site {
       if (in == null) throw noSuchPage();
       String type = TYPES.getOrDefault(file.substring(file.indexOf('.') + 1), "");
       Map<String, String> headers =
-          Map.of("Content-Security-Policy", policy, "Referrer-Policy", "no-referrer");
+          Map.of("Content-Security-Policy", policy, "Referrer-Policy", "no-referrer", "Cache-Control", keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache");
       return new Document(type, Streams.readAll(in), true, headers);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,12 +1,16 @@
-import { getPublicKey, hashes, sign, verify } from "@noble/ed25519";
-import { sha512 } from "@noble/hashes/sha2.js";
-
-// crypto.subtle is not there over plain HTTP.
-hashes.sha512 = sha512;
+import { getPublicKey, sign, verify } from "@noble/ed25519";
+import {
+  type DeviceKey,
+  drawKey,
+  fromBase64,
+  join,
+  KEY_BYTES,
+  SIGNATURE_BYTES,
+  statement,
+  toBase64,
+} from "../roaming/signing";
 
 const CODE = /harbor:badge\/(\d+)\/([\w-]*)/;
-const KEY_BYTES = 32;
-const SIGNATURE_BYTES = 64;
 const CHALLENGE_BYTES = 32;
 const ENROLMENT_HEADER = 0x20;
 
@@ -49,7 +53,7 @@ export class Badge {
     const signature = this.issued.slice(-SIGNATURE_BYTES);
     return (
       toBase64(getPublicKey(this.seed)) === toBase64(claims.slice(-KEY_BYTES)) &&
-      verify(signature, this.statement("badge", claims), this.venue)
+      verify(signature, statement("badge", this.venue, claims), this.venue)
     );
   }
 
@@ -60,16 +64,20 @@ export class Badge {
 
   enrol(deviceKey: string): string {
     const content = join([ENROLMENT_HEADER], this.issued, exactly(KEY_BYTES, deviceKey));
-    return toBase64(join(content, sign(this.statement("event", content), this.seed)));
+    return toBase64(join(content, sign(statement("event", this.venue, content), this.seed)));
+  }
+
+  /** Makes this browser a device of the badge. */
+  enrolBrowser(): DeviceKey {
+    const { seed, publicKey } = drawKey();
+    const enrolment = this.enrol(publicKey);
+    return { venue: toBase64(this.venue), badge: this.publicPart(), enrolment, seed };
   }
 
   prove(challenge: string): string {
-    return toBase64(sign(this.statement("login", exactly(CHALLENGE_BYTES, challenge)), this.seed));
-  }
-
-  private statement(purpose: "badge" | "event" | "login", content: Uint8Array): Uint8Array {
-    const label = new TextEncoder().encode(`harbor/1/${purpose}`);
-    return join([label.length], label, this.venue, content);
+    return toBase64(
+      sign(statement("login", this.venue, exactly(CHALLENGE_BYTES, challenge)), this.seed),
+    );
   }
 }
 
@@ -80,14 +88,3 @@ function exactly(length: number, text: string): Uint8Array {
     "This page asked for a signature that it should not need. Tell the organiser.",
   );
 }
-
-const join = (...parts: Iterable<number>[]) => Uint8Array.from(parts.flatMap((part) => [...part]));
-
-const fromBase64 = (text: string) =>
-  Uint8Array.from(atob(text.replace(/-/g, "+").replace(/_/g, "/")), (char) => char.charCodeAt(0));
-
-const toBase64 = (bytes: Uint8Array) =>
-  btoa(String.fromCharCode(...bytes))
-    .replace(/\+/g, "-")
-    .replace(/\//g, "_")
-    .replace(/=/g, "");

@@ -1,6 +1,6 @@
 import { useEffect, useRef } from "preact/hooks";
 import { readFrame } from "./scanning";
-import { pause } from "./signIn";
+import { pause } from "../model/requests";
 
 const FRAME_MILLIS = 120;
 

@@ -1,10 +1,11 @@
 import { type ComponentChildren, Fragment } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { android } from "../../common/android";
-import { call, CLIENT, Refusal } from "../../common/api";
+import { Refusal } from "../../common/api";
 import { toast } from "../ui/Toasts";
-import { arrive } from "./arrival";
+import { Badge } from "./Badge";
 import {
+  identityOf,
   keepLogin,
   keptLogin,
   type Login,
@@ -18,7 +19,7 @@ import { advice } from "./signIn";
 export type { Login };
 
 interface Props {
-  children: (login: Login, signOut: () => void) => ComponentChildren;
+  children: (login: Login, signOut: (why?: string) => void) => ComponentChildren;
 }
 
 type Stage =
@@ -30,7 +31,16 @@ function stageInAddress(): Stage | undefined {
   const token = takeFromAddress("token");
   if (token) return { at: "token", token };
   const code = takeFromAddress("badge");
-  return code ? { at: "onboarding", code } : undefined;
+  return code && !isSignedInWith(code) ? { at: "onboarding", code } : undefined;
+}
+
+/** People open the app by their badge again and again. That must work with no host, too. */
+function isSignedInWith(code: string): boolean {
+  try {
+    return keptLogin()?.device?.badge === Badge.parse(code).publicPart();
+  } catch {
+    return false;
+  }
 }
 
 function keptStage(problem?: string): Stage {
@@ -64,8 +74,6 @@ export function Entry({ children }: Props) {
   }, []);
 
   useEffect(() => {
-    const leaving = new AbortController();
-    if (stage.at === "app") void arrive(stage.login, leaving.signal);
     if (stage.at === "token") {
       const follow = async (login: Login) => {
         if (!(await wouldOustAnother(login))) return enter(withArrival(login));
@@ -77,19 +85,17 @@ export function Entry({ children }: Props) {
         setStage(keptStage(spent ? "That link no longer signs you in." : advice(failure)));
       });
     }
-    return () => leaving.abort();
   }, [stage]);
 
   if (stage.at === "token") return null;
   if (stage.at === "onboarding") return <Onboarding {...stage} onLogin={enter} />;
 
-  const { token } = stage.login;
-  function signOut() {
-    call("POST", `${CLIENT}/logout`, { token }).catch(() => {});
+  const identity = identityOf(stage.login);
+  function signOut(why?: string) {
     // Another tab may have signed in since.
-    if (keptLogin()?.token === token) keepLogin(undefined);
+    if (identityOf(keptLogin()) === identity) keepLogin(undefined);
     history.replaceState(null, "", location.pathname);
-    setStage(keptStage());
+    setStage(keptStage(why));
   }
-  return <Fragment key={token}>{children(stage.login, signOut)}</Fragment>;
+  return <Fragment key={identity}>{children(stage.login, signOut)}</Fragment>;
 }

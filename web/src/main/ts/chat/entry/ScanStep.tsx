@@ -4,6 +4,8 @@ import { Camera } from "./Camera";
 import { hasLiveCamera, readPhoto } from "./scanning";
 
 interface Props {
+  /** Said in place of the welcome, to someone who is signed in already. */
+  purpose?: string;
   busy: boolean;
   problem?: string;
   onCode: (text: string | Promise<string>) => void;
@@ -11,7 +13,7 @@ interface Props {
 }
 
 /** Gets a badge's code: by the live camera where the browser has one, or by a photo, or pasted. */
-export function ScanStep({ busy, problem, onCode, onProblem }: Props) {
+export function ScanStep({ purpose, busy, problem, onCode, onProblem }: Props) {
   const [live, setLive] = useState(hasLiveCamera);
   const [way, setWay] = useState<"camera" | "paste">();
   const photo = useRef<HTMLInputElement>(null);
@@ -46,11 +48,12 @@ export function ScanStep({ busy, problem, onCode, onProblem }: Props) {
       ) : (
         <BadgePicture />
       )}
-      <h1>Welcome to Harbor</h1>
+      {!purpose && <h1>Welcome to Harbor</h1>}
       <p class="quiet">
         {way === "camera"
           ? "Hold your badge’s code in the frame."
-          : "The event’s chat, with or without the internet. Your badge is all you need."}
+          : (purpose ??
+            "The event’s chat, with or without the internet. Your badge is all you need.")}
       </p>
       {problem && (
         <p class="problem" role="alert">

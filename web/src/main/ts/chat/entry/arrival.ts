@@ -1,7 +1,8 @@
-import { call, CLIENT, HARBOR, Refusal } from "../../common/api";
+import { HARBOR, Refusal } from "../../common/api";
+import { pause, type Request } from "../model/requests";
 import { toast } from "../ui/Toasts";
-import { keepLogin, keptLogin, type Login } from "./login";
-import { advice, pause } from "./signIn";
+import { amendLogin, type Login } from "./login";
+import { advice } from "./signIn";
 
 // On a slow link the rooms come within seconds, and asking the node costs the mesh nothing.
 const RETRY_MILLIS_MAX = 2_000;
@@ -10,27 +11,21 @@ const RETRY_MILLIS_MAX = 2_000;
  * Does what onboarding still owes: the name, and joining the announcements. A node that has just
  * started may know no room yet, so this goes on behind the app, and after a reload.
  */
-export async function arrive(login: Login, signal: AbortSignal): Promise<void> {
-  const { token, user, arriving } = login;
+export async function arrive(login: Login, request: Request, signal: AbortSignal): Promise<void> {
+  const { user, arriving } = login;
   if (!arriving) return;
-  const options = { token, signal };
-  const owe = (rest: Login["arriving"]) => {
-    if (keptLogin()?.token === token) keepLogin({ token, user, arriving: rest });
-  };
+  const owe = (rest: Login["arriving"]) => amendLogin(login, { arriving: rest });
   if (arriving.name !== undefined) {
     const body = { displayname: arriving.name };
-    await insist(signal, () =>
-      call("PUT", `${CLIENT}/profile/${user}/displayname`, { ...options, body }),
-    );
+    await insist(signal, () => request("PUT", `/profile/${user}/displayname`, body));
     if (signal.aborted) return;
     owe({});
   }
   await insist(signal, async () => {
-    const { room_id } = await call<{ room_id: string }>("GET", `${HARBOR}/announcements`, options);
-    const mine = await call<{ joined_rooms: string[] }>("GET", `${CLIENT}/joined_rooms`, options);
-    if (!mine.joined_rooms.includes(room_id)) {
-      await call("POST", `${CLIENT}/join/${room_id}`, options);
-    }
+    const { room_id } = await request<{ room_id: string }>("GET", `${HARBOR}/announcements`);
+    const mine = await request<{ joined_rooms: string[] }>("GET", "/joined_rooms");
+    if (!mine.joined_rooms.includes(room_id)) await request("POST", `/join/${room_id}`);
+    if (signal.aborted) return;
     // Whoever has gone somewhere meanwhile is left there.
     if (location.hash.length <= "#/".length) location.hash = `#/room/${room_id}`;
   });

@@ -1,4 +1,7 @@
 import { call, HARBOR, Refusal } from "../../common/api";
+import { pause, requestWithin } from "../model/requests";
+import { logIn } from "../roaming/Hosts";
+import { signedLogOf } from "../roaming/SignedLog";
 import { BadBadge, type Badge } from "./Badge";
 import type { Login } from "./login";
 
@@ -12,9 +15,9 @@ interface Invitation {
   device_key: string;
   challenge: string;
   displayname: string;
+  /** Whether the badge is the node's own. */
+  owner: boolean;
 }
-
-export const pause = (millis: number) => new Promise((wake) => setTimeout(wake, millis));
 
 const invite = (badge: Badge) =>
   call<Invitation>("POST", `${HARBOR}/badge/challenge`, { body: { badge: badge.publicPart() } });
@@ -24,7 +27,25 @@ export async function nameOn(badge: Badge): Promise<string> {
   return (await patiently(() => invite(badge))).displayname;
 }
 
-export function signIn(badge: Badge): Promise<Login> {
+/** The browser becomes a device of its own, unless it is on its owner's node or can keep nothing. */
+export async function signIn(badge: Badge): Promise<Login> {
+  const { owner } = await patiently(() => invite(badge));
+  if (owner || !(await canKeepEvents())) return signInToHostedDevice(badge);
+  const device = badge.enrolBrowser();
+  const grant = await patiently(() => logIn(device, requestWithin({})));
+  return { token: grant.access_token, user: grant.user_id, device };
+}
+
+const canKeepEvents = () =>
+  signedLogOf("")
+    .all()
+    .then(
+      () => true,
+      () => false,
+    );
+
+/** The node keeps this device's key, so the login holds only there. */
+export function signInToHostedDevice(badge: Badge): Promise<Login> {
   return patiently(async () => {
     const { device_key, challenge } = await invite(badge);
     const body = {

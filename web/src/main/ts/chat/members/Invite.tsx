@@ -5,7 +5,7 @@ import { badgeOf, type Member } from "../model/Roll";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
-import { reasonOf } from "../ui/FormDialog";
+import { onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
 import { matching } from "./MemberList";
 
@@ -16,7 +16,9 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   // Said here, since a toast would lie behind the dialog.
   const problem = useSignal("");
   const invite = (user: string) =>
-    room.session.request("POST", roomPath(room.id, "invite"), { user_id: user }).then(
+    onceCaughtUp(() =>
+      room.session.request("POST", roomPath(room.id, "invite"), { user_id: user }),
+    ).then(
       () => (problem.value = ""),
       (failure) => (problem.value = reasonOf(failure)),
     );

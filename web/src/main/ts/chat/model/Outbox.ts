@@ -25,7 +25,8 @@ export interface Outgoing {
  *
  * Each entry is stored before it is sent, under a key of its own, so tabs cannot overwrite each
  * other. Tabs need no lock either: each sends a room's oldest entry until the node answers, and the
- * node takes a transaction id only once. A refused entry holds up those behind it, to keep the order.
+ * node takes a transaction id only once, as does the `Signer` of a browser that has its own key. A
+ * refused entry holds up those behind it, to keep the order.
  */
 export class Outbox {
   readonly entries = signal<readonly Outgoing[]>([]);
@@ -38,6 +39,8 @@ export class Outbox {
   constructor(
     private readonly shelf: Shelf,
     private readonly request: Request,
+    /** The entry that an event came from, for when the node cannot say. */
+    private readonly entryOf: (eventId: string) => string | undefined = () => undefined,
   ) {}
 
   /** False if the browser could not store it. It is then not sent either. */
@@ -65,7 +68,7 @@ export class Outbox {
 
   /** The event is in the history, so its entry is done with, even if the node's answer was lost. */
   echoed(event: RoomEvent) {
-    const id = event.unsigned.transaction_id;
+    const id = this.entryOf(event.event_id) ?? event.unsigned.transaction_id;
     if (!id || !this.entries.value.some((entry) => entry.id === id)) return;
     this.taken.delete(id);
     this.shelf.remove(id);

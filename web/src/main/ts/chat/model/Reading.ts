@@ -103,6 +103,13 @@ export class Reading {
     this.saveBookmark();
   }
 
+  /** Another of the user's browsers has read this far. */
+  readElsewhere(upTo: string) {
+    if (upTo <= this.upTo.value) return;
+    this.upTo.value = upTo;
+    this.saveBookmark();
+  }
+
   /** A heal can bring thousands, which nobody should have to scroll through. */
   dismissLate() {
     this.keepLate([]);

@@ -56,6 +56,10 @@ export class Roll {
     this.apply(unknown, false);
   }
 
+  eventsOf(users: string[]): StateEvent[] {
+    return [...new Set(users)].flatMap((user) => this.current.peek().get(user) ?? []);
+  }
+
   /** Asks for an unknown one, as in a search result, and gives the badge's number meanwhile. */
   nameOf(user: string): string {
     const name = this.named.value.get(user)?.name;

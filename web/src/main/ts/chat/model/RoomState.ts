@@ -39,6 +39,11 @@ export class RoomState {
     }
   }
 
+  /** The settings, and the memberships of these users. */
+  eventsFor(users: string[]): StateEvent[] {
+    return [...this.settings.value.values(), ...this.roll.eventsOf(users)];
+  }
+
   setting(key: string): string | undefined {
     return this.text("chat.harbor.setting", key, "value");
   }

@@ -1,5 +1,7 @@
 import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
+import type { Hosts } from "../roaming/Hosts";
+import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
 import { Deliveries } from "./Deliveries";
 import type { Status, Sync } from "./events";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
@@ -18,6 +20,8 @@ export type Connection = "connecting" | "live" | "lost" | "refused";
 
 type MessageListener = (room: Room, message: Message) => void;
 
+export const shelfOf = (user: string, storage: Storage) => new Shelf(storage, `harbor/${user}/`);
+
 /** All that the app knows while a user is signed in. It touches no DOM. */
 export class Session {
   readonly connection = signal<Connection>("connecting");
@@ -29,20 +33,28 @@ export class Session {
   readonly hosted = signal(false);
   /** With any membership: a room stays after a leave or a ban. */
   readonly rooms = signal<readonly Room[]>([]);
-  readonly deliveries = new Deliveries();
+  readonly deliveries: Deliveries;
+  /** Why the login no longer holds. */
+  refusal: Refusal | undefined;
   readonly outbox: Outbox;
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
   private readonly listeners = new Set<MessageListener>();
   private stopped = false;
+  private showsSavedHistory = false;
 
   constructor(
     readonly user: string,
     readonly request: Request,
     storage: Storage,
+    /** Only for a browser that keeps its own key, and so can use any host. */
+    readonly hosts?: Hosts,
   ) {
-    this.shelf = new Shelf(storage, `harbor/${user}/`);
-    this.outbox = new Outbox(this.shelf.within("outbox"), request);
+    this.deliveries = hosts?.signer.deliveries ?? new Deliveries();
+    this.shelf = shelfOf(user, storage);
+    this.outbox = new Outbox(this.shelf.within("outbox"), request, (id) =>
+      hosts?.signer.nameOf(id),
+    );
   }
 
   room(id: string): Room | undefined {
@@ -72,8 +84,10 @@ export class Session {
         [since, failures] = [sync.next_batch, 0];
       } catch (failure) {
         const refused = failure instanceof Refusal && failure.status === 401;
+        if (refused) this.refusal = failure;
         this.connection.value = refused ? "refused" : "lost";
         if (refused) return this.stop();
+        if (!this.ready.value) this.showSavedHistory();
         await pauseAfter(failure, failures++);
       }
     }
@@ -82,6 +96,22 @@ export class Session {
   stop() {
     this.stopped = true;
     this.outbox.stop();
+    this.hosts?.stop();
+  }
+
+  saveHistory() {
+    if (!this.ready.value || this.showsSavedHistory || this.stopped) return;
+    this.shelf.put("history", historyToSave(this.rooms.value, this.status.value));
+  }
+
+  private showSavedHistory() {
+    const saved = this.shelf.get<SavedHistory>("history");
+    if (!saved) return;
+    batch(() => {
+      for (const [id, part] of Object.entries(saved.rooms)) this.open(id).apply(part);
+      this.status.value = saved.status;
+      this.showsSavedHistory = this.hosted.value = this.ready.value = true;
+    });
   }
 
   /** Another tab has changed the storage. */
@@ -116,6 +146,9 @@ export class Session {
 
   private apply(sync: Sync) {
     const { join, leave, invite } = sync.rooms;
+    // It may be a day old, and keeping it on show would mean loading all that was said since.
+    if (this.showsSavedHistory) for (const room of this.rooms.value) room.timeline.clear();
+    this.showsSavedHistory = false;
     if (sync["chat.harbor.afresh"]) {
       this.rooms.value = this.rooms.value.filter(({ id }) => join[id] ?? leave[id] ?? invite[id]);
     }

@@ -90,6 +90,14 @@ export class Timeline {
     });
   }
 
+  clear() {
+    this.awaited.clear();
+    this.change(() => {
+      this.byId.clear();
+      this.shownFrom.value = this.trueFrom.value = END;
+    });
+  }
+
   /** Reads one more page, or waits for the one that is on its way. */
   loadEarlier(limit = 100): Promise<void> {
     if (this.covers(START)) return Promise.resolve();

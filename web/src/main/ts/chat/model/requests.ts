@@ -10,11 +10,22 @@ const PATIENCE_MILLIS = LONG_POLL_MILLIS + 15_000;
 const PAUSE_MIN_MILLIS = 250;
 const PAUSE_MAX_MILLIS = 4_000;
 
-export function requestsWith(token: string): Request {
+interface Target {
+  /** Empty for the node that served the page. */
+  address?: string;
+  token?: string;
+  millis?: number;
+  abort?: AbortController;
+}
+
+/** Requests that fail if the answer takes longer than `millis`. */
+export function requestWithin(target: Target): Request {
+  const { address = "", token, millis = PATIENCE_MILLIS } = target;
   return async <T>(method: string, path: string, body?: unknown) => {
     const abort = new AbortController();
-    const timer = setTimeout(() => abort.abort(), PATIENCE_MILLIS);
-    const whole = path.startsWith("/_matrix/") ? path : CLIENT + path;
+    target.abort?.signal.addEventListener("abort", () => abort.abort());
+    const timer = setTimeout(() => abort.abort(), millis);
+    const whole = address + (path.startsWith("/_matrix/") ? path : CLIENT + path);
     try {
       return await call<T>(method, whole, { token, body, signal: abort.signal });
     } finally {
@@ -22,6 +33,8 @@ export function requestsWith(token: string): Request {
     }
   };
 }
+
+export const pause = (millis: number) => new Promise<void>((wake) => setTimeout(wake, millis));
 
 export const roomPath = (room: string, ...parts: string[]) =>
   `/rooms/${[room, ...parts].map(encodeURIComponent).join("/")}`;
@@ -34,5 +47,5 @@ export const isFinal = (failure: unknown): failure is Refusal =>
 export function pauseAfter(failure: unknown, failures: number): Promise<void> {
   const usual = Math.min(PAUSE_MAX_MILLIS, PAUSE_MIN_MILLIS * 2 ** failures);
   const asked = failure instanceof Refusal ? failure.retryAfterMillis : undefined;
-  return new Promise((resume) => setTimeout(resume, asked ?? usual * (0.5 + Math.random() / 2)));
+  return pause(asked ?? usual * (0.5 + Math.random() / 2));
 }

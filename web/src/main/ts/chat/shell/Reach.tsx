@@ -15,7 +15,9 @@ export function Reach({ session }: { session: Session }) {
     session.rooms.value.reduce((sum, room) => sum + unsentIn(room), 0),
   ).value;
   const status = session.connection.value === "live" ? session.status.value : undefined;
-  const sights = status ? sightsIn(status) : [];
+  const otherGuests = Math.max(0, (session.hosts?.current.value?.users ?? 0) - 1);
+  const waiting = session.hosts?.signer.waiting.value.size ?? 0;
+  const sights = status ? sightsIn(status, otherGuests) : [];
   const cutOff = !status || isCutOff(status);
   const catchingUp = status?.catching_up && !cutOff;
   return (
@@ -38,6 +40,12 @@ export function Reach({ session }: { session: Session }) {
         {session.connection.value === "lost" && <Note icon="warning" text={lostText(session)} />}
         {status?.storage_full && (
           <Note icon="warning" text="Storage is full: nothing new is saved" />
+        )}
+        {waiting > 0 && (
+          <Note
+            icon="clock"
+            text={`${counted(waiting, "message")} of yours will show once earlier ones arrive`}
+          />
         )}
         {/* With company, each message is unsent for a moment, and this would flicker. */}
         {unsent > 0 && cutOff && (

@@ -1,16 +1,23 @@
 import { useSignal } from "@preact/signals";
 import { HARBOR } from "../../common/api";
+import { BadBadge, Badge } from "../entry/Badge";
+import { ScanStep } from "../entry/ScanStep";
+import { advice, signInToHostedDevice } from "../entry/signIn";
+import { type Request, requestWithin } from "../model/requests";
 import type { Session } from "../model/Session";
 import { ActionButton } from "../ui/ActionButton";
+import { Dialog } from "../ui/Dialog";
 import { Icon } from "../ui/Icon";
 
 /** Gets what a stock Matrix client asks for. The node keeps only a hash, so it is shown once. */
 export function StockPassword({ session }: { session: Session }) {
   const password = useSignal<string | undefined>(undefined);
-  const draw = async () => {
-    const drawn = await session.request<{ password: string }>("POST", `${HARBOR}/password`);
-    password.value = drawn.password;
+  const scanning = useSignal(false);
+  const draw = async (request: Request) => {
+    password.value = (await request<{ password: string }>("POST", `${HARBOR}/password`)).password;
+    scanning.value = false;
   };
+  const begin = async () => (session.hosts ? (scanning.value = true) : draw(session.request));
   return (
     <fieldset class="card">
       <legend>Use another Matrix app</legend>
@@ -31,9 +38,41 @@ export function StockPassword({ session }: { session: Session }) {
           ? "Enter these in that app now. The password is not shown again."
           : "It signs in here with a password. A new one replaces the last."}
       </p>
-      <ActionButton class="action" act={draw}>
+      <ActionButton class="action" act={begin}>
         <Icon name="key" /> {password.value ? "Get another password" : "Get a password"}
       </ActionButton>
+      {scanning.value && (
+        <HostedLogin user={session.user} use={draw} onClose={() => (scanning.value = false)} />
+      )}
     </fieldset>
+  );
+}
+
+interface HostedLoginProps {
+  user: string;
+  use(request: Request): Promise<void>;
+  onClose(): void;
+}
+
+/** A stock client cannot sign, so the node must keep a key for it. Only the badge can enrol one. */
+function HostedLogin({ user, use, onClose }: HostedLoginProps) {
+  const problem = useSignal<string | undefined>(undefined);
+  const read = async (text: string | Promise<string>) => {
+    const login = await signInToHostedDevice(Badge.parse(await text));
+    if (login.user !== user) throw new BadBadge("That is someone else’s badge.");
+    await use(requestWithin({ token: login.token }));
+  };
+  return (
+    <Dialog title="Show your badge" onClose={onClose}>
+      <div class="entry">
+        <ScanStep
+          purpose="The other app becomes a new device of yours, and only your badge can allow that."
+          busy={false}
+          problem={problem.value}
+          onCode={(text) => read(text).catch((failure) => (problem.value = advice(failure)))}
+          onProblem={(text) => (problem.value = text)}
+        />
+      </div>
+    </Dialog>
   );
 }

@@ -17,6 +17,7 @@ export const interestOf = (session: Session) => session.shelf.get<Interest>("not
 
 export function setInterest(session: Session, it: Interest) {
   session.shelf.put("notify", it);
+  session.shelf.put("notifyChosenAt", Date.now());
   android?.setInterest(it);
 }
 

@@ -14,8 +14,9 @@ export interface Sight {
 export const isCutOff = (status: Status) => status.neighbours === 0 && !status.online;
 
 /** What the status means for the user. A hosted user is told what the host can reach. */
-export function sightsIn(status: Status): Sight[] {
-  if (status.role !== "home") return [neighbours(status), gateway(status), internet(status)];
+export function sightsIn(status: Status, otherGuests = 0): Sight[] {
+  if (status.role !== "home")
+    return [neighbours(status, otherGuests), gateway(status), internet(status)];
   return [
     {
       icon: "globe",
@@ -34,9 +35,10 @@ export function sightsIn(status: Status): Sight[] {
   ];
 }
 
-function neighbours(status: Status): Sight {
+/** Browsers at the same gateway are near too, although the mesh does not see them. */
+function neighbours(status: Status, otherGuests: number): Sight {
   // The node counts the home server too, which is not near.
-  const count = Math.max(0, status.neighbours - Number(status.online));
+  const count = Math.max(0, status.neighbours - Number(status.online)) + otherGuests;
   return {
     icon: "people",
     present: count > 0,

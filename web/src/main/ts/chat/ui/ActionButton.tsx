@@ -1,6 +1,6 @@
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { reasonOf } from "./FormDialog";
+import { onceCaughtUp, reasonOf } from "./FormDialog";
 import { toast } from "./Toasts";
 
 interface Props {
@@ -16,7 +16,7 @@ export function ActionButton({ act, class: style, label, children }: Props) {
   const press = async () => {
     if (busy.value) return;
     busy.value = true;
-    await act().catch((failure) => toast(reasonOf(failure), { danger: true }));
+    await onceCaughtUp(act).catch((failure) => toast(reasonOf(failure), { danger: true }));
     busy.value = false;
   };
   return (

@@ -1,15 +1,38 @@
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
+import { useEffect, useRef } from "preact/hooks";
 import { Refusal } from "../../common/api";
+import { pauseAfter } from "../model/requests";
 import { Dialog } from "./Dialog";
+
+/** They are a second apart. */
+const CATCH_UP_TRIES = 20;
+
+const isCatchingUp = (failure: unknown) =>
+  failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_CATCHING_UP";
 
 /** Why a request failed, in words for the user. */
 export function reasonOf(failure: unknown): string {
   if (!(failure instanceof Refusal)) return "Harbor cannot be reached just now. Try again.";
-  if (failure.errcode === "CHAT.HARBOR_CATCHING_UP") {
+  if (isCatchingUp(failure)) {
     return "This device is still catching up, so nothing was done. Try again in a moment.";
   }
   return failure.message.replace(/^./, (first) => first.toUpperCase());
+}
+
+/**
+ * A node that has just met a neighbour may put an act off for a moment, and does nothing then.
+ * The user should not have to press the button again for that.
+ */
+export async function onceCaughtUp<T>(act: () => Promise<T> | T): Promise<T> {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await act();
+    } catch (failure) {
+      if (!isCatchingUp(failure) || tries === CATCH_UP_TRIES) throw failure;
+      await pauseAfter(failure, tries);
+    }
+  }
 }
 
 interface FormProps {
@@ -27,13 +50,16 @@ interface FormProps {
 export function FormDialog({ title, verb, danger, onSubmit, onClose, children }: FormProps) {
   const busy = useSignal(false);
   const problem = useSignal("");
+  // Cancelling ends the tries.
+  const open = useRef(true);
+  useEffect(() => () => void (open.current = false), []);
   const submit = async (event: Event) => {
     event.preventDefault();
     if (busy.value) return;
     const fields = Object.fromEntries(new FormData(event.currentTarget as HTMLFormElement));
     busy.value = true;
     try {
-      await onSubmit(fields as Record<string, string>);
+      await onceCaughtUp(() => open.current && onSubmit(fields as Record<string, string>));
       onClose();
     } catch (failure) {
       problem.value = reasonOf(failure);

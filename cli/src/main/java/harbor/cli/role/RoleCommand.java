@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import java.net.URI;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
@@ -99,6 +100,10 @@ abstract class RoleCommand implements Callable<Integer> {
     return null;
   }
 
+  List<URI> otherHosts() {
+    return List.of();
+  }
+
   /** What it has for download. */
   Consumer<Routes> offers() throws IOException {
     return routes -> {};
@@ -185,6 +190,7 @@ abstract class RoleCommand implements Callable<Integer> {
     Consumer<Routes> pages =
         isServer() ? new Metrics(assembly.monitor(), folder)::addTo : routes -> {};
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
+    assembly.setOtherHosts(otherHosts());
     int port = assembly.serve(asked, launch.https(), password, pages.andThen(offers())).getPort();
     return (launch.https() == null ? "http://" : "https://")
         + Network.name(new InetSocketAddress(apiHost(), port));

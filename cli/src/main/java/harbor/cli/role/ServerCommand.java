@@ -1,5 +1,8 @@
 package harbor.cli.role;
 
+import java.net.URI;
+import java.util.List;
+import java.util.ArrayList;
 import harbor.matrix.http.Https;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -26,6 +29,25 @@ abstract class ServerCommand extends RoleCommand {
 
   @Option(names = "--https-key", paramLabel = "FILE", description = "The certificate's PEM key.")
   @Nullable Path key;
+
+  @Option(
+      names = "--other-hosts",
+      paramLabel = "URL",
+      split = ",",
+      description =
+          "Where the venue's other servers serve the app. An open page moves to one if this fails.")
+  List<URI> otherHosts = new ArrayList<>();
+
+  @Override
+  final List<URI> otherHosts() {
+    for (URI host : otherHosts) {
+      // Each goes into the pages' security policy, which has no way to name an IPv6 address.
+      if (host.toString().matches("https?://[\\p{Alnum}.-]+(:\\d+)?")) continue;
+      throw new ParameterException(
+          spec.commandLine(), "'" + host + "' should look like http://192.168.1.3:8008");
+    }
+    return otherHosts;
+  }
 
   @Override
   final @Nullable SslContext https() throws IOException {

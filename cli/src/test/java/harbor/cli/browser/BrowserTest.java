@@ -55,13 +55,36 @@ abstract class BrowserTest {
   }
 
   final Host startKnowingNothing(String arguments) throws Exception {
+    return start(arguments, new Cable(0));
+  }
+
+  /** Starts gateways that each name all of them as hosts for browsers. */
+  final List<Host> startRoamingHosts(String... commands) throws Exception {
+    List<Cable> cables = new ArrayList<>();
+    for (int i = 0; i < commands.length; i++) cables.add(new Cable(0));
+    List<String> addresses =
+        cables.stream().map(each -> "http://" + Browsers.OTHER_MACHINE + ":" + each.port()).toList();
+    browsers.allowOrigins(addresses);
+    String options = " --import v/venue.events --other-hosts " + String.join(",", addresses);
+    List<Host> hosts = new ArrayList<>();
+    for (int i = 0; i < commands.length; i++) hosts.add(start(commands[i] + options, cables.get(i)));
+    return hosts;
+  }
+
+  private Host start(String arguments, Cable toBrowsers) throws Exception {
     int station = ++stations;
-    return closedLater(new Host(venue, hall, station, arguments + hall.optionsFor(station)));
+    String inHall = arguments + hall.optionsFor(station);
+    return closedLater(new Host(venue, hall, station, inHall, toBrowsers));
   }
 
   /** It is not in the hall. Dial it through {@link #internetTo}. */
   final Host startHome() throws Exception {
-    return closedLater(new Host(venue, hall, 0, SmallVenue.HOME + " --listen 127.0.0.1:0"));
+    return startHome("");
+  }
+
+  final Host startHome(String options) throws Exception {
+    String arguments = SmallVenue.HOME + " --listen 127.0.0.1:0" + options;
+    return closedLater(new Host(venue, hall, 0, arguments, new Cable(0)));
   }
 
   final Cable internetTo(Host home) throws Exception {

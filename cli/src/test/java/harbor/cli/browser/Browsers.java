@@ -1,5 +1,7 @@
 package harbor.cli.browser;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.BrowserType;
@@ -25,6 +27,8 @@ final class Browsers implements AutoCloseable {
   private final Browser chromium;
   private final List<Tab> tabs = new ArrayList<>();
 
+  private final Set<String> allowedOrigins = new HashSet<>();
+
   Browsers() {
     Map<String, String> ownTools =
         Map.of(
@@ -41,6 +45,8 @@ final class Browsers implements AutoCloseable {
                         List.of(
                             "--host-resolver-rules=" + names,
                             "--no-proxy-server",
+                            // A service worker is not covered by the context's own setting.
+                            "--ignore-certificate-errors",
                             "--disable-gpu",
                             "--disable-quic")));
     PlaywrightAssertions.setDefaultAssertionTimeout(PATIENCE_MILLIS);
@@ -54,7 +60,21 @@ final class Browsers implements AutoCloseable {
                 .setLocale("en-GB")
                 .setIgnoreHTTPSErrors(true));
     context.setDefaultTimeout(PATIENCE_MILLIS);
-    Tab tab = new Tab(context.newPage());
+    return open(context, url);
+  }
+
+  /** Another tab of the same browser, with the same storage. */
+  Tab openBeside(Tab other, String url) {
+    return open(other.page().context(), url);
+  }
+
+  /** The venue's other hosts, which a page may call. */
+  void allowOrigins(List<String> origins) {
+    allowedOrigins.addAll(origins);
+  }
+
+  private Tab open(BrowserContext context, String url) {
+    Tab tab = new Tab(context.newPage(), allowedOrigins);
     tabs.add(tab);
     tab.page().navigate(url);
     return tab;

@@ -1,5 +1,7 @@
 package harbor.cli.browser;
 
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayOutputStream;
@@ -21,6 +23,9 @@ final class Cable implements AutoCloseable {
   private final ByteArrayOutputStream sent = new ByteArrayOutputStream();
   private int farPort;
   private boolean isCut;
+  private volatile boolean isSilent;
+  private volatile @Nullable String lastWords;
+  private volatile boolean lastWordsArrive;
 
   Cable(int farPort) throws IOException {
     this.farPort = farPort;
@@ -43,19 +48,48 @@ final class Cable implements AutoCloseable {
     farPort = port;
   }
 
-  synchronized void cut() throws IOException {
+  synchronized void cut() {
     isCut = true;
-    for (Socket socket : sockets) socket.close();
+    for (Socket socket : sockets) {
+      try {
+        socket.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     sockets.clear();
   }
 
+  /** As when a machine loses power: connections stay open, and nothing gets through. */
+  void silence() {
+    isSilent = true;
+  }
+
+  /** Falls silent once the near end sends this, just before or just after the far end gets it. */
+  void silenceAt(String words, boolean theyArrive) {
+    lastWordsArrive = theyArrive;
+    lastWords = words;
+  }
+
+  boolean isSilent() {
+    return isSilent;
+  }
+
   synchronized void mend() {
+    // What was swallowed has left holes in the streams.
+    if (isSilent) cut();
+    lastWords = null;
+    isSilent = false;
     isCut = false;
   }
 
   private synchronized void connect(Socket near) throws IOException {
     try {
       if (isCut) throw new IOException("cut");
+      if (isSilent) {
+        sockets.add(near);
+        return;
+      }
       Socket far = new Socket(HERE, farPort);
       sockets.addAll(List.of(near, far));
       inBackground(() -> pass(near, far, sent));
@@ -65,17 +99,29 @@ final class Cable implements AutoCloseable {
     }
   }
 
-  private static void pass(Socket from, Socket to, OutputStream copy) throws IOException {
-    try (from;
-        to) {
+  private void pass(Socket from, Socket to, OutputStream copy) throws IOException {
+    try {
       to.setTcpNoDelay(true);
       InputStream in = from.getInputStream();
       byte[] bytes = new byte[16_384];
       for (int count; (count = in.read(bytes)) >= 0; ) {
         copy.write(bytes, 0, count);
-        to.getOutputStream().write(bytes, 0, count);
+        if (letsThrough(new String(bytes, 0, count, ISO_8859_1), copy.equals(sent))) {
+          to.getOutputStream().write(bytes, 0, count);
+        }
       }
+    } finally {
+      from.close();
+      if (!isSilent) to.close();
     }
+  }
+
+  private boolean letsThrough(String text, boolean isFromNearEnd) {
+    String words = lastWords;
+    if (!isFromNearEnd || words == null || !text.contains(words)) return !isSilent;
+    lastWords = null;
+    isSilent = true;
+    return lastWordsArrive;
   }
 
   private interface Work {

@@ -14,6 +14,7 @@ import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The timeline and the composer. */
@@ -170,8 +171,7 @@ class ConversationIT extends CrowdTest {
   void twoTabsAndALostConnectionLoseAndDoubleNothing() throws Exception {
     Host ana = startAna();
     Tab first = open(ana);
-    Tab second = new Tab(first.page().context().newPage());
-    second.page().navigate(first.page().url());
+    Tab second = browsers.openBeside(first, first.page().url());
     assertThat(composer(second)).isVisible();
     ana.toBrowsers().cut();
 

@@ -28,13 +28,14 @@ final class Host implements AutoCloseable {
   private final Cable toBrowsers;
   private RunningNode node;
 
-  Host(SmallVenue venue, Hall hall, int station, String arguments) throws Exception {
+  Host(SmallVenue venue, Hall hall, int station, String arguments, Cable toBrowsers) throws Exception {
     this.venue = venue;
     this.hall = hall;
     this.station = station;
     this.arguments = arguments;
+    this.toBrowsers = toBrowsers;
     node = venue.start(arguments);
-    toBrowsers = new Cable(apiPort());
+    toBrowsers.leadTo(apiPort());
   }
 
   RunningNode node() {
@@ -105,7 +106,7 @@ final class Host implements AutoCloseable {
     return URI.create(node.url()).getScheme() + "://" + name + ":" + toBrowsers.port();
   }
 
-  private int apiPort() throws Exception {
+  int apiPort() throws Exception {
     return URI.create(node.url()).getPort();
   }
 

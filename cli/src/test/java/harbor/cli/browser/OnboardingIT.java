@@ -204,20 +204,13 @@ class OnboardingIT extends BrowserTest {
     ana.awaitDelivery("First", "only_on_this_device", "Only on this gateway");
     Object lobby = tab.page().evaluate("location.hash");
     // The node takes the message, and the page hears nothing from then on.
-    tab.page()
-        .evaluate(
-            """
-            () => {
-              const real = fetch;
-              Response.prototype.json = () => new Promise(() => {});
-              fetch = (path, how) => real(path, how).finally(() => (window.sent ||= how.method == "PUT"));
-            }
-            """);
+    gateway.toBrowsers().silenceAt("transaction_id", true);
     ana.send("Only once");
-    tab.awaitTrue("window.sent === true");
+    tab.page().waitForCondition(gateway.toBrowsers()::isSilent);
 
     tab.page().evaluate("localStorage.removeItem('harbor.login')");
     tab.page().navigate("about:blank");
+    gateway.toBrowsers().mend();
     tab.page().navigate(link);
     arriveAs(tab, ANA);
     tab.page().evaluate("room => location.hash = room", lobby);

@@ -1,5 +1,6 @@
 package harbor.cli.browser;
 
+import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.DEFINITION;
 import static com.microsoft.playwright.options.AriaRole.LINK;
@@ -20,6 +21,11 @@ class StockPasswordIT extends BrowserTest {
     tab.button("Start chatting").click();
     tab.find(LINK, "Settings").click();
     tab.button("Get a password").click();
+    assertThat(tab.button("Paste the code")).isVisible();
+    tab.audit("stock-password-badge");
+    tab.button("Paste the code").click();
+    tab.find(TEXTBOX, "Badge code").fill(code);
+    tab.button("Continue").click();
     Locator shown = tab.page().getByRole(DEFINITION);
     assertThat(shown).hasCount(3);
     tab.audit("stock-password");

@@ -1,5 +1,6 @@
 package harbor.cli.browser;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,8 +46,10 @@ final class Tab {
   private final Page page;
   private final List<Request> requests = new ArrayList<>();
   private final List<String> misdeeds = new ArrayList<>();
+  private final Set<String> allowedOrigins;
 
-  Tab(Page page) {
+  Tab(Page page, Set<String> allowedOrigins) {
+    this.allowedOrigins = allowedOrigins;
     this.page = page;
     page.onRequest(this::watch);
     page.onConsoleMessage(this::watch);
@@ -121,7 +124,8 @@ final class Tab {
   private void watch(Request request) {
     requests.add(request);
     if (request.isNavigationRequest() || !request.url().startsWith("http")) return;
-    if (!originOf(request.url()).equals(originOf(request.frame().url()))) {
+    String origin = originOf(request.url());
+    if (!origin.equals(originOf(request.frame().url())) && !allowedOrigins.contains(origin)) {
       misdeeds.add("asked for " + request.url());
     }
   }

@@ -74,10 +74,15 @@ public final class RunningNode {
 
   public List<String> texts(String room) throws Exception {
     List<String> texts = new ArrayList<>();
-    for (JsonNode event :
-        call("GET", "v3/rooms/" + id(room) + "/messages?dir=f&limit=1000", "").path("chunk")) {
-      if (event.path("content").has("body")) texts.add(event.at("/content/body").asText());
-    }
+    String path = "v3/rooms/" + id(room) + "/messages?dir=f&limit=1000&from=";
+    String from = "";
+    do {
+      JsonNode page = call("GET", path + from, "");
+      for (JsonNode event : page.path("chunk")) {
+        if (event.path("content").has("body")) texts.add(event.at("/content/body").asText());
+      }
+      from = page.path("end").asText();
+    } while (!from.isEmpty());
     return texts;
   }
 

@@ -1,5 +1,11 @@
 package harbor.matrix.api;
 
+import harbor.matrix.http.Call;
+import harbor.matrix.session.Session;
+import harbor.node.Answer;
+import harbor.node.Request;
+import harbor.room.event.RoomEvent;
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,10 +35,12 @@ public final class Api {
   private final InFlightLimit inFlight = new InFlightLimit();
   private final ReadQueue reads;
   private final Sessions sessions;
+  private final SigningApi signing;
 
   private Api(ReadQueue reads, Sessions sessions) {
     this.reads = reads;
     this.sessions = sessions;
+    this.signing = new SigningApi(reads.node);
   }
 
   public static Routes routes(Node node, Sessions sessions, FairScheduler.Timer timer) {
@@ -42,6 +50,7 @@ public final class Api {
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
     new LoginApi(sessions, new Reception(node)).addTo(api);
+    api.signing.addTo(api);
     Syncs syncs = new Syncs(node, cache, throttle, timer);
     new SyncApi(syncs).addTo(api);
     new AccountApi(new AccountData(node), syncs).addTo(api);
@@ -79,12 +88,22 @@ public final class Api {
         sessions
             .authenticate(call.accessToken())
             .thenComposeAsync(
-                session -> answer(endpoint, new Exchange(call, session, reads)), call.loop());
+                session -> answer(endpoint, call, session), call.loop());
   }
 
-  private CompletableFuture<JsonNode> answer(Endpoint endpoint, Exchange exchange) {
-    if (!sessions.isGuest(exchange.session())) return endpoint.answer(exchange);
-    return inFlight.run(exchange.session().user(), () -> endpoint.answer(exchange));
+  private CompletableFuture<JsonNode> answer(Endpoint endpoint, Call call, Session session) {
+    Function<Exchange.Submitter, CompletableFuture<JsonNode>> run =
+        submitter -> endpoint.answer(new Exchange(call, session, reads, submitter));
+    if (!sessions.isGuest(session)) return run.apply(this::signHere);
+    return inFlight.run(
+        session.user(),
+        () -> session.keyInBrowser() ? signing.run(call, session, run) : run.apply(this::signHere));
+  }
+
+  private CompletableFuture<RoomEvent> signHere(Request request) {
+    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
+    reads.node.tell(replica -> replica.submit(request, Answer.completing(made)));
+    return made;
   }
 
   private static Routes.Handler translated(Routes.Handler handler) {

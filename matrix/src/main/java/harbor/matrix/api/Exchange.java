@@ -22,7 +22,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a logged-in client, and its ways to the node. */
-record Exchange(Call call, Session session, ReadQueue reads) {
+record Exchange(Call call, Session session, ReadQueue reads, Submitter submitter) {
+  /** Turns a request into a durable event, signed by this node or by the user's browser. */
+  interface Submitter {
+    CompletableFuture<RoomEvent> submit(Request request);
+  }
+
   Node node() {
     return reads.node;
   }
@@ -65,22 +70,7 @@ record Exchange(Call call, Session session, ReadQueue reads) {
 
   /** Completes once the event is durable on this device. */
   CompletableFuture<RoomEvent> submit(EventId room, Action action, @Nullable String transaction) {
-    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
-    Answer answer =
-        new Answer() {
-          @Override
-          public void confirmed(RoomEvent event) {
-            made.complete(event);
-          }
-
-          @Override
-          public void refused(Refused refusal) {
-            made.completeExceptionally(refusal);
-          }
-        };
-    Request request = new Request(session.device(), room, action, transaction);
-    reads.node.tell(replica -> replica.submit(request, answer));
-    return made;
+    return submitter.submit(new Request(session.device(), room, action, transaction));
   }
 
   static ObjectNode receipt(RoomEvent event) {

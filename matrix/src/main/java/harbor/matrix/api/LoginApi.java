@@ -1,5 +1,7 @@
 package harbor.matrix.api;
 
+import harbor.room.event.Device;
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -35,6 +37,11 @@ final class LoginApi {
   private static final int CALLS_AT_ONCE = 2_000;
   private static final long CALL_GAP_MILLIS = 40;
 
+  private interface ProofCheck {
+    CompletableFuture<Device> admit(
+        Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller);
+  }
+
   private final Sessions sessions;
   private final Reception reception;
   private final RateLimit calls = new RateLimit(CALLS_AT_ONCE, CALL_GAP_MILLIS, Clock.SYSTEM);
@@ -50,7 +57,9 @@ final class LoginApi {
     api.addOpen("GET", "/login", call -> completedFuture(flows()));
     api.addOpen("POST", "/login", this::logIn);
     api.addOpenExtension("POST", "/badge/challenge", this::challenge);
-    api.addOpenExtension("POST", "/badge/login", this::logInWithBadge);
+    api.addOpenExtension("POST", "/badge/login", call -> admit(call, reception::admit));
+    api.addOpenExtension("POST", "/device/challenge", this::challengeDevice);
+    api.addOpenExtension("POST", "/device/login", call -> admit(call, reception::admitBrowser));
     api.addExtension("POST", "/password", this::drawPassword);
     api.add("POST", "/logout", this::logOut);
     api.add("GET", "/account/whoami", this::whoAmI);
@@ -91,18 +100,28 @@ final class LoginApi {
                 Json.object()
                     .put("device_key", Secrets.text(invitation.deviceKey().bytes()))
                     .put("challenge", Secrets.text(invitation.challenge()))
-                    .put("displayname", invitation.name()));
+                    .put("displayname", invitation.name())
+                    .put("owner", invitation.isOwner()));
   }
 
-  private CompletableFuture<JsonNode> logInWithBadge(Call call) {
+  private CompletableFuture<JsonNode> challengeDevice(Call call) {
+    calls.spend(call.peer());
+    byte[] challenge = reception.challengeFor(enrolmentIn(call.body()));
+    return completedFuture(Json.object().put("challenge", Secrets.text(challenge)));
+  }
+
+  private static Enrolment enrolmentIn(Fields body) {
+    if (decode(body, "enrolment", Event::decode) instanceof Enrolment enrolment) return enrolment;
+    throw MatrixError.invalid("That is no enrolment.");
+  }
+
+  private CompletableFuture<JsonNode> admit(Call call, ProofCheck check) {
     calls.spend(call.peer());
     Fields body = call.body();
-    if (!(decode(body, "enrolment", Event::decode) instanceof Enrolment enrolment)) {
-      throw MatrixError.invalid("That is no enrolment.");
-    }
+    Enrolment enrolment = enrolmentIn(body);
     String client = clientIn(body);
     byte[] challenge = Secrets.bytes(body.text("challenge"));
-    return reception
+    return check
         .admit(enrolment, challenge, Secrets.bytes(body.text("proof")), call.loop())
         .thenCompose(device -> sessions.open(device, client))
         .thenApply(LoginApi::describe);
@@ -130,6 +149,9 @@ final class LoginApi {
 
   private CompletableFuture<JsonNode> drawPassword(Exchange exchange) {
     calls.spend(exchange.call().peer());
+    if (exchange.session().keyInBrowser()) {
+      throw MatrixError.forbidden("A password is for a hosted device: sign in with the badge.");
+    }
     return sessions
         .drawPassword(exchange.session().device())
         .thenApply(password -> Json.object().put("password", password));

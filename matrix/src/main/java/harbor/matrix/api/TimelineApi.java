@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class TimelineApi {
   private static final int USUAL_PAGE = 10;
   private static final long DELAY_MILLIS_MAX = 1_000;
-  private static final int TRANSACTION_LENGTH_MAX = 255;
 
   private record Reading(Page page, @Nullable List<ClientEvent> members, boolean catchingUp) {}
 
@@ -70,7 +69,7 @@ final class TimelineApi {
   private static CompletableFuture<JsonNode> submitOnce(
       Exchange exchange, String purpose, Action action) {
     String id = exchange.call().path("transaction");
-    if (id.length() > TRANSACTION_LENGTH_MAX) {
+    if (id.length() > Session.TRANSACTION_LENGTH_MAX) {
       throw MatrixError.invalid("The transaction id is too long.");
     }
     EventId room = exchange.roomId();

@@ -37,7 +37,8 @@ final class Responses {
         .set("X-Content-Type-Options", "nosniff")
         .set("Access-Control-Allow-Origin", "*")
         .set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE, OPTIONS")
-        .set("Access-Control-Allow-Headers", "X-Requested-With, Content-Type, Authorization");
+        .set("Access-Control-Allow-Headers", "X-Requested-With, Content-Type, Authorization")
+        .set("Access-Control-Max-Age", "7200");
     return response;
   }
 

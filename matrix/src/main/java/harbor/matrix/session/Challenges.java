@@ -36,8 +36,12 @@ final class Challenges {
     return sealed(clock.steadyMillis(), ++serial, deviceKey);
   }
 
-  /** Passes once for each challenge, and only for the key that it was issued with. */
-  void redeem(byte[] challenge, byte[] proof, Enrolment genuine, Venue venue) {
+  /**
+   * Passes once for each challenge, and only for the key that it was issued with.
+   *
+   * @param prover the badge's key or the device's, whichever must have made the proof
+   */
+  void redeem(byte[] challenge, byte[] proof, VerifyingKey prover, Enrolment genuine, Venue venue) {
     if (challenge.length != BYTES) throw stale();
     ByteBuffer fields = ByteBuffer.wrap(challenge);
     long issuedAt = fields.getLong();
@@ -46,7 +50,7 @@ final class Challenges {
         || clock.steadyMillis() - issuedAt > LIFE_MILLIS) {
       throw stale();
     }
-    if (!genuine.badge().key().verifies(venue.statement(PURPOSE, challenge), proof)) {
+    if (!prover.verifies(venue.statement(PURPOSE, challenge), proof)) {
       throw MatrixError.forbidden("That is no proof of the badge.");
     }
     spend(genuine.author(), number);

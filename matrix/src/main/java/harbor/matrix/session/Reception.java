@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Signatures are checked on the caller's thread, so that strangers cannot keep the node's busy.
  */
 public final class Reception {
-  /** What the badge is to sign, and the name that its user goes by. */
-  public record Invitation(VerifyingKey deviceKey, byte[] challenge, String name) {}
+  /** What the badge is to sign, the name that its user goes by, and whether it is the node's own. */
+  public record Invitation(VerifyingKey deviceKey, byte[] challenge, String name, boolean isOwner) {}
 
   /** The note is null if the device is kept already. */
   private record Guest(Device device, @Nullable String note) {}
@@ -48,21 +48,53 @@ public final class Reception {
   /** Completes once the device would survive a restart. */
   public CompletableFuture<Device> admit(
       Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller) {
-    return venue
-        .thenAcceptAsync(
-            here -> {
-              if (!enrolment.isGenuine(here)) throw MatrixError.forbidden("That is a forgery.");
-              challenges.redeem(challenge, proof, enrolment, here);
-            },
-            caller)
+    return verify(enrolment, enrolment.badge().key(), challenge, proof, caller)
         .thenCompose(proved -> node.ask(replica -> guest(replica, enrolment)))
         .thenCompose(this::keep);
+  }
+
+  /** Remembers nothing, so anyone may ask. */
+  public byte[] challengeFor(Enrolment enrolment) {
+    return challenges.issue(enrolment.deviceKey());
+  }
+
+  /** For a browser that keeps its device's key. Completes once the enrolment is durable. */
+  public CompletableFuture<Device> admitBrowser(
+      Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller) {
+    return verify(enrolment, enrolment.deviceKey(), challenge, proof, caller)
+        .thenCompose(proved -> node.ask(replica -> browserDevice(replica, enrolment)))
+        .thenCompose(
+            device ->
+                Durably.write(node, (replica, done) -> replica.publish(enrolment, done))
+                    .thenApply(held -> device));
+  }
+
+  private CompletableFuture<Void> verify(
+      Enrolment enrolment, VerifyingKey prover, byte[] challenge, byte[] proof, Executor caller) {
+    return venue.thenAcceptAsync(
+        here -> {
+          if (!enrolment.isGenuine(here)) throw MatrixError.forbidden("That is a forgery.");
+          challenges.redeem(challenge, proof, prover, enrolment, here);
+        },
+        caller);
+  }
+
+  private static Device browserDevice(Replica replica, Enrolment enrolment) {
+    Badge host = replica.device().enrolment().badge();
+    if (host.equals(enrolment.badge())) throw notHosted("This is the node's own badge.");
+    requireWelcome(host, enrolment.badge());
+    if (replica.history().isRevoked(enrolment.device())) throw revoked();
+    return Session.browserDevice(replica.device().venue(), enrolment);
+  }
+
+  private static MatrixError revoked() {
+    return new MatrixError(403, "CHAT.HARBOR_REVOKED", "The organiser has revoked this badge.");
   }
 
   private Invitation invitation(Replica replica, Badge badge) {
     VerifyingKey key = keyFor(replica, badge);
     String name = replica.history().displayName(badge.user());
-    return new Invitation(key, challenges.issue(key), name != null ? name : badge.name());
+    return new Invitation(key, challenges.issue(key), name != null ? name : badge.name(), badge.user().equals(replica.device().user()));
   }
 
   private Guest guest(Replica replica, Enrolment enrolment) {
@@ -92,9 +124,7 @@ public final class Reception {
     Device present = present(replica, badge);
     VerifyingKey key =
         (present != null ? present.key() : devices.offer(replica, badge).key()).verifyingKey();
-    if (replica.history().isRevoked(DeviceId.of(badge.user(), key))) {
-      throw new MatrixError(403, "CHAT.HARBOR_REVOKED", "The organiser has revoked this badge.");
-    }
+    if (replica.history().isRevoked(DeviceId.of(badge.user(), key))) throw revoked();
     return key;
   }
 

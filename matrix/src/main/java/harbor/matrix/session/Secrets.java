@@ -23,6 +23,11 @@ public final class Secrets {
     return bytes;
   }
 
+  /** A name that nobody can guess. */
+  public static String drawText() {
+    return text(draw(9));
+  }
+
   static byte[] derive(byte[] key, byte[]... parts) {
     try {
       Mac mac = Mac.getInstance(HMAC);

@@ -1,5 +1,8 @@
 package harbor.matrix.session;
 
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.Venue;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Device;
 import harbor.room.identity.UserId;
 import org.jspecify.annotations.Nullable;
@@ -7,10 +10,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client that has logged in.
  *
- * @param device signs what the client sends
+ * @param device signs what the client sends, unless {@link #keyInBrowser}
  * @param client what Matrix calls the device id: the scope of the client's transaction ids
  */
 public record Session(Device device, String client) {
+  public static final int TRANSACTION_LENGTH_MAX = 255;
+
+  /** Composing an event takes a key. The browser replaces the signature that this one makes. */
+  private static final SigningKey PLACEHOLDER = new SigningKey(Secrets.draw(SigningKey.SEED_BYTES));
+
+  /** A device whose key is in a browser, and not on this node. */
+  static Device browserDevice(Venue venue, Enrolment enrolment) {
+    return new Device(venue, enrolment, PLACEHOLDER);
+  }
+
+  public boolean keyInBrowser() {
+    return device.key().equals(PLACEHOLDER);
+  }
+
   public UserId user() {
     return device.user();
   }

@@ -1,5 +1,6 @@
 package harbor.matrix.session;
 
+import harbor.room.event.Enrolment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,7 +27,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who may call. A token is a user's number and something random. Each device has one note, with a
+ * Who may call. A token is a user's number, a device's tag if its key is in a browser, and something random. Each device has one note, with a
  * line for each of its sessions: the token's hash, and the client. The node's password is a token
  * too, and needs no disk, so it works when the disk is empty, old or full.
  */
@@ -38,7 +39,7 @@ public final class Sessions {
   public static final int PER_DEVICE_MAX = 32;
 
   private static final String PASSWORD_CLIENT = "OWNER";
-  private static final Pattern TOKEN = Pattern.compile("u([0-9]{1,9})_.+");
+  private static final Pattern TOKEN = Pattern.compile("u([0-9]{1,9})(?:\\.([0-9a-f]{1,6}))?_.+");
 
   /** What a login gives. */
   public record Grant(Session session, String token) {}
@@ -79,7 +80,7 @@ public final class Sessions {
     Session session = known.get(hash);
     return session != null
         ? completedFuture(attendance.note(session))
-        : node.ask(replica -> attendance.note(load(replica, user, hash)));
+        : node.ask(replica -> attendance.note(load(replica, user, parts.group(2), hash)));
   }
 
   /** About how many have called lately. */
@@ -92,18 +93,25 @@ public final class Sessions {
     return attendance.countWithout(owner.getNow(null));
   }
 
-  private Session load(Replica replica, UserId user, String hash) {
-    DeviceId id = Devices.idOf(replica, user);
+  private Session load(Replica replica, UserId user, @Nullable String tag, String hash) {
+    DeviceId id =
+        tag == null ? Devices.idOf(replica, user) : new DeviceId(user, Integer.parseInt(tag, 16));
     if (id == null) throw unknownToken();
     for (String line : lines(replica.note(sessionsOf(id)))) {
       if (!line.startsWith(hash)) continue;
-      Device device = deviceOf(replica, user);
+      Device device = tag == null ? deviceOf(replica, user) : browserDevice(replica, id);
       if (device == null) break;
       Session session = new Session(device, line.substring(hash.length()));
       known.put(hash, session);
       return session;
     }
     throw unknownToken();
+  }
+
+  private static @Nullable Device browserDevice(Replica replica, DeviceId id) {
+    List<Enrolment> enrolments = replica.history().enrolments(id);
+    if (enrolments.isEmpty() || replica.history().isRevoked(id)) return null;
+    return Session.browserDevice(replica.device().venue(), enrolments.get(0));
   }
 
   /** A revoked owner still has the disk, so nothing would be gained by shutting them out. */
@@ -148,8 +156,9 @@ public final class Sessions {
     if (client != null && !client.matches("[!-~]{1,64}")) {
       throw MatrixError.invalid("A device id is 1 to 64 visible ASCII characters.");
     }
-    Session session = new Session(device, client != null ? client : Secrets.text(Secrets.draw(9)));
-    String token = device.user() + "_" + Secrets.text(Secrets.draw(32));
+    Session session = new Session(device, client != null ? client : Secrets.drawText());
+    Object holder = session.keyInBrowser() ? device.id() : device.user();
+    String token = holder + "_" + Secrets.text(Secrets.draw(32));
     return revise(
             device,
             lines -> {

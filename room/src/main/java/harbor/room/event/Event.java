@@ -68,6 +68,14 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
         Arrays.copyOfRange(bytes, split, bytes.length));
   }
 
+  /** The same content under another signature, for an event that is drafted and signed apart. */
+  public final Event withSignature(byte[] signature) {
+    Malformed.unless(signature.length == VerifyingKey.SIGNATURE_BYTES, Flaw.TRUNCATED);
+    byte[] signed = bytes.clone();
+    System.arraycopy(signature, 0, signed, signed.length - signature.length, signature.length);
+    return decode(signed);
+  }
+
   public final Kind kind() {
     return kind;
   }

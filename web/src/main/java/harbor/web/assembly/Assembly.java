@@ -1,5 +1,9 @@
 package harbor.web.assembly;
 
+import java.net.URI;
+import harbor.web.HostApi;
+import harbor.room.identity.Badge;
+import harbor.room.identity.Role;
 import harbor.matrix.MatrixServer;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
@@ -40,6 +44,7 @@ public final class Assembly implements AutoCloseable {
   private final Monitor monitor;
   private final Network network;
   private final List<Runnable> starts = new ArrayList<>();
+  private List<URI> otherHosts = List.of();
   private @Nullable MatrixServer api;
 
   /**
@@ -101,6 +106,11 @@ public final class Assembly implements AutoCloseable {
     return dialler;
   }
 
+  /** Where the app goes on if this node fails. To be said before {@link #serve}. */
+  public void setOtherHosts(List<URI> hosts) {
+    otherHosts = List.copyOf(hosts);
+  }
+
   /**
    * Serves the client API, the web app and the status page. Call it once.
    *
@@ -120,7 +130,13 @@ public final class Assembly implements AutoCloseable {
           new Health(monitor).addTo(routes);
           new OverviewApi(device, monitor, sessions).addTo(routes);
           morePages.accept(routes);
-          Site.addTo(routes);
+          Badge badge = device.enrolment().badge();
+          if (badge.role() == Role.GATEWAY || badge.role() == Role.HOME) {
+            new HostApi(badge.name(), otherHosts, sessions).addTo(routes);
+            Site.addRoamingTo(routes, otherHosts);
+          } else {
+            Site.addTo(routes);
+          }
           routes.answerOnlyWhile(tenure::holds);
         };
     try {

@@ -1,0 +1,217 @@
+package harbor.matrix.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Call;
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.session.Secrets;
+import harbor.matrix.session.Session;
+import harbor.matrix.view.Ids;
+import harbor.node.Answer;
+import harbor.node.Node;
+import harbor.node.Request;
+import harbor.node.Upload;
+import harbor.room.Refused;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a browser that keeps its own key use every endpoint that writes. Where the endpoint would
+ * sign an event, the request is suspended and answered with a draft. The browser posts its
+ * signature, and the answer to that is the rest of the request: its result, or the next draft.
+ *
+ * <p>A request with a transaction id makes one event, which must survive this host. It is not
+ * suspended: the browser uploads the signed event, here or at any other host.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the client through the response.
+final class SigningApi {
+  /** Drafts that are never signed are forgotten, the oldest first, beyond so many for a user. */
+  private static final int DRAFTS_MAX = 16;
+
+  private static final String NOT_BEFORE = "chat.harbor.not_before";
+
+  private record Draft(
+      SuspendedRequest request,
+      RoomEvent event,
+      CompletableFuture<RoomEvent> stored) {}
+
+  private final Node node;
+  private final Map<UserId, Map<String, Draft>> drafts = new HashMap<>();
+
+  SigningApi(Node node) {
+    this.node = node;
+  }
+
+  void addTo(Api api) {
+    api.addExtension("POST", "/drafts/:draft", this::sign);
+    api.addExtension("POST", "/events", this::upload);
+  }
+
+  /** Runs an endpoint with a submitter that has the browser sign each event. */
+  CompletableFuture<JsonNode> run(
+      Call call,
+      Session session,
+      Function<Exchange.Submitter, CompletableFuture<JsonNode>> endpoint) {
+    SuspendedRequest request = new SuspendedRequest(session, notBeforeIn(call));
+    CompletableFuture<JsonNode> response = request.nextResponse();
+    endpoint.apply(request).whenComplete(request::respond);
+    return response;
+  }
+
+  private static long notBeforeIn(Call call) {
+    String time = call.query(NOT_BEFORE);
+    if (time == null) return 0;
+    if (!time.matches("[0-9]{1,18}")) throw MatrixError.invalid(NOT_BEFORE + " must be a number.");
+    return Long.parseLong(time);
+  }
+
+  private CompletableFuture<JsonNode> sign(Exchange exchange) {
+    byte[] signature = Secrets.bytes(exchange.call().body().text("signature"));
+    Draft draft = take(exchange.session().user(), exchange.call().path("draft"));
+    RoomEvent event = (RoomEvent) draft.event().withSignature(signature);
+    CompletableFuture<JsonNode> response = draft.request().nextResponse();
+    store(exchange.session(), event, "")
+        .whenComplete(
+            (outcome, failure) -> {
+              if (failure != null) draft.stored().completeExceptionally(failure);
+              else if (outcome.verdict() != null && !outcome.verdict().isAccepted())
+                draft.stored().completeExceptionally(new Refused(outcome.verdict()));
+              else draft.stored().complete(event);
+            });
+    return response;
+  }
+
+  /** Each event has an outcome of its own, so that one bad event holds up no other. */
+  private CompletableFuture<JsonNode> upload(Exchange exchange) {
+    Session session = exchange.session();
+    List<CompletableFuture<JsonNode>> outcomes = new ArrayList<>();
+    for (Fields each : exchange.call().body().objects("events")) {
+      Event signed =
+          Event.decode(Secrets.bytes(each.text("draft")))
+              .withSignature(Secrets.bytes(each.text("signature")));
+      if (!(signed instanceof RoomEvent event) || !event.sender().equals(session.user())) {
+        throw MatrixError.forbidden("Only your own events can be uploaded.");
+      }
+      outcomes.add(
+          store(session, event, each.text("transaction_id", ""))
+              .handle((outcome, failure) -> describe(event, outcome, failure)));
+    }
+    return CompletableFuture.allOf(outcomes.toArray(new CompletableFuture<?>[0]))
+        .thenApply(
+            all -> {
+              ObjectNode json = Json.object();
+              ArrayNode list = json.putArray("events");
+              for (CompletableFuture<JsonNode> outcome : outcomes) list.add(outcome.join());
+              return json;
+            });
+  }
+
+  /** A failure of the disk fails the whole request, since another try or host may do better. */
+  private static JsonNode describe(
+      RoomEvent event, Upload.@Nullable Outcome outcome, @Nullable Throwable failure) {
+    ObjectNode json = Exchange.receipt(event);
+    if (outcome != null) {
+      json.put("delivery", Ids.word(outcome.delivery()));
+      return json.put(
+          "verdict", outcome.verdict() == null ? "waiting" : Ids.word(outcome.verdict()));
+    }
+    if (failure instanceof Refused refusal
+        && (refusal.reason() == Refused.Reason.MALFORMED
+            || refusal.reason() == Refused.Reason.ALLOWANCE_SPENT)) {
+      return json.put("verdict", Ids.word(refusal.reason()));
+    }
+    throw new CompletionException(failure);
+  }
+
+  private CompletableFuture<Upload.Outcome> store(Session session, RoomEvent event, String name) {
+    if (name.length() > Session.TRANSACTION_LENGTH_MAX) {
+      throw MatrixError.invalid("The transaction id is too long.");
+    }
+    String transaction = session.transaction(event.id().toString(), name);
+    Upload upload = new Upload(event, transaction, new CompletableFuture<>());
+    node.tell(replica -> replica.upload(upload));
+    return upload.outcome();
+  }
+
+  private synchronized void keep(UserId user, String id, Draft draft) {
+    Map<String, Draft> open = drafts.computeIfAbsent(user, none -> new LinkedHashMap<>());
+    open.put(id, draft);
+    if (open.size() > DRAFTS_MAX) open.remove(open.keySet().iterator().next());
+  }
+
+  private synchronized Draft take(UserId user, String id) {
+    Map<String, Draft> open = drafts.get(user);
+    Draft draft = open == null ? null : open.remove(id);
+    if (draft != null) return draft;
+    throw new MatrixError(503, "CHAT.HARBOR_UNKNOWN_DRAFT", "That was interrupted. Try again.");
+  }
+
+  /** One request of a browser, which may span several HTTP exchanges. */
+  private final class SuspendedRequest implements Exchange.Submitter {
+    private final Session session;
+    private final long notBefore;
+    private volatile CompletableFuture<JsonNode> response = new CompletableFuture<>();
+    private CompletableFuture<?> lastEvent = completedFuture(null);
+
+    SuspendedRequest(Session session, long notBefore) {
+      this.session = session;
+      this.notBefore = notBefore;
+    }
+
+    CompletableFuture<JsonNode> nextResponse() {
+      CompletableFuture<JsonNode> next = new CompletableFuture<>();
+      response = next;
+      return next;
+    }
+
+    void respond(@Nullable JsonNode result, @Nullable Throwable failure) {
+      if (failure == null) response.complete(result);
+      else response.completeExceptionally(failure);
+    }
+
+    /** A response holds one draft, so the events of a request take turns. */
+    @Override
+    public synchronized CompletableFuture<RoomEvent> submit(Request request) {
+      CompletableFuture<RoomEvent> event = lastEvent.thenCompose(done -> askToSign(request));
+      lastEvent = event;
+      return event;
+    }
+
+    private CompletableFuture<RoomEvent> askToSign(Request request) {
+      CompletableFuture<RoomEvent> drafted = new CompletableFuture<>();
+      node.tell(replica -> replica.draft(request, notBefore, Answer.completing(drafted)));
+      return drafted.thenCompose(
+          event -> {
+            String id = Secrets.drawText();
+            Draft draft = new Draft(this, event, new CompletableFuture<>());
+            if (request.transaction() == null) keep(session.user(), id, draft);
+            respond(null, signatureNeeded(id, request.room(), event));
+            return draft.stored();
+          });
+    }
+  }
+
+  private static MatrixError signatureNeeded(String id, EventId room, RoomEvent draft) {
+    return new MatrixError(428, "CHAT.HARBOR_SIGNATURE_NEEDED", "Sign this draft.")
+        .with("draft_id", id)
+        .with("draft", Secrets.text(draft.bytes()))
+        .with("room_id", Ids.room(room))
+        .with("time", Long.toString(draft.clock()));
+  }
+}

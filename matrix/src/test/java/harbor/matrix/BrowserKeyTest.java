@@ -1,0 +1,149 @@
+package harbor.matrix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.Secrets;
+import harbor.room.event.Cut;
+import harbor.room.event.Device;
+import harbor.room.event.Event;
+import harbor.room.identity.SigningKey;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A browser that keeps its device's key, at two gateways that never meet. */
+class BrowserKeyTest {
+  private static final String SIGN = "428 CHAT.HARBOR_SIGNATURE_NEEDED";
+
+  private final Phone east = Phone.gateway(2);
+  private final Phone west = Phone.gateway(3);
+  private final Device ana = Badges.device(17, "Ana");
+  private final Device ben = Badges.device(18, "Ben");
+
+  @AfterEach
+  void stop() {
+    east.close();
+    west.close();
+  }
+
+  @Test
+  void aRequestOfSeveralEventsIsSignedOneByOneAndTheSessionOutlivesARestart() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client);
+    east.restart();
+
+    assertThat(client.get("/rooms/" + room + "/state/m.room.name").path("name").asText())
+        .isEqualTo("Hall");
+  }
+
+  @Test
+  void aMessageGivenToTwoHostsIsOneEventAndTheNextFollowsItWhereItIsNotHeld() {
+    Client atEast = logIn(east, ana);
+    Client atWest = logIn(west, ana);
+    String room = createRoom(atEast);
+    west.receive(east.eventsIn(room));
+    long anHourAhead = System.currentTimeMillis() + 3_600_000;
+
+    JsonNode one = draft(atEast, room, "one", anHourAhead);
+    assertThat(atEast.texts(room)).isEmpty();
+    assertThat(upload(atEast, one, ana).path("delivery").asText()).isEqualTo("only_on_this_device");
+    upload(atWest, draft(atWest, room, "two", one.path("time").asLong() + 1), ana);
+    assertThat(upload(atWest, one, ana)).isEqualTo(upload(atEast, one, ana));
+
+    assertThat(atWest.texts(room)).containsExactly("one", "two");
+  }
+
+  @Test
+  void anEventWhoseNeedsAreMissingWaits() {
+    Client atEast = logIn(east, ana);
+    JsonNode draft = draft(atEast, createRoom(atEast), "early", 0);
+
+    assertThat(upload(logIn(west, ana), draft, ana).path("verdict").asText()).isEqualTo("waiting");
+  }
+
+  @Test
+  void nothingIsDoneWithoutTheDevicesKey() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client);
+    JsonNode draft = draft(client, room, "forged", 0);
+
+    assertThat(tryToLogIn(east, ana, ben.key()).error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(upload(client, draft, ben).path("verdict").asText()).isEqualTo("malformed");
+    assertThat(tryToUpload(logIn(east, ben), draft, ana).error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(client.call("POST", Client.HARBOR + "/password", "").status()).isEqualTo(403);
+    JsonNode leave = client.call("POST", "/rooms/" + room + "/leave", "{}").json();
+    assertThat(confirm(client, leave, ben).status()).isEqualTo(400);
+    assertThat(client.texts(room)).isEmpty();
+    assertThat(client.get("/joined_rooms").path("joined_rooms")).hasSize(1);
+  }
+
+  @Test
+  void aRevocationEndsTheSessionAndTheNextLoginSaysWhy() {
+    Client client = logIn(east, ana);
+    east.receive(List.of(Badges.revocation(ana.user(), new Cut(List.of()))));
+
+    assertThat(client.call("GET", "/account/whoami", "").status()).isEqualTo(401);
+    assertThat(tryToLogIn(east, ana, ana.key()).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
+  }
+
+  @Test
+  void aPhoneHostsNobody() {
+    try (Phone phone = new Phone(19, "Cy")) {
+      assertThat(tryToLogIn(phone, ana, ana.key()).error()).isEqualTo("403 CHAT.HARBOR_NOT_HOSTED");
+    }
+  }
+
+  private static Client logIn(Phone host, Device device) {
+    return host.client(tryToLogIn(host, device, device.key()).ok().path("access_token").asText());
+  }
+
+  private static Client.Reply tryToLogIn(Phone host, Device device, SigningKey prover) {
+    Client stranger = host.client(null);
+    String enrolment = "'enrolment': '" + Secrets.text(device.enrolment().bytes()) + "'";
+    JsonNode asked = stranger.post(Client.HARBOR + "/device/challenge", "{" + enrolment + "}");
+    String challenge = asked.path("challenge").asText();
+    byte[] proof = prover.sign(device.venue().statement("login", Secrets.bytes(challenge)));
+    String body =
+        "{%s, 'challenge': '%s', 'proof': '%s'}"
+            .formatted(enrolment, challenge, Secrets.text(proof));
+    return stranger.call("POST", Client.HARBOR + "/device/login", body);
+  }
+
+  private String createRoom(Client client) {
+    Client.Reply reply = client.call("POST", "/createRoom", "{'name': 'Hall'}");
+    assertThat(reply.error()).isEqualTo(SIGN);
+    while (reply.status() == 428) reply = confirm(client, reply.json(), ana);
+    return reply.ok().path("room_id").asText();
+  }
+
+  private static JsonNode draft(Client client, String room, String text, long notBefore) {
+    String path = "/rooms/%s/send/m.room.message/%s?chat.harbor.not_before=%d";
+    Client.Reply reply = client.call("PUT", path.formatted(room, text, notBefore), Client.text(text));
+    assertThat(reply.error()).isEqualTo(SIGN);
+    return reply.json();
+  }
+
+  private static Client.Reply confirm(Client client, JsonNode draft, Device signer) {
+    String path = Client.HARBOR + "/drafts/" + draft.path("draft_id").asText();
+    return client.call("POST", path, "{'signature': '" + signature(draft, signer) + "'}");
+  }
+
+  private static JsonNode upload(Client client, JsonNode draft, Device signer) {
+    return tryToUpload(client, draft, signer).ok().at("/events/0");
+  }
+
+  private static Client.Reply tryToUpload(Client client, JsonNode draft, Device signer) {
+    String body =
+        "{'events': [{'draft': '%s', 'signature': '%s'}]}"
+            .formatted(draft.path("draft").asText(), signature(draft, signer));
+    return client.call("POST", Client.HARBOR + "/events", body);
+  }
+
+  private static String signature(JsonNode draft, Device signer) {
+    byte[] bytes = Event.decode(Secrets.bytes(draft.path("draft").asText())).bytes();
+    byte[] content = Arrays.copyOf(bytes, bytes.length - 64);
+    return Secrets.text(signer.key().sign(signer.venue().statement("event", content)));
+  }
+}

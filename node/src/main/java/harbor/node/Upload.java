@@ -1,0 +1,62 @@
+package harbor.node;
+
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
+import harbor.room.Admission;
+import harbor.room.Refused;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.state.Verdict;
+import harbor.sync.lane.Arrival;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event that a browser has signed, and gives to this node to store and to pass on. It may have
+ * given the same event to this node or to others before.
+ *
+ * @param transaction the browser's name for it, which must belong to no other event
+ * @param outcome completes once the event is durable, or fails with {@link Refused}
+ */
+public record Upload(
+    RoomEvent event, String transaction, CompletableFuture<Upload.Outcome> outcome) {
+  /**
+   * @param verdict null while the event waits for something that it needs
+   */
+  public record Outcome(Delivery delivery, @Nullable Verdict verdict) {}
+
+  Write writeTo(Archive archive, boolean atHome) {
+    return new Write() {
+      @Override
+      public Runnable apply(Group group) throws Refused {
+        Delivery delivery = store(archive, group, atHome);
+        Placed placed = archive.history().placed(event.id());
+        Verdict verdict = placed == null ? null : archive.history().verdict(placed);
+        return () -> outcome.complete(new Outcome(delivery, verdict));
+      }
+
+      @Override
+      public void refuse(Refused refusal) {
+        outcome.completeExceptionally(refusal);
+      }
+    };
+  }
+
+  private Delivery store(Archive archive, Group group, boolean atHome) throws Refused {
+    archive.history().requireAllowanceFor(event);
+    Admission admission = archive.add(new Arrival(event, null, false, true, 0));
+    if (admission == Admission.ALREADY_HELD) {
+      OwnEvent own = archive.store.own(event.id());
+      if (own != null) return own.delivery();
+      // It came from another node, so two have held it.
+      return atHome ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
+    }
+    if (admission != Admission.STORED) {
+      throw new Refused(Refused.Reason.MALFORMED, "the event was not admitted: " + admission);
+    }
+    OwnEvent own = new OwnEvent(event.id(), transaction, Delivery.ONLY_ON_THIS_DEVICE);
+    archive.store.putOwn(own);
+    group.deliveries.add(own);
+    return own.delivery();
+  }
+}

@@ -1,0 +1,47 @@
+/** Ties a browser that keeps its own key to the page: its storage, its visibility, its notices. */
+import { effect } from "@preact/signals";
+import { amendLogin, identityOf, keptLogin, type Login } from "../entry/login";
+import { type Session, shelfOf } from "../model/Session";
+import { toast } from "../ui/Toasts";
+import { Hosts } from "./Hosts";
+import { shareSettings } from "./sharedSettings";
+import { signedLogOf } from "./SignedLog";
+import { Signer } from "./Signer";
+import type { DeviceKey } from "./signing";
+
+/** The history is also saved whenever the page is hidden, so this matters only in a crash. */
+const SAVE_EVERY_MILLIS = 30_000;
+
+export function hostsFor(login: Login, device: DeviceKey): Hosts {
+  const kept = () => (identityOf(keptLogin()) === identityOf(login) ? keptLogin() : undefined);
+  return new Hosts({
+    device,
+    signer: new Signer(device, signedLogOf(login.user)),
+    shelf: shelfOf(login.user, localStorage),
+    originToken: { get: () => kept()?.token, set: (token) => amendLogin(login, { token }) },
+    isVisible: () => !document.hidden,
+  });
+}
+
+/** Returns the way to stop. */
+export function followRoaming(session: Session, hosts: Hosts): () => void {
+  const save = () => session.saveHistory();
+  const timer = setInterval(save, SAVE_EVERY_MILLIS);
+  document.addEventListener("visibilitychange", save);
+  addEventListener("pagehide", save);
+  const stopSharing = shareSettings(session);
+  const stopTelling = effect(() => {
+    const name = hosts.current.value?.name;
+    if (name === undefined) return;
+    const before = sessionStorage.getItem("harbor.host");
+    if (before !== null && before !== name) toast(`Now connected through ${name}.`);
+    sessionStorage.setItem("harbor.host", name);
+  });
+  return () => {
+    clearInterval(timer);
+    document.removeEventListener("visibilitychange", save);
+    removeEventListener("pagehide", save);
+    stopSharing();
+    stopTelling();
+  };
+}

@@ -1,0 +1,52 @@
+import { pause } from "../model/requests";
+import type { Session } from "../model/Session";
+
+/** Each exchange that brings news is a write to the host's disk. */
+const EVERY_MILLIS = 20_000;
+
+interface Shared {
+  /** For each room, the order key of the last message that was read. */
+  read?: Record<string, string>;
+  notify?: { interest: string; chosenAt: number };
+}
+
+/**
+ * Carries what was read, and the settings, to each host that the page uses, and merges what the
+ * user's other browsers have left there. Each part only moves forward, so a lost write is mended by
+ * the next. Returns the way to stop.
+ */
+export function shareSettings(session: Session): () => void {
+  let stopped = false;
+  void (async () => {
+    while (!stopped) {
+      const live = session.connection.value === "live";
+      if (live) await merge(session).catch(() => {});
+      await pause(live ? EVERY_MILLIS : 500);
+    }
+  })();
+  return () => void (stopped = true);
+}
+
+async function merge(session: Session) {
+  const path = `/user/${encodeURIComponent(session.user)}/account_data/chat.harbor.app`;
+  const theirs = await session.request<Shared>("GET", path).catch((failure): Shared => {
+    if (failure.status === 404) return {};
+    throw failure;
+  });
+  const read = { ...theirs.read };
+  for (const { id, reading } of session.rooms.value) {
+    reading.readElsewhere(read[id] ?? "");
+    if (reading.upTo.value) read[id] = reading.upTo.value;
+  }
+  let { notify } = theirs;
+  const chosenAt = session.shelf.get<number>("notifyChosenAt") ?? 0;
+  if (chosenAt > (notify?.chosenAt ?? 0)) {
+    notify = { interest: session.shelf.get<string>("notify")!, chosenAt };
+  } else if (notify && notify.chosenAt > chosenAt) {
+    session.shelf.put("notify", notify.interest);
+    session.shelf.put("notifyChosenAt", notify.chosenAt);
+  }
+  const same =
+    JSON.stringify([read, notify]) === JSON.stringify([theirs.read ?? {}, theirs.notify]);
+  if (!same) await session.request("PUT", path, { read, notify });
+}
