@@ -126,6 +126,38 @@ class VenueMakeTest {
     assertThat(PrintedBadge.parse(code).badge().role()).isEqualTo(Role.GATEWAY);
   }
 
+  @Test
+  void withoutANameTheGatewaysKnowEachOtherByNumber() throws Exception {
+    make(0);
+
+    assertThat(commandOf("gateway-west-hall"))
+        .contains("--other-hosts http://192.168.1.2:8008,http://192.168.1.3:8008");
+    assertThat(fest.resolve("dns-hosts")).doesNotExist();
+    assertThat(fest.resolve("certificate-names")).doesNotExist();
+  }
+
+  @Test
+  void underHttpsEachServerHasANameInTheDnsAndInTheCertificate() throws Exception {
+    replace(conf, "http://192.168.1.2:8008", "https://chat.example.org");
+    assertThat(make(0)).contains("home = home.chat.example.org");
+    replace(conf, "home = chat", "home = home.chat");
+    assertThat(make(0)).doesNotContain("a name of its own");
+
+    assertThat(Files.readAllLines(fest.resolve("dns-hosts")))
+        .containsExactly(
+            "192.168.1.2 chat.example.org gw1.chat.example.org",
+            "192.168.1.3 chat.example.org gw2.chat.example.org");
+    List<String> names = Files.readAllLines(fest.resolve("certificate-names"));
+    assertThat(names)
+        .containsExactly(
+            "chat.example.org",
+            "gw1.chat.example.org",
+            "gw2.chat.example.org",
+            "home.chat.example.org");
+    assertThat(commandOf("home"))
+        .contains("--other-hosts https://" + String.join(",https://", names.subList(1, 4)));
+  }
+
   @ParameterizedTest
   @CsvSource({"home, '', 443", "gateway-east-hall, :8443, 8443"})
   void anHttpsAddressIsServedWithTheCertificateBesideTheScript(
@@ -246,6 +278,8 @@ class VenueMakeTest {
           venue.conf    | name = A/home = a:99999             | 2: 'a:99999' should look like
           venue.conf    | name = A/home = a;reboot            | 2: 'a;reboot' should look like
           venue.conf    | name = A/gateways = A b, a-B        | 2: two gateways are called
+          venue.conf    | name = A/gateway-addresses = 1.2.3.4 | 2: there are more addresses
+          venue.conf    | name = A/gateways = G/gateway-addresses = a;b | 3: 'a;b' should look like
           venue.conf    | name = A//[Lobby]                   | 3: a heading is
           venue.conf    | name = A/[room B]/[room b]          | 3: this room is on line 2 too
           venue.conf    | name = A/[room Announcements]       | 2: that room's heading is

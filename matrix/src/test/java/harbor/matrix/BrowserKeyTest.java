@@ -120,7 +120,8 @@ class BrowserKeyTest {
 
   private static JsonNode draft(Client client, String room, String text, long notBefore) {
     String path = "/rooms/%s/send/m.room.message/%s?chat.harbor.not_before=%d";
-    Client.Reply reply = client.call("PUT", path.formatted(room, text, notBefore), Client.text(text));
+    Client.Reply reply =
+        client.call("PUT", path.formatted(room, text, notBefore), Client.text(text));
     assertThat(reply.error()).isEqualTo(SIGN);
     return reply.json();
   }

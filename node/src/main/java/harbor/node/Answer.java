@@ -1,8 +1,8 @@
 package harbor.node;
 
-import java.util.concurrent.CompletableFuture;
 import harbor.room.Refused;
 import harbor.room.event.RoomEvent;
+import java.util.concurrent.CompletableFuture;
 
 /** Called exactly once for each {@link Request}, unless the node stops first. */
 public interface Answer {

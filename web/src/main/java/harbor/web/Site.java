@@ -1,7 +1,5 @@
 package harbor.web;
 
-import java.net.URI;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.Document;
@@ -10,6 +8,8 @@ import harbor.matrix.http.Routes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.util.io.Streams;
@@ -82,7 +82,13 @@ public final class Site {
       if (in == null) throw noSuchPage();
       String type = TYPES.getOrDefault(file.substring(file.indexOf('.') + 1), "");
       Map<String, String> headers =
-          Map.of("Content-Security-Policy", policy, "Referrer-Policy", "no-referrer", "Cache-Control", keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache");
+          Map.of(
+              "Content-Security-Policy",
+              policy,
+              "Referrer-Policy",
+              "no-referrer",
+              "Cache-Control",
+              keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache");
       return new Document(type, Streams.readAll(in), true, headers);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

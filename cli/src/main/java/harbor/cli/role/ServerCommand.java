@@ -1,13 +1,13 @@
 package harbor.cli.role;
 
-import java.net.URI;
-import java.util.List;
-import java.util.ArrayList;
 import harbor.matrix.http.Https;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;

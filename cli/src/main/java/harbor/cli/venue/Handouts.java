@@ -3,6 +3,7 @@ package harbor.cli.venue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harbor.cli.venue.plan.Holder;
+import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.print.BadgeSheet;
 import harbor.cli.venue.print.StartScript;
@@ -41,6 +42,22 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
       print(sheet.getKey(), sheet.getValue(), out);
     }
     mention(out, write(folder.resolve("badges.csv"), table.toString()), "the same codes, to send");
+    HostNames names = new HostNames(plan);
+    list("dns-hosts", names.hostsFile(), "for the venue's DNS server", out);
+    list("certificate-names", names.certificateNames(), "to get one certificate for", out);
+    if (names.hidesHome()) {
+      out.printf(
+          "Note: At the venue %1$s leads to gateways. Give the home server a name of its own, as in"
+              + " home = home.%1$s%n",
+          names.sharedName());
+    }
+  }
+
+  private void list(String name, List<String> lines, String purpose, PrintWriter out)
+      throws IOException {
+    Path file = folder.resolve(name);
+    if (lines.isEmpty()) Files.deleteIfExists(file);
+    else mention(out, write(file, String.join("\n", lines) + "\n"), purpose);
   }
 
   /** One sheet for each run that added people, so that only the last needs printing. */

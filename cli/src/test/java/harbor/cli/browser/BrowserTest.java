@@ -63,11 +63,14 @@ abstract class BrowserTest {
     List<Cable> cables = new ArrayList<>();
     for (int i = 0; i < commands.length; i++) cables.add(new Cable(0));
     List<String> addresses =
-        cables.stream().map(each -> "http://" + Browsers.OTHER_MACHINE + ":" + each.port()).toList();
+        cables.stream()
+            .map(each -> "http://" + Browsers.OTHER_MACHINE + ":" + each.port())
+            .toList();
     browsers.allowOrigins(addresses);
     String options = " --import v/venue.events --other-hosts " + String.join(",", addresses);
     List<Host> hosts = new ArrayList<>();
-    for (int i = 0; i < commands.length; i++) hosts.add(start(commands[i] + options, cables.get(i)));
+    for (int i = 0; i < commands.length; i++)
+      hosts.add(start(commands[i] + options, cables.get(i)));
     return hosts;
   }
 

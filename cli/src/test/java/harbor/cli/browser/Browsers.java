@@ -1,7 +1,5 @@
 package harbor.cli.browser;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.BrowserType;
@@ -12,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The Chromium on the PATH. Each tab has storage of its own, as if on another person's phone. */
 final class Browsers implements AutoCloseable {

@@ -1,18 +1,18 @@
 package harbor.cli.browser;
 
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A path to a port on loopback that can be cut. Its near end stays put when the far end moves. */
 final class Cable implements AutoCloseable {

@@ -14,7 +14,6 @@ import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import java.net.URI;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The timeline and the composer. */

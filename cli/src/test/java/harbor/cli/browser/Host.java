@@ -28,7 +28,8 @@ final class Host implements AutoCloseable {
   private final Cable toBrowsers;
   private RunningNode node;
 
-  Host(SmallVenue venue, Hall hall, int station, String arguments, Cable toBrowsers) throws Exception {
+  Host(SmallVenue venue, Hall hall, int station, String arguments, Cable toBrowsers)
+      throws Exception {
     this.venue = venue;
     this.hall = hall;
     this.station = station;

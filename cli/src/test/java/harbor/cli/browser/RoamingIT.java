@@ -85,7 +85,8 @@ class RoamingIT extends BrowserTest {
   void twoTabsLoseDoubleAndReorderNothingWhileGatewaysAreKilledAtRandom() throws Exception {
     List<Host> gateways = startGateways();
     Chat first = arrive(gateways.get(0), "u3");
-    List<Chat> tabs = List.of(first, new Chat(browsers.openBeside(first.tab(), first.page().url())));
+    List<Chat> tabs =
+        List.of(first, new Chat(browsers.openBeside(first.tab(), first.page().url())));
     Random random = new Random(SEED);
     List<String> typed = new ArrayList<>();
     List<Long> pauses = new ArrayList<>();

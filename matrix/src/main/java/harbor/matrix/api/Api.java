@@ -1,26 +1,26 @@
 package harbor.matrix.api;
 
-import harbor.matrix.http.Call;
-import harbor.matrix.session.Session;
-import harbor.node.Answer;
-import harbor.node.Request;
-import harbor.room.event.RoomEvent;
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.Syncs;
+import harbor.matrix.http.Call;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Reception;
+import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.ReadCache;
+import harbor.node.Answer;
 import harbor.node.Node;
+import harbor.node.Request;
+import harbor.room.event.RoomEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /** The table of endpoints. None is reached without a session, but for those added as open. */
 public final class Api {
@@ -87,8 +87,7 @@ public final class Api {
     return call ->
         sessions
             .authenticate(call.accessToken())
-            .thenComposeAsync(
-                session -> answer(endpoint, call, session), call.loop());
+            .thenComposeAsync(session -> answer(endpoint, call, session), call.loop());
   }
 
   private CompletableFuture<JsonNode> answer(Endpoint endpoint, Call call, Session session) {

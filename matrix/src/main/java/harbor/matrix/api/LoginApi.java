@@ -1,7 +1,5 @@
 package harbor.matrix.api;
 
-import harbor.room.event.Device;
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,6 +16,7 @@ import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.Clock;
+import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.Badge;
@@ -25,6 +24,7 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

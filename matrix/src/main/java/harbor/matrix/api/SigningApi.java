@@ -47,9 +47,7 @@ final class SigningApi {
   private static final String NOT_BEFORE = "chat.harbor.not_before";
 
   private record Draft(
-      SuspendedRequest request,
-      RoomEvent event,
-      CompletableFuture<RoomEvent> stored) {}
+      SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> stored) {}
 
   private final Node node;
   private final Map<UserId, Map<String, Draft>> drafts = new HashMap<>();

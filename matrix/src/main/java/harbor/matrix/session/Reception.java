@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * Signatures are checked on the caller's thread, so that strangers cannot keep the node's busy.
  */
 public final class Reception {
-  /** What the badge is to sign, the name that its user goes by, and whether it is the node's own. */
-  public record Invitation(VerifyingKey deviceKey, byte[] challenge, String name, boolean isOwner) {}
+  /**
+   * What the badge is to sign, the name that its user goes by, and whether it is the node's own.
+   */
+  public record Invitation(
+      VerifyingKey deviceKey, byte[] challenge, String name, boolean isOwner) {}
 
   /** The note is null if the device is kept already. */
   private record Guest(Device device, @Nullable String note) {}
@@ -94,7 +97,11 @@ public final class Reception {
   private Invitation invitation(Replica replica, Badge badge) {
     VerifyingKey key = keyFor(replica, badge);
     String name = replica.history().displayName(badge.user());
-    return new Invitation(key, challenges.issue(key), name != null ? name : badge.name(), badge.user().equals(replica.device().user()));
+    return new Invitation(
+        key,
+        challenges.issue(key),
+        name != null ? name : badge.name(),
+        badge.user().equals(replica.device().user()));
   }
 
   private Guest guest(Replica replica, Enrolment enrolment) {

@@ -1,10 +1,10 @@
 package harbor.matrix.session;
 
-import harbor.room.identity.SigningKey;
-import harbor.room.identity.Venue;
-import harbor.room.event.Enrolment;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
 import org.jspecify.annotations.Nullable;
 
 /**

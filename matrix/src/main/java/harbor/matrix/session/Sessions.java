@@ -1,6 +1,5 @@
 package harbor.matrix.session;
 
-import harbor.room.event.Enrolment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.room.Change;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -27,9 +27,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who may call. A token is a user's number, a device's tag if its key is in a browser, and something random. Each device has one note, with a
- * line for each of its sessions: the token's hash, and the client. The node's password is a token
- * too, and needs no disk, so it works when the disk is empty, old or full.
+ * Who may call. A token is a user's number, a device's tag if its key is in a browser, and
+ * something random. Each device has one note, with a line for each of its sessions: the token's
+ * hash, and the client. The node's password is a token too, and needs no disk, so it works when the
+ * disk is empty, old or full.
  */
 public final class Sessions {
   /** As a token it can be guessed at the full rate of requests, so it must be a real secret. */

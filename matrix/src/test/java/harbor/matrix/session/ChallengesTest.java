@@ -72,7 +72,8 @@ class ChallengesTest {
 
   private void answer(PrintedBadge badge, byte[] challenge, String purpose) {
     byte[] proof = badge.secret().sign(badge.venue().statement(purpose, challenge));
-    challenges.redeem(challenge, proof, badge.badge().key(), Enrolment.sign(badge, key), badge.venue());
+    challenges.redeem(
+        challenge, proof, badge.badge().key(), Enrolment.sign(badge, key), badge.venue());
   }
 
   private PrintedBadge print(int number) {

@@ -1,9 +1,5 @@
 package harbor.web.assembly;
 
-import java.net.URI;
-import harbor.web.HostApi;
-import harbor.room.identity.Badge;
-import harbor.room.identity.Role;
 import harbor.matrix.MatrixServer;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
@@ -18,13 +14,17 @@ import harbor.node.monitor.Monitor;
 import harbor.node.store.Tenure;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;
+import harbor.room.identity.Badge;
+import harbor.room.identity.Role;
 import harbor.sync.link.Link;
+import harbor.web.HostApi;
 import harbor.web.Site;
 import harbor.web.monitor.Health;
 import harbor.web.monitor.OverviewApi;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;

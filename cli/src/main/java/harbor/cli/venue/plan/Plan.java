@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where attendees' browsers find the app, without a closing slash
  * @param home the HOST:PORT that gateways dial, and after commas those of its standbys
+ * @param gatewayAddresses the IPv4 addresses of the first gateways, on the venue's network
  * @param holders the machines, then the people
  * @param rooms the announcements first
  */
@@ -24,6 +25,7 @@ public record Plan(
     String name,
     @Nullable URI address,
     @Nullable String home,
+    List<String> gatewayAddresses,
     List<Holder> holders,
     List<RoomPlan> rooms) {
   private static final int NAME_BYTES_MAX = 100;
@@ -37,7 +39,7 @@ public record Plan(
   public static Plan read(Path venueFile, Path csv) throws IOException {
     List<Section> sections = Section.read(venueFile);
     Section top = sections.get(0);
-    top.allowOnly("name", "address", "home", "gateways");
+    top.allowOnly("name", "address", "home", "gateways", "gateway-addresses");
     String name = top.text("name", NAME_BYTES_MAX, "");
     if (name.isEmpty()) throw top.place().mistake("the venue needs a name, like: name = DevFest");
     URI address = address(top.get("address"));
@@ -48,7 +50,8 @@ public record Plan(
     holders.addAll(gateways(top.get("gateways")));
     Attendees attendees = Attendees.read(csv);
     holders.addAll(attendees.people());
-    return new Plan(name, address, home, holders, rooms(sections, attendees));
+    return new Plan(
+        name, address, home, gatewayAddresses(top), holders, rooms(sections, attendees));
   }
 
   /** What a badge's QR code holds: a link if there can be one, since any camera opens that. */
@@ -86,6 +89,23 @@ public record Plan(
       return parts;
     }
     throw value.place().mistake("'" + value.text() + "' should look like " + example);
+  }
+
+  private static List<String> gatewayAddresses(Section top) throws IOException {
+    Section.Value value = top.get("gateway-addresses");
+    if (value.items().size() > top.get("gateways").items().size()) {
+      throw value.place().mistake("there are more addresses than gateways");
+    }
+    for (String address : value.items()) {
+      if (!isIpv4(address)) {
+        throw value.place().mistake("'" + address + "' should look like 192.168.1.2");
+      }
+    }
+    return value.items();
+  }
+
+  static boolean isIpv4(String text) {
+    return (text + ".").matches("((25[0-5]|2[0-4]\\d|1?\\d?\\d)\\.){4}");
   }
 
   private static List<Holder> gateways(Section.Value value) throws IOException {

@@ -1,6 +1,7 @@
 package harbor.cli.venue.print;
 
 import harbor.cli.venue.plan.Holder;
+import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
 import harbor.room.identity.Role;
 import java.net.URI;
@@ -49,6 +50,8 @@ public final class StartScript {
       int usualPort = isSecure ? 443 : 80;
       options.add("--api-port " + (address.getPort() < 0 ? usualPort : address.getPort()));
     }
+    List<String> origins = new HostNames(plan).origins();
+    if (!origins.isEmpty()) options.add("--other-hosts " + String.join(",", origins));
     if (isSecure) options.add("--https-cert \"$here/fullchain.pem\" --https-key \"$here/key.pem\"");
     return options;
   }
