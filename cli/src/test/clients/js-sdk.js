@@ -24,7 +24,7 @@ function describe(event) {
 }
 
 await obey({
-  async logIn(baseUrl, user, password) {
+  async logIn(baseUrl, user, password, crypto) {
     const login = await createClient({ baseUrl }).loginRequest({
       type: "m.login.password",
       identifier: { type: "m.id.user", user },
@@ -32,8 +32,11 @@ await obey({
     });
     const { user_id: userId, device_id: deviceId, access_token: accessToken } = login;
     client = createClient({ baseUrl, userId, deviceId, accessToken });
-    await client.startClient();
-    await new Promise((resolve) => client.once("sync", resolve));
+    // Element always starts with encryption, and shows nothing until its keys have been asked for.
+    if (crypto) await client.initRustCrypto({ useIndexedDB: false });
+    await client.startClient(crypto ? { threadSupport: true, lazyLoadMembers: true } : {});
+    if (crypto) await client.getCrypto().userHasCrossSigningKeys(userId, true);
+    if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
   directory: async () => (await client.publicRooms()).chunk.map((each) => each.name),
   rooms: () => client.getRooms().filter((each) => each.getMyMembership() === "join").map((each) => each.name),

@@ -1,5 +1,6 @@
 package harbor.matrix;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
@@ -139,6 +141,11 @@ final class Client {
       if (event.path("content").has("body")) bodies.add(event.at("/content/body").asText());
     }
     return bodies;
+  }
+
+  /** JSON for a query. ' stands for ". */
+  static String encode(String json) {
+    return URLEncoder.encode(json.replace('\'', '"'), UTF_8);
   }
 
   static JsonNode json(String text) {

@@ -118,7 +118,13 @@ class GuestsTest {
     ana.put("/rooms/" + room + "/state/m.room.topic", "{'topic': 'secret'}");
 
     assertThat(ben.get(SYNC + "&since=" + since).toString()).doesNotContain("secret");
-    assertThat(ben.get("/sync?filter=last-5-with-left").toString()).doesNotContain("secret");
+    assertThat(
+            ben.get(
+                    "/sync?filter="
+                        + Client.encode(
+                            "{'room': {'include_leave': true, 'timeline': {'limit': 5}}}"))
+                .toString())
+        .doesNotContain("secret");
     assertThat(ben.event(room, own).toString()).doesNotContain("secret");
   }
 

@@ -93,7 +93,7 @@ class LoginTest {
   @Test
   void aPageOfAnyOriginMayCallAndHearsWhatIsUnsupported() {
     Client.Reply preflight = stranger.call("OPTIONS", "/sync", "");
-    Client.Reply unknown = phone.owner().call("POST", "/keys/claim", "{}");
+    Client.Reply unknown = phone.owner().call("POST", "/keys/signatures/upload", "{}");
 
     assertThat(preflight.status()).isEqualTo(200);
     assertThat(preflight.headers().firstValue("Access-Control-Allow-Headers").orElseThrow())

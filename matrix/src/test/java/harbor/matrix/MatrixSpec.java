@@ -46,7 +46,10 @@ final class MatrixSpec {
 
   static synchronized void check(String method, String path, JsonNode response) {
     if (method.equals("OPTIONS") || path.startsWith(Client.HARBOR)) return;
-    validate(operationOf(method, path).schema(), response);
+    // The schema of a piece of state is "one of any object and an event", which no event can meet.
+    boolean isWholeEvent =
+        method.equals("GET") && path.contains("/state/") && response.has("event_id");
+    if (!isWholeEvent) validate(operationOf(method, path).schema(), response);
     checkEventsIn(response);
   }
 

@@ -17,13 +17,27 @@ final class Requests {
       GET /account/whoami
       GET /capabilities
       GET /pushrules/
+      GET /pushrules/global/
+      PUT /pushrules/global/override/mine {'actions': ['notify'], 'conditions': [{'kind': 'event_match', 'key': 'type', 'pattern': 'm.*'}]}
+      GET /pushrules/global/override/mine
+      PUT /pushrules/global/override/mine/enabled {'enabled': false}
+      GET /pushrules/global/override/mine/enabled
+      PUT /pushrules/global/override/mine/actions {'actions': []}
+      GET /pushrules/global/override/mine/actions
+      DELETE /pushrules/global/override/mine
+      PUT /user/@u17:harbor/rooms/ROOM/tags/m.favourite {'order': 0.5}
+      GET /user/@u17:harbor/rooms/ROOM/tags
+      DELETE /user/@u17:harbor/rooms/ROOM/tags/m.favourite
+      POST /keys/query {'device_keys': {'@u17:harbor': []}}
+      POST /keys/claim {'one_time_keys': {'@u17:harbor': {'D': 'signed_curve25519'}}}
+      GET /keys/changes?from=s1_2&to=s1_3
       POST /user/@u17:harbor/filter {'room': {'timeline': {'limit': 5}, 'include_leave': true}}
-      GET /user/@u17:harbor/filter/last-5
-      GET /sync?since=s1_2&filter=last-5-with-left&full_state=true
+      GET /user/@u17:harbor/filter/e30
+      GET /sync?since=s1_2&filter=e30&full_state=true
       GET /profile/@u17:harbor
       PUT /profile/@u17:harbor/displayname {'displayname': 'Ana'}
       GET /profile/@u17:harbor/displayname
-      POST /createRoom {'name': 'Hall', 'topic': 'Talks', 'invite': ['@u3:harbor'], 'visibility': 'public', \
+      POST /createRoom {'name': 'Hall', 'topic': 'Talks', 'invite': ['@u3:harbor'], 'visibility': 'private', \
       'power_level_content_override': {'kick': 10}, \
       'initial_state': [{'type': 'm.room.join_rules', 'state_key': '', 'content': {'join_rule': 'invite'}}]}
       GET /publicRooms?limit=2&since=0

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.matrix.account.IgnoreList;
 import harbor.matrix.feed.ClientKind;
 import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.SyncFilter;
@@ -32,7 +33,7 @@ class StampedeTest {
   private final Syncs syncs =
       new Syncs(
           phone.node(),
-          ReadCache.of(phone.node()),
+          ReadCache.of(phone.node(), IgnoreList::of),
           new ReadThrottle(() -> 0),
           (millis, task) -> task.run());
   private final Queue<Runnable> unwritten = new ConcurrentLinkedQueue<>();

@@ -230,6 +230,11 @@ public final class History {
     return store.placed(id);
   }
 
+  /** All of a room's state events, whatever their verdict, in order. */
+  public List<Placed> stateEvents(EventId room) {
+    return store.stateEvents(room);
+  }
+
   public Verdict verdict(Placed placed) {
     return rooms.verdict(placed);
   }

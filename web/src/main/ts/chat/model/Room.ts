@@ -87,7 +87,7 @@ export class Room {
     );
     if (sync.summary) this.official.value = sync.summary["chat.harbor.official"];
     this.membership.value = this.state.members.value.get(user)?.membership ?? "leave";
-    if (this.membership.value !== "join") this.timeline.forgetAllBut((e) => e.sender === user);
+    if (this.membership.value === "ban") this.timeline.forgetAllBut((e) => e.sender === user);
     this.arrivals = [];
     this.timeline.apply(sync);
     const withdrawn = Object.keys(sync["chat.harbor.withdrawn"]);

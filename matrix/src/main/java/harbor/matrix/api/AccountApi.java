@@ -2,11 +2,14 @@ package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.IgnoreList;
+import harbor.matrix.account.PushRules;
+import harbor.matrix.account.Receipts;
+import harbor.matrix.account.Receipts.Receipt;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.json.SyncJson;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.AccountData.Item;
 import harbor.matrix.view.Ids;
@@ -15,10 +18,14 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Account data and read markers. Only the user's own clients on this node hear of them. */
+/** Account data, tags and read markers. Only the user's own clients hear of them. */
 final class AccountApi {
   private static final String FULLY_READ = "m.fully_read";
+  private static final String TAGS = "m.tag";
   private static final List<String> MARKERS = List.of(FULLY_READ, "m.read", "m.read.private");
 
   private final AccountData data;
@@ -34,77 +41,134 @@ final class AccountApi {
       api.add("GET", scope + "/account_data/:type", AccountApi::get);
       api.add("PUT", scope + "/account_data/:type", this::put);
     }
+    api.add("GET", "/user/:user/rooms/:room/tags", AccountApi::tags);
+    api.add(
+        "PUT",
+        "/user/:user/rooms/:room/tags/:tag",
+        exchange -> tag(exchange, exchange.call().body().copy()));
+    api.add("DELETE", "/user/:user/rooms/:room/tags/:tag", exchange -> tag(exchange, null));
     api.add("POST", "/rooms/:room/receipt/:type/:event", this::receipt);
     api.add("POST", "/rooms/:room/read_markers", this::markers);
+    new PushRulesApi(this).addTo(api);
+  }
+
+  static CompletableFuture<JsonNode> read(Exchange exchange, Function<List<Item>, JsonNode> json) {
+    return exchange.read(replica -> AccountData.of(replica, exchange.session().user()), json);
+  }
+
+  /** Stores the items that {@code change} gives, and tells the user's clients. */
+  CompletableFuture<JsonNode> update(Exchange exchange, UnaryOperator<List<Item>> change) {
+    UserId user = exchange.session().user();
+    return data.update(user, change)
+        .thenCompose(items -> syncs.announce(user, items))
+        .thenApply(announced -> Json.object());
   }
 
   private static CompletableFuture<JsonNode> get(Exchange exchange) {
-    UserId user = owner(exchange);
     String room = scope(exchange);
     String type = exchange.call().path("type");
-    return exchange.read(
-        replica -> AccountData.of(replica, user),
-        items ->
-            items.stream()
-                .filter(item -> item.room().equals(room) && item.type().equals(type))
-                .findFirst()
-                .orElseThrow(() -> MatrixError.notFound("There is no such account data."))
-                .content());
+    return read(
+        exchange,
+        items -> {
+          JsonNode content = AccountData.find(items, room, type);
+          if (content.isMissingNode()) throw MatrixError.notFound("There is no such account data.");
+          return content;
+        });
   }
 
   private CompletableFuture<JsonNode> put(Exchange exchange) {
     String type = exchange.call().path("type");
-    if (List.of(FULLY_READ, SyncJson.RECEIPT, "m.push_rules").contains(type)) {
+    if (List.of(FULLY_READ, Receipts.TYPE, PushRules.TYPE).contains(type)) {
       throw new MatrixError(405, "M_BAD_JSON", "That type cannot be set as account data.");
     }
-    Item item = new Item(scope(exchange), type, exchange.call().body().copy());
-    return keep(owner(exchange), List.of(item));
+    Fields body = exchange.call().body();
+    if (type.equals(IgnoreList.TYPE)) body.object("ignored_users");
+    Item item = new Item(scope(exchange), type, body.copy());
+    return update(exchange, items -> List.of(item));
+  }
+
+  private static CompletableFuture<JsonNode> tags(Exchange exchange) {
+    String room = scope(exchange);
+    return read(exchange, items -> Json.object().set("tags", tagsOf(items, room)));
+  }
+
+  private CompletableFuture<JsonNode> tag(Exchange exchange, @Nullable ObjectNode value) {
+    String room = scope(exchange);
+    String name = exchange.call().path("tag");
+    if (value != null && value.has("order") && !value.path("order").isNumber())
+      throw MatrixError.badJson("order must be a number.");
+    return update(
+        exchange,
+        items -> {
+          ObjectNode tags = tagsOf(items, room);
+          if (value == null) tags.remove(name);
+          else tags.set(name, value);
+          return List.of(new Item(room, TAGS, Json.object().set("tags", tags)));
+        });
+  }
+
+  private static ObjectNode tagsOf(List<Item> items, String room) {
+    return AccountData.find(items, room, TAGS).path("tags") instanceof ObjectNode tags
+        ? tags.deepCopy()
+        : Json.object();
   }
 
   private CompletableFuture<JsonNode> receipt(Exchange exchange) {
     String type = exchange.call().path("type");
     if (!MARKERS.contains(type)) throw MatrixError.invalid("There is no such receipt.");
-    Item item = marker(exchange, type, exchange.call().path("event"));
-    return keep(exchange.session().user(), List.of(item));
+    JsonNode thread = exchange.call().body().copy().path("thread_id");
+    if (!thread.isMissingNode()
+        && (type.equals(FULLY_READ)
+            || !thread.asText().matches(Receipts.MAIN + "|\\$[0-9a-f]{40}"))) {
+      throw MatrixError.invalid("That receipt cannot have that thread_id.");
+    }
+    return mark(exchange, List.of(marker(type, exchange.call().path("event"), thread.textValue())));
   }
 
   private CompletableFuture<JsonNode> markers(Exchange exchange) {
     Fields body = exchange.call().body();
-    List<Item> items = new ArrayList<>();
-    for (String type : MARKERS) {
-      if (body.has(type)) items.add(marker(exchange, type, body.text(type)));
-    }
-    return keep(exchange.session().user(), items);
+    List<Receipt> markers = new ArrayList<>();
+    for (String type : MARKERS)
+      if (body.has(type)) markers.add(marker(type, body.text(type), null));
+    return mark(exchange, markers);
   }
 
-  /** The event is not looked up, since it may be synthetic. */
-  private static Item marker(Exchange exchange, String type, String event) {
+  /**
+   * The event is not looked up, since it may be synthetic, or known only to another host so far.
+   */
+  private static Receipt marker(String type, String event, @Nullable String thread) {
     if (!event.matches("\\$[!-~]{1,254}")) throw MatrixError.invalid("That is not an event id.");
-    String room = Ids.room(exchange.roomId());
-    ObjectNode content = Json.object();
-    if (type.equals(FULLY_READ)) return new Item(room, type, content.put("event_id", event));
-    content
-        .putObject(event)
-        .putObject(type)
-        .putObject(Ids.user(exchange.session().user()))
-        .put("ts", Clock.SYSTEM.wallMillis());
-    return new Item(room, SyncJson.RECEIPT, content);
+    return new Receipt(type, event, thread, Clock.SYSTEM.wallMillis());
   }
 
-  private CompletableFuture<JsonNode> keep(UserId user, List<Item> items) {
-    return data.put(user, items)
-        .thenCompose(durable -> syncs.announce(user, items))
-        .thenApply(announced -> Json.object());
+  private CompletableFuture<JsonNode> mark(Exchange exchange, List<Receipt> markers) {
+    String room = Ids.room(exchange.roomId());
+    UserId user = exchange.session().user();
+    return update(exchange, items -> withMarkers(items, room, user, markers));
+  }
+
+  private static List<Item> withMarkers(
+      List<Item> items, String room, UserId user, List<Receipt> markers) {
+    List<Item> changed = new ArrayList<>();
+    List<Receipt> receipts = new ArrayList<>();
+    for (Receipt marker : markers) {
+      if (marker.type().equals(FULLY_READ))
+        changed.add(new Item(room, FULLY_READ, Json.object().put("event_id", marker.event())));
+      else receipts.add(marker);
+    }
+    if (!receipts.isEmpty()) {
+      changed.add(
+          new Item(
+              room,
+              Receipts.TYPE,
+              Receipts.with(AccountData.find(items, room, Receipts.TYPE), user, receipts)));
+    }
+    return changed;
   }
 
   private static String scope(Exchange exchange) {
+    exchange.requireOwnPath();
     boolean global = !exchange.call().variables().containsKey("room");
     return global ? AccountData.GLOBAL : Ids.room(exchange.roomId());
-  }
-
-  private static UserId owner(Exchange exchange) {
-    UserId user = Ids.parseUser(exchange.call().path("user"));
-    if (user.equals(exchange.session().user())) return user;
-    throw MatrixError.forbidden("Account data is private.");
   }
 }

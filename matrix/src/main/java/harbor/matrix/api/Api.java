@@ -3,6 +3,7 @@ package harbor.matrix.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.account.IgnoreList;
 import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.feed.ReadThrottle;
 import harbor.matrix.feed.Syncs;
@@ -44,7 +45,7 @@ public final class Api {
   }
 
   public static Routes routes(Node node, Sessions sessions, FairScheduler.Timer timer) {
-    ReadCache cache = ReadCache.of(node);
+    ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
     Api api = new Api(new ReadQueue(node, cache, throttle, timer), sessions);
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
@@ -58,9 +59,10 @@ public final class Api {
     ProfileApi.addTo(api);
     DirectoryApi.addTo(api);
     CreationApi.addTo(api);
-    MembershipApi.addTo(api);
+    StateChanges changes = new StateChanges();
+    new MembershipApi(changes).addTo(api);
     TimelineApi.addTo(api, syncs);
-    StateApi.addTo(api);
+    new StateApi(changes, syncs).addTo(api);
     new SearchApi().addTo(api);
     return api.routes;
   }

@@ -1,6 +1,7 @@
 package harbor.matrix.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -64,12 +65,20 @@ final class DirectoryApi {
   private static CompletableFuture<JsonNode> search(Exchange exchange) {
     Fields body = exchange.call().body();
     String term = body.object("filter").text("generic_search_term", "");
+    if (body.has("third_party_instance_id"))
+      throw MatrixError.invalid("Harbor has no third-party networks.");
+    // Every room is an ordinary one, whose type is null.
+    JsonNode types = body.object("filter").copy().path("room_types");
+    boolean ordinary = types.isEmpty();
+    for (JsonNode type : types) ordinary |= type.isNull();
+    if (!ordinary) return completedFuture(json(new ArrayList<>(), term, 0, PAGE_MAX));
     String since = body.has("since") ? body.text("since") : null;
     return page(exchange, term, since, body.number("limit", PAGE_MAX));
   }
 
   private static CompletableFuture<JsonNode> page(
       Exchange exchange, String term, @Nullable String since, int limit) {
+    exchange.call().choice("server", Ids.SERVER);
     if (since != null && !since.matches("[0-9]{1,9}")) {
       throw MatrixError.invalid("That is not a place in the directory.");
     }

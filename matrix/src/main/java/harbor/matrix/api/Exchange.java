@@ -34,6 +34,12 @@ record Exchange(Call call, Session session, ReadQueue reads, Submitter submitter
     return Ids.parseRoom(call.path("room"));
   }
 
+  /** For the paths that name a user, and are only for that user. */
+  void requireOwnPath() {
+    if (!call.path("user").equals(Ids.user(session.user())))
+      throw MatrixError.forbidden("That is another user's.");
+  }
+
   /** Asks on the node's thread, and builds the JSON on the connection's. */
   <T> CompletableFuture<JsonNode> read(Function<Replica, T> question, Function<T, JsonNode> json) {
     return reads.ask(session.user(), call, question, json);
@@ -47,7 +53,7 @@ record Exchange(Call call, Session session, ReadQueue reads, Submitter submitter
 
   RoomView readable(Replica replica) {
     RoomView view = view(replica);
-    if (!view.mayReadAll()) throw MatrixError.forbidden("You are not in this room.");
+    if (!view.mayRead()) throw MatrixError.forbidden("You are not in this room.");
     return view;
   }
 

@@ -2,20 +2,24 @@ package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
-import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Coming and going, and moderation. */
 final class MembershipApi {
-  private MembershipApi() {}
+  private final StateChanges changes;
 
-  static void addTo(Api api) {
-    api.add("POST", "/join/:room", MembershipApi::join);
-    api.add("POST", "/rooms/:room/join", MembershipApi::join);
+  MembershipApi(StateChanges changes) {
+    this.changes = changes;
+  }
+
+  void addTo(Api api) {
+    api.add("POST", "/join/:room", this::join);
+    api.add("POST", "/rooms/:room/join", this::join);
     api.add("POST", "/rooms/:room/leave", exchange -> act(exchange, new Action.Leave()));
     api.add("POST", "/rooms/:room/invite", upon(Action.Invite::new));
     api.add("POST", "/rooms/:room/kick", upon(Action.Kick::new));
@@ -23,19 +27,20 @@ final class MembershipApi {
     api.add("POST", "/rooms/:room/unban", upon(Action.Unban::new));
   }
 
-  private static CompletableFuture<JsonNode> join(Exchange exchange) {
-    EventId room = exchange.roomId();
-    return exchange
-        .submit(room, new Action.Join())
-        .thenApply(event -> Json.object().put("room_id", Ids.room(room)));
+  private CompletableFuture<JsonNode> join(Exchange exchange) {
+    if (exchange.call().body().has("third_party_signed"))
+      throw MatrixError.unsupported("Harbor has no third-party invitations.");
+    return changes
+        .submit(exchange, new Action.Join())
+        .thenApply(event -> Json.object().put("room_id", Ids.room(exchange.roomId())));
   }
 
-  private static Api.Endpoint upon(Function<UserId, Action> action) {
+  private Api.Endpoint upon(Function<UserId, Action> action) {
     return exchange ->
         act(exchange, action.apply(Ids.parseUser(exchange.call().body().text("user_id"))));
   }
 
-  private static CompletableFuture<JsonNode> act(Exchange exchange, Action action) {
-    return exchange.submit(exchange.roomId(), action).thenApply(event -> Json.object());
+  private CompletableFuture<JsonNode> act(Exchange exchange, Action action) {
+    return changes.submit(exchange, action).thenApply(event -> Json.object());
   }
 }

@@ -1,5 +1,6 @@
 package harbor.matrix.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,18 +8,25 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.json.ContentJson;
 import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
-import harbor.matrix.view.Ids;
+import harbor.matrix.view.Context;
+import harbor.matrix.view.EventFilter;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.RoomView;
 import harbor.matrix.view.Search;
 import harbor.matrix.view.SearchTerms;
+import harbor.node.Replica;
 import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class SearchApi {
   private static final int USUAL_PAGE = 10;
   private static final int PAGE_MAX = 50;
+  private static final int CONTEXT_MAX = 5;
 
   /** Searches take turns, so however many there are, the node is held up for one step at most. */
   private CompletableFuture<?> lastStep = completedFuture(true);
@@ -37,9 +46,17 @@ final class SearchApi {
   private CompletableFuture<JsonNode> search(Exchange exchange) {
     Fields criteria = exchange.call().body().object("search_categories").object("room_events");
     SearchTerms words = SearchTerms.of(criteria.text("search_term"));
-    Fields filter = criteria.object("filter");
-    List<String> named = filter.texts("rooms");
-    int limit = Math.max(1, Math.min(filter.number("limit", USUAL_PAGE), PAGE_MAX));
+    if (!criteria.object("groupings").objects("group_by").isEmpty()
+        || criteria.flag("include_state")) {
+      throw MatrixError.unsupported("Harbor does not group results, or give state with them.");
+    }
+    if (criteria.has("keys") && !criteria.texts("keys").contains("content.body"))
+      throw MatrixError.unsupported("Harbor searches only messages.");
+    // Every result has the same rank, so the order by time is also one by rank.
+    if (!List.of("rank", "recent").contains(criteria.text("order_by", "rank")))
+      throw MatrixError.badJson("There is no such order.");
+    EventFilter filter = new EventFilter(criteria.object("filter"));
+    int limit = Math.max(1, Math.min(filter.limitOr(USUAL_PAGE), PAGE_MAX));
     String from = exchange.call().query("next_batch");
     OrderKey before = from == null ? PageTokens.END : PageTokens.parseToken(from);
     UserId user = exchange.session().user();
@@ -48,11 +65,63 @@ final class SearchApi {
         .ask(
             replica -> {
               List<EventId> rooms = DirectoryApi.joinedBy(user, replica);
-              if (filter.has("rooms")) rooms.removeIf(room -> !named.contains(Ids.room(room)));
-              return new Search(user, rooms, before, words::areIn, limit);
+              rooms.removeIf(room -> !filter.passesRoom(room));
+              return new Search(
+                  user,
+                  rooms,
+                  before,
+                  entry -> filter.passes(entry.placed()) && words.areIn(entry),
+                  limit);
             })
         .thenCompose(search -> finish(search, exchange))
-        .thenApplyAsync(page -> json(page, words, exchange.session()), exchange.call().loop());
+        .thenCompose(
+            page ->
+                exchange.read(
+                    replica -> contexts(page, criteria, exchange, replica),
+                    contexts -> json(page, contexts, words, exchange.session())));
+  }
+
+  /** What lies around a result, and the members who sent it all, if the client asks for those. */
+  private record Surroundings(Context context, @Nullable List<ClientEvent> members) {}
+
+  private static Map<EventId, Surroundings> contexts(
+      Page page, Fields criteria, Exchange exchange, Replica replica) {
+    Map<EventId, Surroundings> found = new HashMap<>();
+    if (!criteria.has("event_context")) return found;
+    Fields asked = criteria.object("event_context");
+    for (ClientEvent event : page.lines()) {
+      RoomView view =
+          exchange
+              .reads()
+              .cache
+              .view(
+                  replica,
+                  requireNonNull(replica.room(event.placed().room())),
+                  exchange.session().user());
+      Context context =
+          Context.around(
+              event, view, contextSize(asked, "before_limit"), contextSize(asked, "after_limit"));
+      found.put(
+          event.id(),
+          new Surroundings(
+              context, asked.flag("include_profile") ? view.membersIn(context.events()) : null));
+    }
+    return found;
+  }
+
+  private static int contextSize(Fields asked, String name) {
+    return Math.max(0, Math.min(asked.number(name, CONTEXT_MAX), CONTEXT_MAX));
+  }
+
+  private static JsonNode json(Surroundings around, Session reader) {
+    ObjectNode json = EventJson.of(around.context(), reader);
+    if (around.members() == null) return json;
+    ObjectNode profiles = json.putObject("profile_info");
+    for (ClientEvent member : around.members()) {
+      profiles.set(
+          requireNonNull(member.slot()).key(), ContentJson.of(member).retain("displayname"));
+    }
+    return json;
   }
 
   private CompletableFuture<Page> finish(Search search, Exchange exchange) {
@@ -72,13 +141,17 @@ final class SearchApi {
     return step;
   }
 
-  private static JsonNode json(Page page, SearchTerms words, Session reader) {
+  private static JsonNode json(
+      Page page, Map<EventId, Surroundings> contexts, SearchTerms words, Session reader) {
     ObjectNode json = Json.object();
     ObjectNode found = json.putObject("search_categories").putObject("room_events");
     words.all().forEach(found.putArray("highlights")::add);
     ArrayNode results = found.putArray("results");
     for (ClientEvent line : page.lines()) {
-      results.addObject().put("rank", 1).set("result", EventJson.of(line, reader));
+      ObjectNode result =
+          results.addObject().put("rank", 1).set("result", EventJson.of(line, reader));
+      Surroundings around = contexts.get(line.id());
+      if (around != null) result.set("context", json(around, reader));
     }
     if (page.next() != null) found.put("next_batch", page.next());
     return json;

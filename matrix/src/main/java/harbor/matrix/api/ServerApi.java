@@ -16,7 +16,7 @@ final class ServerApi {
 
   static void addTo(Api api) {
     api.add("GET", "/capabilities", exchange -> completedFuture(capabilities()));
-    api.add("GET", "/pushrules", exchange -> completedFuture(noPushRules()));
+
     api.addExtension("GET", "/status", exchange -> exchange.read(Replica::status, StatusJson::of));
   }
 
@@ -38,15 +38,6 @@ final class ServerApi {
         .put("default", ContentJson.ROOM_VERSION)
         .putObject("available")
         .put(ContentJson.ROOM_VERSION, "stable");
-    return json;
-  }
-
-  private static JsonNode noPushRules() {
-    ObjectNode json = Json.object();
-    ObjectNode global = json.putObject("global");
-    for (String kind : List.of("override", "content", "room", "sender", "underride")) {
-      global.putArray(kind);
-    }
     return json;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
@@ -36,15 +37,21 @@ final class StateApi {
       @Nullable String topic,
       boolean catchingUp) {}
 
-  private StateApi() {}
+  private final StateChanges changes;
+  private final Syncs syncs;
 
-  static void addTo(Api api) {
+  StateApi(StateChanges changes, Syncs syncs) {
+    this.changes = changes;
+    this.syncs = syncs;
+  }
+
+  void addTo(Api api) {
     api.add("GET", "/rooms/:room/state", StateApi::all);
     for (String slot : List.of("/rooms/:room/state/:type", "/rooms/:room/state/:type/:key")) {
       api.add("GET", slot, StateApi::get);
-      api.add("PUT", slot, StateApi::put);
+      api.add("PUT", slot, this::put);
     }
-    api.add("GET", "/rooms/:room/members", StateApi::members);
+    api.add("GET", "/rooms/:room/members", this::members);
     api.add("GET", "/rooms/:room/joined_members", StateApi::joinedMembers);
     api.addExtension("GET", "/rooms/:room/summary", StateApi::summary);
   }
@@ -58,36 +65,56 @@ final class StateApi {
   }
 
   private static CompletableFuture<JsonNode> get(Exchange exchange) {
+    String format = exchange.call().choice("format", "content", "event");
     return exchange.readRoom(
         view -> {
           ClientEvent line = view.current(slot(exchange.call()));
           if (line == null) throw MatrixError.notFound("The room has no such state.");
           return line;
         },
-        ContentJson::of);
+        line ->
+            format.equals("event") ? EventJson.of(line, exchange.session()) : ContentJson.of(line));
   }
 
-  private static CompletableFuture<JsonNode> put(Exchange exchange) {
+  private CompletableFuture<JsonNode> put(Exchange exchange) {
     Call call = exchange.call();
     Fields content = call.body();
+    StateKey slot = slot(call);
+    if (Actions.isFixed(slot, content)) {
+      return exchange.readRoom(view -> requireNonNull(view.current(slot)), StateChanges::receipt);
+    }
     return exchange
         .node()
         .ask(replica -> exchange.view(replica).room().creation().roomEvent().sender())
-        .thenApplyAsync(creator -> Actions.ofState(slot(call), content, creator), call.loop())
-        .thenCompose(action -> exchange.submit(exchange.roomId(), action))
-        .thenApply(Exchange::receipt);
+        .thenApplyAsync(creator -> Actions.ofState(slot, content, creator), call.loop())
+        .thenCompose(action -> changes.submit(exchange, action))
+        .thenApply(receipt -> receipt);
   }
 
-  private static CompletableFuture<JsonNode> members(Exchange exchange) {
-    String only = exchange.call().query("membership");
-    String except = exchange.call().query("not_membership");
+  private CompletableFuture<JsonNode> members(Exchange exchange) {
+    String only = membershipIn(exchange.call(), "membership");
+    String except = membershipIn(exchange.call(), "not_membership");
+    String at = exchange.call().query("at");
     String user = exchange.call().query("chat.harbor.user");
     return exchange.readRoom(
-        view -> user == null ? view.members() : view.members(List.of(Ids.parseUser(user))),
+        present -> {
+          // A client's latest token may be from before a restart. It then means the present.
+          RoomView view =
+              at == null || syncs.hasExpired(at)
+                  ? present
+                  : present.asOf(syncs.place(at, present, true));
+          return user == null ? view.members() : view.members(List.of(Ids.parseUser(user)));
+        },
         lines -> {
           lines.removeIf(line -> !isWanted(requireNonNull(line.subject()), only, except));
           return Json.object().set("chunk", EventJson.of(lines, exchange.session()));
         });
+  }
+
+  private static @Nullable String membershipIn(Call call, String name) {
+    return call.query(name) == null
+        ? null
+        : call.choice(name, "join", "invite", "knock", "leave", "ban");
   }
 
   /** Given both conditions, Matrix wants whoever meets either. */
@@ -99,7 +126,7 @@ final class StateApi {
 
   private static CompletableFuture<JsonNode> joinedMembers(Exchange exchange) {
     return exchange.readRoom(
-        RoomView::members,
+        view -> present(view).members(),
         lines -> {
           ObjectNode json = Json.object();
           ObjectNode joined = json.putObject("joined");
@@ -116,7 +143,7 @@ final class StateApi {
   private static CompletableFuture<JsonNode> summary(Exchange exchange) {
     return exchange.read(
         replica -> {
-          Room room = exchange.readable(replica).room();
+          Room room = present(exchange.view(replica)).room();
           List<UserId> banned = new ArrayList<>();
           for (Member member : room.members()) {
             if (member.membership() == Membership.BANNED) banned.add(member.user());
@@ -138,5 +165,11 @@ final class StateApi {
     ArrayNode banned = json.putArray("banned");
     for (UserId user : summary.banned()) banned.add(Ids.user(user));
     return json;
+  }
+
+  /** For what has no meaning as of the time when the reader left. */
+  private static RoomView present(RoomView view) {
+    if (!view.mayReadAll()) throw MatrixError.forbidden("You are not in this room.");
+    return view;
   }
 }

@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.feed.ClientKind;
 import harbor.matrix.feed.SyncFilter;
+import harbor.matrix.feed.SyncJson;
 import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Json;
-import harbor.matrix.json.SyncJson;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -59,11 +59,12 @@ final class SyncApi {
   }
 
   private static CompletableFuture<JsonNode> makeFilter(Exchange exchange) {
-    SyncFilter filter = SyncFilter.of(exchange.call().body());
-    return completedFuture(Json.object().put("filter_id", filter.id()));
+    exchange.requireOwnPath();
+    return completedFuture(Json.object().put("filter_id", SyncFilter.idOf(exchange.call().body())));
   }
 
   private static CompletableFuture<JsonNode> filter(Exchange exchange) {
-    return completedFuture(SyncFilter.withId(exchange.call().path("filter")).json());
+    exchange.requireOwnPath();
+    return completedFuture(SyncFilter.withId(exchange.call().path("filter")).copy());
   }
 }

@@ -1,11 +1,7 @@
 package harbor.matrix.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harbor.matrix.feed.SyncFilter;
-import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Json;
@@ -14,6 +10,8 @@ import harbor.matrix.json.Actions;
 import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.Context;
+import harbor.matrix.view.EventFilter;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
@@ -21,11 +19,12 @@ import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.event.EventId;
-import harbor.room.graph.OrderKey;
+import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +35,12 @@ final class TimelineApi {
 
   private record Reading(Page page, @Nullable List<ClientEvent> members, boolean catchingUp) {}
 
-  private record Context(ClientEvent line, Page before, Page after, List<ClientEvent> senders) {}
-
   private TimelineApi() {}
 
   static void addTo(Api api, Syncs syncs) {
     api.add("PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, syncs));
     api.add("PUT", "/rooms/:room/redact/:event/:transaction", TimelineApi::redact);
-    api.add("GET", "/rooms/:room/messages", TimelineApi::messages);
+    api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs));
     api.add("GET", "/rooms/:room/event/:event", TimelineApi::event);
     api.add("GET", "/rooms/:room/context/:event", TimelineApi::context);
   }
@@ -77,7 +74,7 @@ final class TimelineApi {
     return exchange.submit(room, action, transaction).thenApply(Exchange::receipt);
   }
 
-  private static CompletableFuture<JsonNode> messages(Exchange exchange) {
+  private static CompletableFuture<JsonNode> messages(Exchange exchange, Syncs syncs) {
     Call call = exchange.call();
     String direction = call.query("dir");
     if (!"b".equals(direction) && !"f".equals(direction)) {
@@ -86,30 +83,29 @@ final class TimelineApi {
     boolean backwards = "b".equals(direction);
     String from = call.query("from");
     String to = call.query("to");
-    // A sync token marks a moment, which is no place in an order that late events are put into.
-    // So it stands for whatever leaves nothing out.
-    Page.Query query =
-        new Page.Query(
-            backwards,
-            from == null || SyncQuery.isToken(from) ? null : PageTokens.parseToken(from),
-            to == null || SyncQuery.isToken(to) ? null : PageTokens.parseToken(to),
-            Math.max(1, call.count("limit", USUAL_PAGE, Page.LINES_MAX)),
-            Page.BYTES_MAX);
+    EventFilter filter = EventFilter.parse(call.query("filter"));
+    int limit =
+        Math.min(
+            filter.limit(),
+            call.count(
+                "limit", Math.min(filter.limitOr(USUAL_PAGE), Page.LINES_MAX), Page.LINES_MAX));
     String start =
-        from != null
-            ? from
-            : PageTokens.tokenAfter(backwards ? PageTokens.END : new OrderKey(0, EventId.VENUE));
-    String filter = call.query("filter");
-    boolean lazy =
-        filter != null
-            && filter.startsWith("{")
-            && Json.parse(filter.getBytes(UTF_8)).flag(SyncFilter.LAZY);
+        from != null ? from : PageTokens.tokenOf(backwards ? PageTokens.END : PageTokens.START);
     return exchange.read(
         replica -> {
-          RoomView view = exchange.readable(replica);
+          RoomView view = exchange.readable(replica).filtered(filter);
+          Page.Query query =
+              new Page.Query(
+                  backwards,
+                  from == null ? null : syncs.place(from, view, backwards),
+                  to == null ? null : syncs.place(to, view, !backwards),
+                  limit,
+                  Page.BYTES_MAX);
           Page page = withEnd(Page.read(view, query), query);
           return new Reading(
-              page, lazy ? view.membersIn(page.lines()) : null, replica.status().catchingUp());
+              page,
+              filter.lazyMembers() ? view.membersIn(page.lines()) : null,
+              replica.status().catchingUp());
         },
         reading -> json(reading, start, exchange.session()));
   }
@@ -137,50 +133,41 @@ final class TimelineApi {
         replica -> find(exchange, replica), line -> EventJson.of(line, exchange.session()));
   }
 
-  private static ClientEvent find(Exchange exchange, Replica replica) {
-    EventId id = Ids.parseEvent(exchange.call().path("event"));
+  /** The event in the path. */
+  static ClientEvent find(Exchange exchange, Replica replica) {
+    String name = exchange.call().path("event");
+    EventId id = Ids.eventBehind(name);
     RoomView view = exchange.view(replica);
+    if (id == null) throw Refusals.unknownEvent();
     Placed placed = replica.history().placed(id);
     if (placed == null) throw Exchange.missing(replica, Refusals.unknownEvent());
-    if (!placed.room().equals(view.room().id()) || !view.mayRead(placed)) {
+    if (!placed.room().equals(view.room().id()) || !view.mayRead(placed))
       throw Refusals.unknownEvent();
-    }
-    return view.line(view.room().entry(placed));
+    List<ClientEvent> events = new ArrayList<>(List.of(view.line(view.room().entry(placed))));
+    if (placed.kind() == Kind.CREATE && view.mayRead())
+      events.addAll(view.asOf(placed.key()).state());
+    for (ClientEvent event : events) if (event.matrixId().equals(name)) return event;
+    throw Refusals.unknownEvent();
   }
 
   private static CompletableFuture<JsonNode> context(Exchange exchange) {
     int limit = exchange.call().count("limit", USUAL_PAGE, Page.LINES_MAX);
+    EventFilter filter = EventFilter.parse(exchange.call().query("filter"));
     return exchange.read(
-        replica -> around(find(exchange, replica), exchange.readable(replica), limit),
-        context -> json(context, exchange.session()));
-  }
-
-  private static Context around(ClientEvent line, RoomView view, int limit) {
-    Page before = beside(line, view, true, limit / 2);
-    Page after = beside(line, view, false, limit - limit / 2);
-    List<ClientEvent> all = new ArrayList<>(List.of(line));
-    all.addAll(before.lines());
-    all.addAll(after.lines());
-    return new Context(line, before, after, view.membersIn(all));
-  }
-
-  private static Page beside(ClientEvent line, RoomView view, boolean backwards, int limit) {
-    OrderKey key = line.placed().key();
-    if (limit == 0) {
-      return new Page(
-          List.of(), backwards ? PageTokens.tokenBefore(key) : PageTokens.tokenAfter(key));
-    }
-    return Page.read(view, new Page.Query(backwards, key, null, limit, Page.BYTES_MAX / 2));
-  }
-
-  private static JsonNode json(Context context, Session reader) {
-    ObjectNode json = Json.object();
-    json.set("event", EventJson.of(context.line(), reader));
-    json.set("events_before", EventJson.of(context.before().lines(), reader));
-    json.set("events_after", EventJson.of(context.after().lines(), reader));
-    json.set("state", EventJson.of(context.senders(), reader));
-    if (context.before().next() != null) json.put("start", context.before().next());
-    if (context.after().next() != null) json.put("end", context.after().next());
-    return json;
+        replica -> {
+          ClientEvent event = find(exchange, replica);
+          RoomView view = exchange.readable(replica).filtered(filter);
+          Context context = Context.around(event, view, limit / 2, limit - limit / 2);
+          List<ClientEvent> events = context.events();
+          RoomView atEnd = view.asOf(events.get(events.size() - 1).placed().key());
+          List<ClientEvent> state = filter.lazyMembers() ? atEnd.membersIn(events) : atEnd.state();
+          state.removeIf(each -> !filter.passes(each));
+          return Map.entry(context, state);
+        },
+        found -> {
+          ObjectNode json = EventJson.of(found.getKey(), exchange.session());
+          json.set("event", EventJson.of(found.getKey().event(), exchange.session()));
+          return json.set("state", EventJson.of(found.getValue(), exchange.session()));
+        });
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
  * The answer to a sync. Immutable, so it can leave the node's thread.
  *
  * @param afresh it does not go on from the client's token, and lists all of the user's rooms
+ * @param unread by room and thread
  */
 public record Batch(
     String next,
@@ -20,20 +21,25 @@ public record Batch(
     Status status,
     boolean statusChanged,
     List<AccountData.Item> accountData,
-    List<SyntheticEvent> synthetics) {
-
+    List<SyntheticEvent> synthetics,
+    Map<EventId, Map<String, UnreadCounter.Counts>> unread) {
   static Batch ofOnly(List<RoomBatch> rooms, Status status) {
-    return new Batch("", false, rooms, Map.of(), status, false, List.of(), List.of());
+    return new Batch("", false, rooms, Map.of(), status, false, List.of(), List.of(), Map.of());
   }
 
   Batch withRooms(List<RoomBatch> rooms) {
     return new Batch(
-        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics);
+        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics, unread);
   }
 
   Batch withSynthetics(String next, List<SyntheticEvent> synthetics) {
     return new Batch(
-        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics);
+        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics, unread);
+  }
+
+  Batch withUnread(Map<EventId, Map<String, UnreadCounter.Counts>> unread) {
+    return new Batch(
+        next, afresh, rooms, deliveries, status, statusChanged, accountData, synthetics, unread);
   }
 
   boolean isEmpty() {

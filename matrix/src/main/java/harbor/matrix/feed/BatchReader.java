@@ -7,7 +7,6 @@ import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.node.store.Delivery;
-import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -58,12 +57,13 @@ final class BatchReader {
     memberships.forEach(
         (id, tracked) -> {
           boolean changed = position == null || tracked.position() >= position;
-          if (isListed(id, tracked.membership(), changed)) isNews.put(id, changed);
+          if (query.filter().rooms().passesRoom(id) && isListed(id, tracked.membership(), changed))
+            isNews.put(id, changed);
         });
     List<RoomBatch> rooms = new ArrayList<>();
     isNews.forEach(
         (id, changed) -> {
-          RoomBatch room = read(id, changed, Page.BYTES_MAX / isNews.size());
+          RoomBatch room = read(id, changed, position == null, Page.BYTES_MAX / isNews.size());
           if (changed || !room.isEmpty()) rooms.add(room);
         });
     return rooms;
@@ -72,18 +72,29 @@ final class BatchReader {
   private boolean isListed(EventId id, Membership membership, boolean changed) {
     return switch (membership) {
       case JOINED -> changed || query.fullState() || touched.containsKey(id) || !personal.isEmpty();
-      case INVITED -> changed;
+      case INVITED -> (changed || query.fullState()) && !isInvitedByIgnored(id);
       case LEFT, BANNED, NONE ->
           changed && (query.since() != null || query.filter().includeLeave());
     };
   }
 
-  private RoomBatch read(EventId id, boolean membershipChanged, int bytesMax) {
-    Room room = requireNonNull(replica.room(id));
-    RoomView view = cache.view(replica, room, query.user());
-    RoomReader reader = new RoomReader(view, query, bytesMax);
+  private boolean isInvitedByIgnored(EventId id) {
+    RoomView view = view(id);
+    return view.ignoresSenderOf(requireNonNull(view.room().member(query.user())).since());
+  }
+
+  private RoomBatch read(EventId id, boolean membershipChanged, boolean afresh, int bytesMax) {
+    RoomView view = view(id);
+    Membership membership = view.room().membership(query.user());
+    boolean departed = membership != Membership.JOINED && membership != Membership.INVITED;
+    RoomReader reader = new RoomReader(departed ? view.asDeparted() : view, query, bytesMax);
     for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
     for (FeedItem.Personal news : personal) reader.note(news);
+    if (departed && !afresh) return reader.departure();
     return membershipChanged ? reader.afresh() : reader.changes();
+  }
+
+  private RoomView view(EventId id) {
+    return cache.view(replica, requireNonNull(replica.room(id)), query.user());
   }
 }

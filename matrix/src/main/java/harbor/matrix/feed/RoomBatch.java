@@ -1,9 +1,16 @@
 package harbor.matrix.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.StateKey;
 import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +36,52 @@ public record RoomBatch(
     List<EventId> returned,
     @Nullable Summary summary) {
 
-  public record Summary(EventId stateDigest, int joinedCount, boolean official) {}
+  public record Summary(
+      EventId stateDigest,
+      int joinedCount,
+      boolean official,
+      @Nullable Integer invitedCount,
+      List<UserId> heroes) {}
+
+  /**
+   * With only the last events of the timeline, and the state among the others moved to the state.
+   */
+  RoomBatch limitedTo(int count) {
+    int cut = timeline.size() - count;
+    Map<StateKey, ClientEvent> before = new LinkedHashMap<>();
+    for (ClientEvent event : state) before.put(requireNonNull(event.slot()), event);
+    for (ClientEvent event : timeline.subList(0, cut))
+      if (event.slot() != null) before.put(event.slot(), event);
+    return new RoomBatch(
+        id,
+        membership,
+        new ArrayList<>(before.values()),
+        wholeState,
+        timeline.subList(cut, timeline.size()),
+        true,
+        PageTokens.tokenAfter(timeline.get(cut - 1).placed().key()),
+        superseded,
+        withdrawn,
+        returned,
+        summary);
+  }
+
+  /** Says that the timeline is not limited, if it goes back to the creation. */
+  RoomBatch unlimitedIfWhole() {
+    boolean whole = !timeline.isEmpty() && timeline.get(0).id().equals(id);
+    return new RoomBatch(
+        id,
+        membership,
+        state,
+        wholeState,
+        timeline,
+        !whole,
+        earlier,
+        superseded,
+        withdrawn,
+        returned,
+        summary);
+  }
 
   boolean isEmpty() {
     return state.isEmpty() && timeline.isEmpty() && superseded.isEmpty() && withdrawn.isEmpty();

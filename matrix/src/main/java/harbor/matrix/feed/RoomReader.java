@@ -3,6 +3,7 @@ package harbor.matrix.feed;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.EventFilter;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
@@ -11,12 +12,15 @@ import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -46,7 +50,7 @@ final class RoomReader {
 
   RoomReader(RoomView view, SyncQuery query, int bytesMax) {
 
-    this.view = view;
+    this.view = view.filtered(query.filter().timeline());
     this.query = query;
     this.bytesMax = bytesMax;
     this.wholeState = query.fullState();
@@ -61,7 +65,11 @@ final class RoomReader {
     boolean wasShown = news.before() == Verdict.ACCEPTED;
     if (!verdict.isAccepted()) {
       if (wasShown) withdrawn.put(placed.id(), verdict);
-    } else if (view.mayRead(placed)) {
+    } else if (!view.shows(placed)) {
+      // A change of state that the filter keeps out of the timeline is still a change of state.
+      StateKey slot = view.mayRead(placed) ? StateKey.of(placed) : null;
+      if (slot != null) slots.add(slot);
+    } else {
       // One event past the limit is enough to know that the timeline is limited.
       if (shown.size() <= query.changesMax()) shown.put(placed.id(), entry);
       if (news.before() != null && !wasShown) returned.add(placed.id());
@@ -71,6 +79,19 @@ final class RoomReader {
   void note(FeedItem.Personal news) {
     slots.add(StateKey.member(news.user()));
     people.add(news.user());
+  }
+
+  /** For a user who is out of the room since the last sync: what came before that, and no more. */
+  RoomBatch departure() {
+    Member member = view.room().member(query.user());
+    // If the room was not open on this node, the feed lacks even this event.
+    if (member != null
+        && member.since().kind() != Kind.JOIN
+        && member.since().kind() != Kind.CREATE) {
+      note(new FeedItem.Touched(view.room().id(), member.since().id(), null, true));
+    }
+    wholeState = true;
+    return changes();
   }
 
   /** All that was noted, or else the end of the history if that is too much. */
@@ -130,7 +151,7 @@ final class RoomReader {
     return new RoomBatch(
         room.id(),
         membership,
-        new ArrayList<>(state.values()),
+        membership == Membership.INVITED ? new ArrayList<>(state.values()) : wanted(state.values()),
         wholeState,
         new ArrayList<>(timeline),
         limited,
@@ -138,14 +159,33 @@ final class RoomReader {
         new ArrayList<>(superseded),
         withdrawn,
         new ArrayList<>(returned),
-        stateChanged
-            ? new RoomBatch.Summary(room.stateDigest(), room.joinedCount(), view.isOfficial())
-            : null);
+        stateChanged ? summary() : null);
+  }
+
+  private List<ClientEvent> wanted(Collection<ClientEvent> state) {
+    EventFilter filter = query.filter().state();
+    List<ClientEvent> wanted = new ArrayList<>();
+    for (ClientEvent event : state)
+      if (wanted.size() < filter.limit() && filter.passes(event)) wanted.add(event);
+    return wanted;
+  }
+
+  /**
+   * Counting invitations and choosing heroes takes every member, and Harbor's app needs neither.
+   */
+  private RoomBatch.Summary summary() {
+    Room room = view.room();
+    return new RoomBatch.Summary(
+        room.stateDigest(),
+        room.joinedCount(),
+        view.isOfficial(),
+        query.isStock() ? view.invitedCount() : null,
+        query.isStock() ? view.heroes() : List.of());
   }
 
   private List<ClientEvent> stateFor(Membership membership, List<ClientEvent> lines) {
     if (membership == Membership.INVITED) return view.preview();
-    if (query.filter().lazyMembers() && view.mayReadAll()) return lazyState(lines);
+    if (query.filter().lazyMembers() && view.mayRead()) return lazyState(lines);
     return wholeState ? view.state() : view.currentOf(slots);
   }
 
@@ -161,6 +201,7 @@ final class RoomReader {
     if (wholeState && view.room().setting(Body.Setting.NAME) == null) {
       view.room().members().stream().limit(NAMING_MEMBERS).forEach(each -> people.add(each.user()));
     }
+    if (wholeState && query.isStock()) people.addAll(view.heroes());
     state.addAll(view.members(people));
     return state;
   }

@@ -3,6 +3,7 @@ package harbor.matrix.feed;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
@@ -75,7 +76,7 @@ final class StockClientAdapter {
         endsOwed.add(RoomTag.nameOf(news.id()));
         continue;
       }
-      given.add(news);
+      given.add(gap ? news : withinLimit(news));
       markOwnMessages(news);
       addWithdrawals(news);
       if (gap) reloads = reloads.withGapIn(news.id(), nowMillis);
@@ -87,10 +88,35 @@ final class StockClientAdapter {
         synthetics.add(new SyntheticEvent.Sent(placed));
       }
     }
+    synthetics.removeIf(synthetic -> !isWanted(synthetic));
     noteMarks();
     String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
     next = RoomTag.END_OWED.onto(RoomTag.MARKED.onto(next, marked), endsOwed);
     return batch.withRooms(given).withSynthetics(next, synthetics);
+  }
+
+  /**
+   * A client fills a gap only back to the first event that it knows, and a mark outlasts one for
+   * good. So the filter's limit is exceeded where a gap would hide a late event or a withdrawal, or
+   * follow a mark.
+   */
+  private RoomBatch withinLimit(RoomBatch news) {
+    if (news.limited()) return query.since() == null ? news.unlimitedIfWhole() : news;
+    int limit = query.filter().timeline().limit();
+    boolean mayCut =
+        news.timeline().size() > limit
+            && news.withdrawn().isEmpty()
+            && !marked.contains(RoomTag.nameOf(news.id()))
+            && !needsReload(news);
+    return mayCut ? news.limitedTo(limit) : news;
+  }
+
+  private boolean isWanted(SyntheticEvent synthetic) {
+    EventId room = synthetic.about().room();
+    if (!query.filter().rooms().passesRoom(room)) return false;
+    String type = synthetic instanceof SyntheticEvent.Unsent ? "m.reaction" : "m.room.redaction";
+    return synthetic instanceof SyntheticEvent.Reread
+        || query.filter().timeline().passes(Ids.room(room), Ids.SYSTEM_USER, type);
   }
 
   /**
@@ -224,10 +250,15 @@ final class StockClientAdapter {
     for (ClientEvent line : news.timeline()) given.add(line.id());
     for (ClientEvent line : news.superseded()) given.add(line.id());
     int limit = given.size() + RECENT;
-    List<Entry> later = view(room(news.id())).page(false, first.key(), limit);
+    RoomView view = view(room(news.id())).filtered(query.filter().timeline());
+    List<Entry> later = view.page(false, first.key(), limit);
     return later.size() == limit
         || later.stream()
-            .filter(entry -> entry.verdict().isAccepted() && isLine(entry.placed()))
+            .filter(
+                entry ->
+                    entry.verdict().isAccepted()
+                        && isLine(entry.placed())
+                        && view.shows(entry.placed()))
             .anyMatch(entry -> !given.contains(entry.placed().id()));
   }
 

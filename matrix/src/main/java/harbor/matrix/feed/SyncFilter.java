@@ -2,60 +2,120 @@ package harbor.matrix.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.session.AccountData;
+import harbor.matrix.view.EventFilter;
+import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a Matrix filter that Harbor heeds. It is small enough to be its own id. */
-public record SyncFilter(int timelineLimit, boolean includeLeave, boolean lazyMembers) {
-  public static final String LAZY = "lazy_load_members";
-
+/**
+ * The filter of a sync. Its id is its own JSON in base64, so the node stores nothing, and an id
+ * holds on every node and after a lost disk.
+ *
+ * @param rooms only its rooms count
+ */
+public record SyncFilter(
+    EventFilter rooms,
+    EventFilter timeline,
+    EventFilter state,
+    EventFilter ephemeral,
+    EventFilter roomAccountData,
+    EventFilter accountData,
+    int timelineLimit,
+    boolean includeLeave,
+    boolean countsByThread) {
   private static final int USUAL_LIMIT = 20;
-  private static final Pattern ID = Pattern.compile("last-([0-9]{1,4})(-with-left)?(-lazy)?");
 
-  public SyncFilter {
-    timelineLimit = Math.max(1, Math.min(timelineLimit, Page.LINES_MAX));
+  /** An id must fit into a request's first line, beside a token. */
+  private static final int BYTES_MAX = 4_096;
+
+  private static final SyncFilter NONE = of(Fields.none());
+
+  /** {@code event_fields} is not heeded, as Matrix allows. There is no presence to filter. */
+  public static SyncFilter of(Fields filter) {
+    if (!filter.text("event_format", "client").equals("client")) {
+      throw MatrixError.invalid("Harbor gives events only in the client format.");
+    }
+    filter.texts("event_fields");
+    filter.object("presence");
+    Fields room = filter.object("room");
+    EventFilter timeline = part(room, "timeline");
+    return new SyncFilter(
+        new EventFilter(room),
+        timeline,
+        part(room, "state"),
+        part(room, "ephemeral"),
+        part(room, "account_data"),
+        part(filter, "account_data"),
+        Math.min(timeline.limitOr(USUAL_LIMIT), Page.LINES_MAX),
+        room.flag("include_leave"),
+        room.object("timeline").flag("unread_thread_notifications"));
   }
 
-  public static SyncFilter of(Fields filter) {
-    Fields room = filter.object("room");
-    return new SyncFilter(
-        room.object("timeline").number("limit", USUAL_LIMIT),
-        room.flag("include_leave"),
-        room.object("state").flag(LAZY));
+  private static EventFilter part(Fields filter, String name) {
+    return filter.has(name) ? new EventFilter(filter.object(name)) : EventFilter.ALL;
   }
 
   /** From the query of a sync: nothing, an id, or JSON. */
   public static SyncFilter parse(@Nullable String text) {
-    if (text == null) return of(Fields.none());
-    return text.startsWith("{") ? of(Json.parse(text.getBytes(UTF_8))) : withId(text);
+    if (text == null) return NONE;
+    return of(text.startsWith("{") ? Json.parse(text.getBytes(UTF_8)) : withId(text));
   }
 
-  public static SyncFilter withId(String id) {
-    Matcher parts = ID.matcher(id);
-    if (!parts.matches()) throw MatrixError.notFound("There is no such filter.");
+  public static String idOf(Fields filter) {
+    of(filter);
+    byte[] json = Json.bytes(filter.copy());
+    if (json.length > BYTES_MAX) throw MatrixError.tooLarge("The filter is too large.");
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(json);
+  }
+
+  public static Fields withId(String id) {
+    try {
+      return Json.parse(Base64.getUrlDecoder().decode(id));
+    } catch (IllegalArgumentException | MatrixError e) {
+      throw MatrixError.notFound("There is no such filter.");
+    }
+  }
+
+  boolean lazyMembers() {
+    return state.lazyMembers();
+  }
+
+  SyncFilter forTheLast(int lines) {
     return new SyncFilter(
-        Integer.parseInt(parts.group(1)), parts.group(2) != null, parts.group(3) != null);
+        rooms,
+        timeline,
+        state,
+        ephemeral,
+        roomAccountData,
+        accountData,
+        lines,
+        false,
+        countsByThread);
   }
 
-  public String id() {
-    return "last-"
-        + timelineLimit
-        + (includeLeave ? "-with-left" : "")
-        + (lazyMembers ? "-lazy" : "");
-  }
-
-  public ObjectNode json() {
-    ObjectNode json = Json.object();
-    ObjectNode room = json.putObject("room");
-    room.putObject("timeline").put("limit", timelineLimit);
-    if (includeLeave) room.put("include_leave", true);
-    if (lazyMembers) room.putObject("state").put(LAZY, true);
-    return json;
+  /** Those of a user's items that the client wants. */
+  List<AccountData.Item> select(List<AccountData.Item> items, UserId user) {
+    List<AccountData.Item> wanted = new ArrayList<>();
+    Map<String, Integer> counts = new HashMap<>();
+    for (AccountData.Item item : items) {
+      boolean global = item.room().equals(AccountData.GLOBAL);
+      boolean receipt = item.type().equals(Receipts.TYPE);
+      EventFilter filter = global ? accountData : receipt ? ephemeral : roomAccountData;
+      if (!global && !rooms.passesRoom(Ids.parseRoom(item.room()))) continue;
+      if (!filter.passes(item.room(), Ids.user(user), item.type())) continue;
+      if (counts.merge(item.room() + receipt, 1, Integer::sum) <= filter.limit()) wanted.add(item);
+    }
+    return wanted;
   }
 }

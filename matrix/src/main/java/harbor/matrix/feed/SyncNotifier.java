@@ -2,7 +2,9 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.account.PushRules;
 import harbor.matrix.session.AccountData;
+import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
 import harbor.node.Clock;
 import harbor.node.Listener;
@@ -14,13 +16,16 @@ import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what a replica reports into syncs, and wakes those who wait. On the node's thread only. */
 final class SyncNotifier implements Listener {
@@ -31,6 +36,7 @@ final class SyncNotifier implements Listener {
   private final Feed feed;
   private final MembershipTracker memberships;
   private final AccountChanges accounts;
+  private final UnreadCounter unread;
   private final Map<Runnable, Waiter> waiters = new LinkedHashMap<>();
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
@@ -46,6 +52,7 @@ final class SyncNotifier implements Listener {
     this.feed = new Feed(capacity);
     this.memberships = new MembershipTracker(feed);
     this.accounts = new AccountChanges(feed);
+    this.unread = new UnreadCounter(replica, cache, feed);
     this.statusWatch = new StatusWatch(replica.status());
   }
 
@@ -65,12 +72,59 @@ final class SyncNotifier implements Listener {
         reader.deliveries(),
         statusWatch.status(),
         position != null && statusPosition >= position,
-        accounts.since(position, replica, query.user(), rooms),
-        List.of());
+        query.filter().select(accountData(query, position, rooms), query.user()),
+        List.of(),
+        Map.of());
+  }
+
+  /** A stock client's first sync has the push rules, even if they are only the defaults. */
+  private List<AccountData.Item> accountData(
+      SyncQuery query, @Nullable Long position, Map<EventId, MembershipTracker.Tracked> rooms) {
+    List<AccountData.Item> items =
+        new ArrayList<>(accounts.since(position, replica, query.user(), rooms));
+    if (position == null
+        && query.isStock()
+        && AccountData.find(items, AccountData.GLOBAL, PushRules.TYPE).isMissingNode()) {
+      items.add(new PushRules(items, query.user()).item());
+    }
+    return items;
+  }
+
+  /** The unread notifications of each joined room that the batch speaks of. */
+  Map<EventId, Map<String, UnreadCounter.Counts>> unreadIn(Batch batch, SyncQuery query) {
+    Set<EventId> rooms = new HashSet<>();
+    for (RoomBatch room : batch.rooms())
+      if (room.membership() == Membership.JOINED) rooms.add(room.id());
+    for (SyntheticEvent synthetic : batch.synthetics()) rooms.add(synthetic.about().room());
+    for (AccountData.Item item : batch.accountData())
+      if (!item.room().equals(AccountData.GLOBAL)) rooms.add(Ids.parseRoom(item.room()));
+    Map<EventId, Map<String, UnreadCounter.Counts>> counts = new HashMap<>();
+    for (EventId room : rooms)
+      counts.put(room, unread.count(query.user(), room, query.filter().countsByThread()));
+    return counts;
+  }
+
+  /** The ids of the events that have appeared in a room since a token; null if that has expired. */
+  @Nullable Set<EventId> appearedSince(String token, EventId room) {
+    Long position = feed.positionOf(token);
+    if (position == null) return null;
+    Set<EventId> ids = new HashSet<>();
+    for (FeedItem item : feed.from(position)) {
+      if (item instanceof FeedItem.Touched news
+          && news.room().equals(room)
+          && news.before() != Verdict.ACCEPTED) ids.add(news.id());
+    }
+    return ids;
+  }
+
+  boolean knows(String token) {
+    return feed.positionOf(token) != null;
   }
 
   void announce(UserId user, List<AccountData.Item> items) {
     accounts.note(user, items);
+    cache.forgetAccount(user);
+    unread.note(user, items);
     wake(waiter -> waiter.user().equals(user));
   }
 

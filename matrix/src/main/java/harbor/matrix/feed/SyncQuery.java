@@ -13,11 +13,6 @@ public record SyncQuery(
     ClientKind clientKind) {
   private static final int LINES_AFTER_A_BREAK = 50;
 
-  /** Whether the text is what a sync gives to go on from. */
-  public static boolean isToken(String text) {
-    return Feed.isToken(text);
-  }
-
   /**
    * How many changes a room may have before its timeline is limited. A stock client fills a gap
    * only back to the first event that it knows, so it would never see the late ones beyond.
@@ -39,8 +34,7 @@ public record SyncQuery(
   }
 
   SyncQuery forTheLast(int lines) {
-    return new SyncQuery(
-        user, since, new SyncFilter(lines, false, filter.lazyMembers()), fullState, clientKind);
+    return new SyncQuery(user, since, filter.forTheLast(lines), fullState, clientKind);
   }
 
   boolean isStock() {

@@ -3,13 +3,21 @@ package harbor.matrix.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.AccountData;
+import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.ReadCache;
+import harbor.matrix.view.RoomView;
 import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.room.Entry;
+import harbor.room.event.EventId;
+import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -31,6 +39,7 @@ public final class Syncs {
   // Apart, so that a crowd at the door keeps no news from those inside.
   private final FairScheduler arrivals;
   private final FairScheduler followers;
+
   private final Node node;
   private final ReadCache cache;
   private final ReadThrottle throttle;
@@ -77,6 +86,40 @@ public final class Syncs {
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
   public long maxWaitMillis(SyncQuery query) {
     return ReloadSchedule.in(query.since()).waitMillis(nowMillis());
+  }
+
+  /**
+   * Whether it is a sync token for which the node no longer knows what came after. On the node's
+   * thread.
+   */
+  public boolean hasExpired(String token) {
+    return Feed.isToken(token) && !notifier.join().knows(token);
+  }
+
+  /**
+   * The place in a room that a page token or a sync token stands for. On the node's thread.
+   *
+   * <p>A sync token is a moment. Where an event has come late since, no one place divides what came
+   * before it from what came after, so the place is chosen to leave out nothing that is wanted.
+   *
+   * @param earlierWanted whether the client wants what came before the token, or what came after
+   */
+  public OrderKey place(String token, RoomView view, boolean earlierWanted) {
+    if (!Feed.isToken(token)) return PageTokens.parseToken(token);
+    Set<EventId> appeared = notifier.join().appearedSince(token, view.room().id());
+    if (appeared == null)
+      throw MatrixError.invalid("That sync token has expired. Use a newer one, or a prev_batch.");
+    if (!earlierWanted && !appeared.isEmpty()) {
+      return PageTokens.before(
+          appeared.stream()
+              .map(id -> view.entry(id).placed().key())
+              .min(Comparator.naturalOrder())
+              .get());
+    }
+    for (Entry entry : view.page(true, null, appeared.size() + 1)) {
+      if (!appeared.contains(entry.placed().id())) return PageTokens.after(entry.placed().key());
+    }
+    return PageTokens.START;
   }
 
   /** Tells the user's clients of account data that has been stored. */
@@ -148,7 +191,8 @@ public final class Syncs {
       if (query.isStock())
         batch = new StockClientAdapter(replica, cache, query, nowMillis()).adapt(batch);
       found = !batch.isEmpty() || timeout.isDone();
-      if (found) return batch;
+      // Harbor's app counts what is unread for itself.
+      if (found) return query.isStock() ? batch.withUnread(news.unreadIn(batch, query)) : batch;
       query = query.from(batch.next());
       news.await(query.user(), this);
       return null;

@@ -37,6 +37,15 @@ public record Call(
     return values == null || values.get(0).isEmpty() ? null : values.get(0);
   }
 
+  /** One of some words from the query; the first if it is absent. */
+  public String choice(String name, String... words) {
+    String value = query(name);
+    if (value == null) return words[0];
+    if (!List.of(words).contains(value))
+      throw MatrixError.invalid(name + " must be one of " + List.of(words) + ".");
+    return value;
+  }
+
   /** A whole number from the query, lowered to {@code max}. */
   public int count(String name, int otherwise, int max) {
     String value = query(name);

@@ -22,17 +22,30 @@ public final class Actions {
     Fields relation = content.object("m.relates_to");
     return switch (type) {
       case "m.room.message" -> ofMessage(content, relation);
-      case "m.reaction" -> new Action.React(target(relation), relation.text("key"));
+      case "m.reaction" -> ofReaction(relation);
       case "m.room.redaction" -> new Action.Redact(Ids.parseEvent(content.text("redacts")));
+      case "m.room.encrypted" -> throw noEncryption();
       default ->
           throw MatrixError.unsupported("Harbor carries only text, reactions and redactions.");
     };
+  }
+
+  private static Action ofReaction(Fields relation) {
+    if (!relation.text("rel_type", "m.annotation").equals("m.annotation"))
+      throw MatrixError.badJson("A reaction must be an m.annotation.");
+    return new Action.React(target(relation), relation.text("key"));
+  }
+
+  private static MatrixError noEncryption() {
+    return MatrixError.unsupported(
+        "Harbor does not encrypt rooms. Turn off end-to-end encryption, and try again.");
   }
 
   private static Action ofMessage(Fields content, Fields relation) {
     if (relation.text("rel_type", "").equals("m.replace")) {
       return new Action.Edit(target(relation), text(content.object("m.new_content")));
     }
+    if (relation.has("rel_type")) throw MatrixError.unsupported("Harbor has no such relation.");
     if (!relation.has("m.in_reply_to")) return new Action.Post(text(content), null);
     return new Action.Post(withoutQuote(text(content)), target(relation.object("m.in_reply_to")));
   }
@@ -59,7 +72,18 @@ public final class Actions {
     return Ids.parseEvent(relation.text("event_id"));
   }
 
+  /** Whether the state is what every room has, and none can change. */
+  public static boolean isFixed(StateKey slot, Fields content) {
+    return slot.equals(StateKey.sole(StateKey.HISTORY))
+        && content.text("history_visibility").equals(ContentJson.HISTORY_VISIBILITY);
+  }
+
   public static Action ofState(StateKey slot, Fields content, UserId creator) {
+    if (slot.type().equals("m.room.encryption")) throw noEncryption();
+    if (slot.type().equals(StateKey.HISTORY)) {
+      throw MatrixError.unsupported(
+          "Members can read all of a room's history: its visibility is always \"shared\".");
+    }
     if (slot.equals(StateKey.sole(StateKey.LEVELS))) {
       return new Action.SetPower(LevelsJson.read(content, creator));
     }

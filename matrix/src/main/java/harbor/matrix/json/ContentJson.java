@@ -18,6 +18,8 @@ import harbor.room.state.Membership;
 public final class ContentJson {
   public static final String ROOM_VERSION = "chat.harbor.1";
 
+  static final String HISTORY_VISIBILITY = "shared";
+
   private ContentJson() {}
 
   public static ObjectNode of(ClientEvent line) {
@@ -73,6 +75,7 @@ public final class ContentJson {
     return switch (slot.type()) {
       case StateKey.CREATE ->
           content.put("creator", Ids.user(line.creator())).put("room_version", ROOM_VERSION);
+      case StateKey.HISTORY -> content.put("history_visibility", HISTORY_VISIBILITY);
       case StateKey.MEMBER -> ofMember(requireNonNull(line.subject()));
       case StateKey.LEVELS -> LevelsJson.write(levelsIn(body), line.creator());
       case StateKey.JOIN_RULE -> content.put("join_rule", Ids.word(ruleIn(body)));
@@ -95,6 +98,7 @@ public final class ContentJson {
   private static ObjectNode ofMember(ClientEvent.Subject subject) {
     ObjectNode content = Json.object().put("membership", word(subject.membership()));
     if (subject.displayName() != null) content.put("displayname", subject.displayName());
+    if (subject.direct()) content.put("is_direct", true);
     return content;
   }
 

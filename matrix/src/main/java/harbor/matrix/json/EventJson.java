@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.Context;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.StateKey;
@@ -27,10 +28,13 @@ public final class EventJson {
 
   public static ObjectNode of(ClientEvent line, Session reader) {
     Entry entry = line.entry();
-    ObjectNode event = envelope(line.placed(), line.slot());
-    event.set("content", ContentJson.of(line));
+    ObjectNode event = bare(line);
     ObjectNode unsigned = (ObjectNode) event.path("unsigned");
     if (line.own() != null) describeOwn(line.own(), reader, unsigned);
+    if (line.previous() != null) {
+      unsigned.put("replaces_state", line.previous().matrixId());
+      unsigned.set("prev_content", ContentJson.of(line.previous()));
+    }
     // Without its content, an edit could not be told from a message.
     if (line.placed().kind() == Kind.EDIT) {
       unsigned.put("chat.harbor.edits", ContentJson.target(line.placed()));
@@ -51,6 +55,20 @@ public final class EventJson {
     return event;
   }
 
+  /** Without what is said of it under {@code unsigned}, but for its order. */
+  public static ObjectNode bare(ClientEvent line) {
+    return envelope(line.placed(), line.slot())
+        .put("event_id", line.matrixId())
+        .set("content", ContentJson.of(line));
+  }
+
+  /** What lies around an event, but not the event itself. */
+  public static ObjectNode of(Context context, Session reader) {
+    ObjectNode json = Json.object().put("start", context.start()).put("end", context.end());
+    json.set("events_before", of(context.before().lines(), reader));
+    return json.set("events_after", of(context.after().lines(), reader));
+  }
+
   /** The short form that invitations carry. */
   public static ObjectNode stripped(ClientEvent line, Session reader) {
     return of(line, reader).retain("type", "state_key", "sender", "content");
@@ -67,13 +85,11 @@ public final class EventJson {
   }
 
   private static ObjectNode envelope(Placed placed, @Nullable StateKey slot) {
-    String type = slot != null ? slot.type() : typeOfTalk(placed.kind());
-    // A creation is up to four Matrix events, and clients tell events apart by id.
-    boolean implied = placed.kind() == Kind.CREATE && !type.equals(StateKey.CREATE);
+
     ObjectNode event =
         Json.object()
-            .put("type", type)
-            .put("event_id", Ids.event(placed.id()) + (implied ? "." + type : ""))
+            .put("type", ClientEvent.typeOf(placed, slot))
+            .put("event_id", Ids.event(placed.id()))
             .put("room_id", Ids.room(placed.room()))
             .put("sender", Ids.user(placed.roomEvent().sender()))
             .put("origin_server_ts", placed.time());
@@ -81,14 +97,5 @@ public final class EventJson {
     if (placed.kind() == Kind.REDACTION) event.put("redacts", ContentJson.target(placed));
     event.putObject("unsigned").put("chat.harbor.order", PageTokens.orderKey(placed.key()));
     return event;
-  }
-
-  private static String typeOfTalk(Kind kind) {
-    return switch (kind) {
-      case MESSAGE, EDIT -> "m.room.message";
-      case REACTION -> "m.reaction";
-      case REDACTION -> "m.room.redaction";
-      default -> "chat.harbor." + Ids.word(kind);
-    };
   }
 }

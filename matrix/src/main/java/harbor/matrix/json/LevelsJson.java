@@ -18,6 +18,26 @@ public final class LevelsJson {
   /** Stock clients do not know that a creator is above every level, so they are told a number. */
   private static final int CREATOR_LEVEL = PowerLevels.LEVEL_MAX + 1;
 
+  private static final Map<String, Right> RIGHTS =
+      Map.of(
+          StateKey.LEVELS,
+          Right.GOVERN,
+          StateKey.JOIN_RULE,
+          Right.GOVERN,
+          StateKey.NAME,
+          Right.SETTINGS,
+          StateKey.TOPIC,
+          Right.SETTINGS,
+          StateKey.SETTING,
+          Right.SETTINGS,
+          "m.room.message",
+          Right.POST,
+          "m.reaction",
+          Right.POST);
+
+  /** What a mention of the whole room needs. It is Matrix's default. */
+  public static final int ROOM_MENTION_LEVEL = 50;
+
   private LevelsJson() {}
 
   static ObjectNode write(PowerLevels levels, UserId creator) {
@@ -50,19 +70,34 @@ public final class LevelsJson {
     }
     users.remove(creator);
     PowerLevels levels = new PowerLevels(needed, usersDefault, users);
+    Fields notifications = content.object("notifications");
+    for (String kind : notifications.names()) {
+      if (notifications.number(kind, ROOM_MENTION_LEVEL) != ROOM_MENTION_LEVEL) {
+        throw MatrixError.unsupported("The level for notifying a whole room cannot be changed.");
+      }
+    }
     for (String type : events.names()) checkKept(type, events, levels);
     return levels;
   }
 
+  /**
+   * As {@link #read}, for a new room. Clients list levels for many types of event by habit. Those
+   * that nobody can send here have nothing to govern, and are left out.
+   */
+  public static PowerLevels readOverride(Fields override, UserId creator) {
+    ObjectNode content = override.copy();
+    ObjectNode events = override.object("events").copy();
+    content.set("events", events);
+    for (String type : override.object("events").names()) {
+      if (!RIGHTS.containsKey(type) && !type.equals("m.room.redaction")) events.remove(type);
+    }
+    return read(Json.parse(Json.bytes(content)), creator);
+  }
+
   /** A level that Harbor would not enforce is refused, and not dropped in silence. */
   private static void checkKept(String type, Fields events, PowerLevels levels) {
-    Right right =
-        switch (type) {
-          case StateKey.LEVELS, StateKey.JOIN_RULE -> Right.GOVERN;
-          case StateKey.NAME, StateKey.TOPIC, StateKey.SETTING -> Right.SETTINGS;
-          case "m.room.message", "m.reaction" -> Right.POST;
-          default -> throw MatrixError.unsupported("A level is given for an unknown event type.");
-        };
+    Right right = RIGHTS.get(type);
+    if (right == null) throw MatrixError.unsupported("A level is given for an unknown event type.");
     int level = levels.neededFor(right);
     if (events.number(type, level) != level) {
       throw MatrixError.unsupported(type + " cannot have a level of its own.");

@@ -3,6 +3,7 @@ package harbor.matrix.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,7 @@ public final class AccountData {
 
   private final Node node;
   // Each write starts from what the one before it made durable.
-  private final Map<UserId, CompletableFuture<@Nullable Void>> lastWrites =
-      new ConcurrentHashMap<>();
+  private final Map<UserId, CompletableFuture<List<Item>>> lastWrites = new ConcurrentHashMap<>();
 
   public AccountData(Node node) {
     this.node = node;
@@ -49,20 +50,36 @@ public final class AccountData {
     return items;
   }
 
-  /** Completes once the items are durable. */
-  public synchronized CompletableFuture<@Nullable Void> put(UserId user, List<Item> items) {
+  /** The content of one item; a missing node if there is none. */
+  public static JsonNode find(List<Item> items, String room, String type) {
+    for (Item item : items)
+      if (item.room().equals(room) && item.type().equals(type)) return item.content();
+    return MissingNode.getInstance();
+  }
+
+  /**
+   * Stores the items that {@code change} makes from all of the user's present ones, with no other
+   * write in between.
+   *
+   * @return those items, once they are durable
+   */
+  public synchronized CompletableFuture<List<Item>> update(
+      UserId user, UnaryOperator<List<Item>> change) {
     CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
-    CompletableFuture<@Nullable Void> written =
+    CompletableFuture<List<Item>> written =
         lastWrites
-            .getOrDefault(user, CompletableFuture.completedFuture(null))
-            .handle((done, failure) -> items)
-            .thenCompose(next -> node.ask(replica -> write(replica, user, next, durable)))
-            .thenCompose(begun -> durable);
+            .getOrDefault(user, CompletableFuture.completedFuture(List.of()))
+            .handle((done, failure) -> change)
+            .thenCompose(
+                next ->
+                    node.ask(
+                        replica -> write(replica, user, next.apply(of(replica, user)), durable)))
+            .thenCompose(items -> durable.thenApply(done -> items));
     lastWrites.put(user, written);
     return written;
   }
 
-  private static boolean write(
+  private static List<Item> write(
       Replica replica, UserId user, List<Item> items, CompletableFuture<@Nullable Void> durable) {
     ObjectNode all = stored(replica, user);
     for (Item item : items) all.withObjectProperty(item.room()).set(item.type(), item.content());
@@ -77,7 +94,7 @@ public final class AccountData {
           if (refusal == null) durable.complete(null);
           else durable.completeExceptionally(refusal);
         });
-    return true;
+    return items;
   }
 
   private static ObjectNode stored(Replica replica, UserId user) {

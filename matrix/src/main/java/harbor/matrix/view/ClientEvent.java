@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param subject set if it fills a member's slot
  * @param own set if it was made on this node, by the reader
  * @param answered for a reply, the verdict on what it answers
+ * @param previous for state, the event that it replaced
  */
 public record ClientEvent(
     Entry entry,
@@ -28,10 +30,14 @@ public record ClientEvent(
     @Nullable StateKey slot,
     @Nullable Subject subject,
     @Nullable OwnEvent own,
-    @Nullable Verdict answered) {
+    @Nullable Verdict answered,
+    @Nullable ClientEvent previous) {
   static final int ENVELOPE_BYTES = 400;
 
-  public record Subject(Membership membership, @Nullable String displayName) {}
+  /**
+   * @param direct it is an invitation to a direct chat
+   */
+  public record Subject(Membership membership, @Nullable String displayName, boolean direct) {}
 
   /** Those who sent the lines, and those whom they are about. */
   public static Set<UserId> peopleIn(List<ClientEvent> lines) {
@@ -51,9 +57,29 @@ public record ClientEvent(
     return placed().id();
   }
 
+  public String matrixId() {
+    // A creation is up to five Matrix events, and clients tell events apart by id.
+    boolean implied = placed().kind() == Kind.CREATE && !type().equals(StateKey.CREATE);
+    return Ids.event(id()) + (implied ? "." + type() : "");
+  }
+
+  public String type() {
+    return typeOf(placed(), slot);
+  }
+
+  public static String typeOf(Placed placed, @Nullable StateKey slot) {
+    if (slot != null) return slot.type();
+    return switch (placed.kind()) {
+      case MESSAGE, EDIT -> "m.room.message";
+      case REACTION -> "m.reaction";
+      case REDACTION -> "m.room.redaction";
+      default -> "chat.harbor." + Ids.word(placed.kind());
+    };
+  }
+
   /** Roughly its size as JSON. */
   public int weightBytes() {
-    return weightBytes(entry);
+    return weightBytes(entry) + (previous == null ? 0 : previous.weightBytes());
   }
 
   static int weightBytes(Entry entry) {

@@ -42,16 +42,25 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
     int scanned = 0;
     int bytes = 0;
     OrderKey at = query.from();
+    OrderKey horizon = view.horizon();
+    if (horizon != null && query.backwards() && (at == null || at.compareTo(horizon) > 0))
+      at = PageTokens.after(horizon);
+    if (query.limit() == 0) {
+      OrderKey edge = query.backwards() ? PageTokens.END : PageTokens.START;
+      return new Page(lines, PageTokens.tokenOf(at == null ? edge : at));
+    }
     while (true) {
       List<Entry> entries = view.page(query.backwards(), at, step);
       for (Entry entry : entries) {
-        if (query.isPast(entry.placed().key())) return new Page(lines, null);
+        OrderKey key = entry.placed().key();
+        if (query.isPast(key) || (horizon != null && key.compareTo(horizon) > 0))
+          return new Page(lines, null);
         boolean full =
             lines.size() >= query.limit() || bytes >= query.bytesMax() || scanned >= SCANNED_MAX;
         if (full && scanned > 0) return new Page(lines, query.tokenPast(requireNonNull(at)));
-        at = entry.placed().key();
+        at = key;
         scanned++;
-        if (!entry.verdict().isAccepted() || !view.mayRead(entry.placed())) continue;
+        if (!entry.verdict().isAccepted() || !view.shows(entry.placed())) continue;
         ClientEvent line = view.line(entry);
         lines.add(line);
         bytes += line.weightBytes();

@@ -11,6 +11,9 @@ public final class PageTokens {
   /** After every event. */
   public static final OrderKey END = new OrderKey(Long.MAX_VALUE, EventId.VENUE);
 
+  /** Before every event. */
+  public static final OrderKey START = new OrderKey(0, EventId.VENUE);
+
   private static final int TIME_DIGITS = 16;
   private static final int DIGITS = TIME_DIGITS + 2 * EventId.BYTES;
   private static final Pattern TOKEN = Pattern.compile("t[0-7][0-9a-f]{" + (DIGITS - 1) + "}");
@@ -20,6 +23,20 @@ public final class PageTokens {
   /** These sort as the keys do. */
   public static String orderKey(OrderKey key) {
     return padded(Long.toHexString(key.time()), TIME_DIGITS) + key.id();
+  }
+
+  /** The place just after a key, as a key that no event has. */
+  public static OrderKey after(OrderKey key) {
+    return parseToken(tokenAfter(key));
+  }
+
+  public static OrderKey before(OrderKey key) {
+    return parseToken(tokenBefore(key));
+  }
+
+  /** The token of a place, which must be no event's key. */
+  public static String tokenOf(OrderKey place) {
+    return "t" + orderKey(place);
   }
 
   public static String tokenBefore(OrderKey key) {

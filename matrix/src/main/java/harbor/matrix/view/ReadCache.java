@@ -14,11 +14,14 @@ import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +38,22 @@ public final class ReadCache implements Listener {
   private final Map<EventId, Map<Stretch, List<Entry>>> pagesByRoom = new HashMap<>();
   private final Map<EventId, Namesakes> namesakesByRoom = new HashMap<>();
   private final Map<EventId, Boolean> officialByRoom = new HashMap<>();
+  private final Map<EventId, Integer> invitedByRoom = new HashMap<>();
+  private final Map<UserId, Set<String>> ignoreLists = new HashMap<>();
+  final StateHistory stateHistory = new StateHistory();
   private int keptBytes;
 
-  private ReadCache() {}
+  private final BiFunction<Replica, UserId, Set<String>> ignoreListOf;
 
-  public static ReadCache of(Node node) {
-    ReadCache cache = new ReadCache();
+  private ReadCache(BiFunction<Replica, UserId, Set<String>> ignoreListOf) {
+    this.ignoreListOf = ignoreListOf;
+  }
+
+  /**
+   * @param ignoreListOf gives the ids of those whom a user ignores
+   */
+  public static ReadCache of(Node node, BiFunction<Replica, UserId, Set<String>> ignoreListOf) {
+    ReadCache cache = new ReadCache(ignoreListOf);
     node.tell(replica -> replica.listen(cache));
     return cache;
   }
@@ -59,6 +72,8 @@ public final class ReadCache implements Listener {
   public void changed(Change change) {
     Placed placed = change.placed();
     pagesByRoom.remove(placed.room());
+    if (placed.kind() == Kind.SETTING) stateHistory.note(placed);
+    if (placed.kind().isState() || placed.kind() == Kind.REVOCATION) invitedByRoom.clear();
     // Only these change how an earlier event reads.
     if (change.before() != null || placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION) {
       forget();
@@ -108,6 +123,25 @@ public final class ReadCache implements Listener {
     entries.clear();
     pagesByRoom.clear();
     keptBytes = 0;
+  }
+
+  /** To be called when the user's account data has changed. */
+  public void forgetAccount(UserId user) {
+    ignoreLists.remove(user);
+  }
+
+  Set<String> ignoredBy(Replica replica, UserId user) {
+    return ignoreLists.computeIfAbsent(user, same -> ignoreListOf.apply(replica, user));
+  }
+
+  int invitedCount(Room room) {
+    return invitedByRoom.computeIfAbsent(
+        room.id(),
+        id ->
+            (int)
+                room.members().stream()
+                    .filter(member -> member.membership() == Membership.INVITED)
+                    .count());
   }
 
   boolean isOfficial(Room room, Replica replica) {

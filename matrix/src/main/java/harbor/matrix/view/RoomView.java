@@ -7,6 +7,7 @@ import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.History;
 import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
@@ -21,16 +22,30 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A room as one user may read it. For the node's thread, and for one question only. */
 public final class RoomView {
+  /** The setting that lists those whom the creator invited to a direct chat. */
+  public static final String DIRECT = "direct";
+
+  /** A hostile member can make a chain of state events as long as their allowance. */
+  private static final int STEPS_BACK_MAX = 64;
+
+  private static final int HEROES_MAX = 5;
+
   private final Replica replica;
   private final ReadCache cache;
   private final Room room;
   private final UserId reader;
   private final boolean mayReadAll;
+
+  /** If set, the room is shown as it was at this key, as to someone who left it there. */
+  private @Nullable OrderKey horizon;
+
+  private EventFilter filter = EventFilter.ALL;
 
   RoomView(Replica replica, ReadCache cache, Room room, UserId reader) {
     this.cache = cache;
@@ -41,6 +56,56 @@ public final class RoomView {
     this.mayReadAll =
         membership == Membership.JOINED
             || (room.joinRule() == JoinRule.PUBLIC && membership != Membership.BANNED);
+    if (!mayReadAll) horizon = departure();
+  }
+
+  private RoomView(
+      RoomView view, boolean mayReadAll, @Nullable OrderKey horizon, EventFilter filter) {
+    this.cache = view.cache;
+    this.replica = view.replica;
+    this.room = view.room;
+    this.reader = view.reader;
+    this.mayReadAll = mayReadAll;
+    this.horizon = horizon;
+    this.filter = filter;
+  }
+
+  /** With only the events that pass the filter in its pages. */
+  public RoomView filtered(EventFilter filter) {
+    return new RoomView(this, mayReadAll, horizon, filter);
+  }
+
+  /** The room as it was at a key. The reader must {@linkplain #mayRead() be allowed to read it}. */
+  public RoomView asOf(OrderKey key) {
+    return horizon != null && horizon.compareTo(key) < 0
+        ? this
+        : new RoomView(this, mayReadAll, key, filter);
+  }
+
+  /** The room as it was when the reader left it, even if anyone may read what came later. */
+  public RoomView asDeparted() {
+    return new RoomView(this, false, departure(), filter);
+  }
+
+  /**
+   * The key of the event that ended the reader's last stay; null if they are in the room, invited
+   * or banned, or never were in it.
+   */
+  private @Nullable OrderKey departure() {
+    Member member = room.member(reader);
+    if (member != null && member.membership() == Membership.BANNED) return null;
+    Placed later = null;
+    Placed at = member == null ? null : member.since();
+    for (int steps = 0; at != null && at.kind() != Kind.INVITE && steps < STEPS_BACK_MAX; steps++) {
+      if (membershipGivenBy(at) == Membership.JOINED) return later == null ? null : later.key();
+      later = at;
+      at = replacedBy(at);
+    }
+    return null;
+  }
+
+  @Nullable OrderKey horizon() {
+    return horizon;
   }
 
   /** Whether an organiser made it. Anyone can give a room any name and any setting. */
@@ -67,10 +132,48 @@ public final class RoomView {
     return mayReadAll;
   }
 
+  /** Whether the reader may read the room, if only up to where they left it. */
+  public boolean mayRead() {
+    return mayReadAll || horizon != null;
+  }
+
   public boolean mayRead(Placed placed) {
-    return mayReadAll
+    return (horizon == null ? mayReadAll : placed.key().compareTo(horizon) <= 0)
         || reader.equals(placed.roomEvent().sender())
         || reader.equals(placed.subject());
+  }
+
+  /**
+   * Whether the event belongs in the reader's timeline. An ignored user's state and redactions do,
+   * since the room would be shown wrongly without them.
+   */
+  public boolean shows(Placed placed) {
+    boolean talk = !placed.kind().isState() && placed.kind() != Kind.REDACTION;
+    return mayRead(placed) && filter.passes(placed) && !(talk && ignoresSenderOf(placed));
+  }
+
+  public boolean ignoresSenderOf(Placed placed) {
+    Set<String> ignored = cache.ignoredBy(replica, reader);
+    return !ignored.isEmpty() && ignored.contains(Ids.user(placed.roomEvent().sender()));
+  }
+
+  public int invitedCount() {
+    return cache.invitedCount(room);
+  }
+
+  /** The members after whom a client calls a room that has no name. */
+  public List<UserId> heroes() {
+    String name = room.setting(Body.Setting.NAME);
+    if (name != null && !name.isEmpty()) return List.of();
+    List<UserId> present = new ArrayList<>();
+    List<UserId> gone = new ArrayList<>();
+    for (Member member : room.members()) {
+      boolean isPresent =
+          member.membership() == Membership.JOINED || member.membership() == Membership.INVITED;
+      List<UserId> heroes = isPresent ? present : gone;
+      if (heroes.size() < HEROES_MAX && !member.user().equals(reader)) heroes.add(member.user());
+    }
+    return present.isEmpty() ? gone : present;
   }
 
   /** Of an event that is placed in this room. */
@@ -84,26 +187,59 @@ public final class RoomView {
   }
 
   public ClientEvent line(Entry entry) {
-    Placed placed = entry.placed();
-    Membership membership =
-        switch (placed.kind()) {
-          case JOIN -> Membership.JOINED;
-          case INVITE -> Membership.INVITED;
-          case BAN -> Membership.BANNED;
-          case LEAVE, KICK, UNBAN -> Membership.LEFT;
-          default -> null;
-        };
-    ClientEvent.Subject subject =
-        membership == null ? null : subject(requireNonNull(placed.subject()), membership);
-    return line(entry, StateKey.of(placed), subject);
+    return line(entry, StateKey.of(entry.placed()), membershipGivenBy(entry.placed()));
+  }
+
+  private static @Nullable Membership membershipGivenBy(Placed placed) {
+    return switch (placed.kind()) {
+      case CREATE, JOIN -> Membership.JOINED;
+      case INVITE -> Membership.INVITED;
+      case BAN -> Membership.BANNED;
+      case LEAVE, KICK, UNBAN -> Membership.LEFT;
+      default -> null;
+    };
+  }
+
+  private ClientEvent line(Entry entry, @Nullable StateKey slot, @Nullable Membership membership) {
+    // An invitation shows the room's name and topic, but not those that it had before.
+    boolean mayLookBack = slot != null && (mayRead() || reader.equals(entry.placed().subject()));
+    Placed replaced = mayLookBack ? replacedBy(entry.placed()) : null;
+    ClientEvent previous =
+        replaced == null
+            ? null
+            : line(entry(replaced.id()), slot, membershipGivenBy(replaced), null);
+    return line(entry, slot, membership, previous);
   }
 
   private ClientEvent line(
-      Entry entry, @Nullable StateKey slot, ClientEvent.@Nullable Subject subject) {
+      Entry entry,
+      @Nullable StateKey slot,
+      @Nullable Membership membership,
+      @Nullable ClientEvent previous) {
     Placed placed = entry.placed();
     OwnEvent own = reader.equals(placed.roomEvent().sender()) ? replica.own(placed.id()) : null;
     UserId creator = room.creation().roomEvent().sender();
-    return new ClientEvent(entry, creator, slot, subject, own, answered(placed));
+    boolean isMember = slot != null && slot.type().equals(StateKey.MEMBER);
+    ClientEvent.Subject subject = isMember ? subject(placed, requireNonNull(membership)) : null;
+    return new ClientEvent(entry, creator, slot, subject, own, answered(placed), previous);
+  }
+
+  /** The accepted state event that this one replaced. */
+  private @Nullable Placed replacedBy(Placed placed) {
+    History history = replica.history();
+    Placed at = placed;
+    for (int steps = 0; steps < STEPS_BACK_MAX; steps++) {
+      at = cache.stateHistory.replacedBy(at, history);
+      if (at == null || !at.room().equals(room.id()) || !sharesSlot(placed, at)) return null;
+      if (history.verdict(at).isAccepted()) return at;
+    }
+    return null;
+  }
+
+  private static boolean sharesSlot(Placed placed, Placed earlier) {
+    if (earlier.kind() != Kind.CREATE)
+      return Objects.equals(StateKey.of(placed), StateKey.of(earlier));
+    return placed.subject() == null || placed.subject().equals(earlier.subject());
   }
 
   private @Nullable Verdict answered(Placed placed) {
@@ -112,21 +248,36 @@ public final class RoomView {
     return history.verdict(requireNonNull(history.placed(placed.target())));
   }
 
-  private ClientEvent.Subject subject(UserId user, Membership membership) {
-    return new ClientEvent.Subject(membership, replica.history().displayName(user));
+  private ClientEvent.Subject subject(Placed placed, Membership membership) {
+    UserId user = requireNonNull(placed.subject());
+    String direct = membership == Membership.INVITED ? room.setting(DIRECT) : null;
+    return new ClientEvent.Subject(
+        membership,
+        replica.history().displayName(user),
+        direct != null && direct.contains(Ids.user(user)));
   }
 
   /** What fills a slot now, if anything. */
   public @Nullable ClientEvent current(StateKey slot) {
     if (slot.type().equals(StateKey.MEMBER)) {
-      Member member = room.member(Ids.parseUser(slot.key()));
+      Member member = Ids.isUser(slot.key()) ? room.member(Ids.parseUser(slot.key())) : null;
       return member == null ? null : line(member);
     }
-    Placed placed = filling(slot);
+    Placed placed = atHorizon(filling(slot));
     return placed == null ? null : line(room.entry(placed), slot, null);
   }
 
+  /** Goes back from a current state event to the one that held its place at the horizon. */
+  private @Nullable Placed atHorizon(@Nullable Placed current) {
+    Placed at = current;
+    for (int steps = 0; at != null && horizon != null && at.key().compareTo(horizon) > 0; steps++) {
+      at = steps < STEPS_BACK_MAX ? replacedBy(at) : null;
+    }
+    return at;
+  }
+
   private @Nullable Placed filling(StateKey slot) {
+    if (slot.equals(StateKey.sole(StateKey.HISTORY))) return room.creation();
     if (slot.equals(StateKey.sole(StateKey.CREATE))) return room.creation();
     if (slot.equals(StateKey.sole(StateKey.LEVELS))) return room.levelsEvent();
     if (slot.equals(StateKey.sole(StateKey.JOIN_RULE))) return room.joinRuleEvent();
@@ -134,16 +285,23 @@ public final class RoomView {
     return key == null ? null : room.settings().get(key);
   }
 
-  private ClientEvent line(Member member) {
-    return line(
-        room.entry(member.since()),
-        StateKey.member(member.user()),
-        subject(member.user(), member.membership()));
+  /** Null if the user was no member yet at the horizon. */
+  private @Nullable ClientEvent line(Member member) {
+    // Whoever has left must still hear of a later ban or unban of their own.
+    Placed since =
+        !mayReadAll && member.user().equals(reader) ? member.since() : atHorizon(member.since());
+    if (since == null) return null;
+    Membership membership =
+        since.equals(member.since()) ? member.membership() : membershipGivenBy(since);
+    return line(room.entry(since), StateKey.member(member.user()), membership);
   }
 
   public List<ClientEvent> members() {
     List<ClientEvent> lines = new ArrayList<>();
-    for (Member member : room.members()) lines.add(line(member));
+    for (Member member : room.members()) {
+      ClientEvent line = line(member);
+      if (line != null) lines.add(line);
+    }
     return lines;
   }
 
@@ -159,7 +317,8 @@ public final class RoomView {
     List<ClientEvent> lines = new ArrayList<>();
     for (UserId user : wanted) {
       Member member = room.member(user);
-      if (member != null) lines.add(line(member));
+      ClientEvent line = member == null ? null : line(member);
+      if (line != null) lines.add(line);
     }
     return lines;
   }
@@ -171,7 +330,7 @@ public final class RoomView {
 
   /** All of the state, or else what an outsider may keep of it. */
   public List<ClientEvent> state() {
-    if (!mayReadAll) return stateAtDeparture();
+    if (!mayRead()) return stateAtDeparture();
     List<ClientEvent> lines = stateBesidesMembers();
     lines.addAll(members());
     return lines;
@@ -179,14 +338,16 @@ public final class RoomView {
 
   public List<ClientEvent> stateBesidesMembers() {
     List<StateKey> slots = new ArrayList<>();
-    for (String type : List.of(StateKey.CREATE, StateKey.LEVELS, StateKey.JOIN_RULE))
+    for (String type :
+        List.of(StateKey.CREATE, StateKey.LEVELS, StateKey.JOIN_RULE, StateKey.HISTORY))
       slots.add(StateKey.sole(type));
     for (String key : room.settings().keySet()) slots.add(StateKey.setting(key));
     return currentOf(slots);
   }
 
   /**
-   * Enough to say which room it was and who ended the reader's stay, but nothing from after that.
+   * For whoever is banned or never joined: which room it was and who turned them away, but nothing
+   * from after that.
    */
   private List<ClientEvent> stateAtDeparture() {
     Member member = room.member(reader);

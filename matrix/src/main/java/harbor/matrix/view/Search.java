@@ -64,7 +64,7 @@ public final class Search {
     if (!view.mayReadAll()) return;
     List<Entry> entries = view.room().pageBefore(cursor.at(), STEP_EVENTS);
     for (Entry entry : entries) {
-      if (!matches.test(entry)) continue;
+      if (!view.shows(entry.placed()) || !matches.test(entry)) continue;
       found.put(entry.placed().key(), view.line(entry));
       if (found.size() > limit) found.pollLastEntry();
     }

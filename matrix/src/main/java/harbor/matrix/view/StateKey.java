@@ -16,6 +16,8 @@ public record StateKey(String type, String key) {
   public static final String NAME = "m.room.name";
   public static final String TOPIC = "m.room.topic";
 
+  public static final String HISTORY = "m.room.history_visibility";
+
   /** A setting that Matrix has no type for. */
   public static final String SETTING = "chat.harbor.setting";
 
@@ -27,7 +29,7 @@ public record StateKey(String type, String key) {
     return new StateKey(MEMBER, Ids.user(user));
   }
 
-  static StateKey setting(String key) {
+  public static StateKey setting(String key) {
     return switch (key) {
       case Body.Setting.NAME -> sole(NAME);
       case Body.Setting.TOPIC -> sole(TOPIC);
@@ -35,8 +37,8 @@ public record StateKey(String type, String key) {
     };
   }
 
-  /** Null for what is not state. A creation fills three more slots, until others replace it. */
-  static @Nullable StateKey of(Placed placed) {
+  /** Null for what is not state. A creation fills four more slots, until others replace it. */
+  public static @Nullable StateKey of(Placed placed) {
     return switch (placed.kind()) {
       case CREATE -> sole(CREATE);
       case SET_POWER -> sole(LEVELS);

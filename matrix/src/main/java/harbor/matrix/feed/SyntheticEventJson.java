@@ -1,9 +1,8 @@
-package harbor.matrix.json;
+package harbor.matrix.feed;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harbor.matrix.feed.SyntheticEvent;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.PageTokens;
@@ -11,7 +10,7 @@ import harbor.room.graph.Placed;
 
 /** Puts synthetic events into a room's timeline, as events of a user that no badge can be. */
 final class SyntheticEventJson {
-  private static final String SENDER = "@harbor:" + Ids.SERVER;
+
   private static final String UNSENT = "\u26a0 only on this device";
 
   private SyntheticEventJson() {}
@@ -56,7 +55,7 @@ final class SyntheticEventJson {
             .put("type", type)
             .put("event_id", id)
             .put("room_id", Ids.room(about.room()))
-            .put("sender", SENDER)
+            .put("sender", Ids.SYSTEM_USER)
             .put("origin_server_ts", about.time());
     event.putObject("content");
     return event;

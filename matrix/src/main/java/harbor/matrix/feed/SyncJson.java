@@ -1,22 +1,23 @@
-package harbor.matrix.json;
+package harbor.matrix.feed;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harbor.matrix.feed.Batch;
-import harbor.matrix.feed.RoomBatch;
-import harbor.matrix.feed.SyntheticEvent;
+import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Json;
+import harbor.matrix.json.ContentJson;
+import harbor.matrix.json.EventJson;
+import harbor.matrix.json.StatusJson;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
 import java.util.List;
+import java.util.Map;
 
 /** The response to a sync. */
 public final class SyncJson {
-  /** Kept as account data, and given as an ephemeral event. */
-  public static final String RECEIPT = "m.receipt";
 
   private final EventJsonCache jsonCache = new EventJsonCache();
 
@@ -36,6 +37,7 @@ public final class SyncJson {
       SyntheticEventJson.add(synthetic, room.withObjectProperty("timeline"), batch.next());
     }
     for (AccountData.Item item : batch.accountData()) add(item, json);
+    batch.unread().forEach((room, counts) -> addUnread(counts, joined(json, Ids.room(room))));
     json.put("chat.harbor.afresh", batch.afresh());
     json.set("chat.harbor.status", StatusJson.of(batch.status()));
     ObjectNode deliveries = json.putObject("chat.harbor.delivery");
@@ -43,9 +45,26 @@ public final class SyncJson {
     return Json.bytes(json);
   }
 
+  private static void addUnread(Map<String, UnreadCounter.Counts> counts, ObjectNode room) {
+    room.set(
+        "unread_notifications",
+        json(counts.getOrDefault(Receipts.MAIN, UnreadCounter.Counts.NONE)));
+    counts.forEach(
+        (thread, inThread) -> {
+          if (!thread.equals(Receipts.MAIN))
+            room.withObjectProperty("unread_thread_notifications").set(thread, json(inThread));
+        });
+  }
+
+  private static ObjectNode json(UnreadCounter.Counts counts) {
+    return Json.object()
+        .put("notification_count", counts.notifications())
+        .put("highlight_count", counts.highlights());
+  }
+
   private static void add(AccountData.Item item, ObjectNode sync) {
     (item.room().equals(AccountData.GLOBAL) ? sync : joined(sync, item.room()))
-        .withObjectProperty(item.type().equals(RECEIPT) ? "ephemeral" : "account_data")
+        .withObjectProperty(item.type().equals(Receipts.TYPE) ? "ephemeral" : "account_data")
         .withArrayProperty("events")
         .addObject()
         .put("type", item.type())
@@ -86,12 +105,20 @@ public final class SyncJson {
     room.withdrawn().forEach((id, verdict) -> withdrawn.put(Ids.event(id), Ids.word(verdict)));
     ArrayNode returned = json.putArray("chat.harbor.returned");
     for (EventId id : room.returned()) returned.add(Ids.event(id));
-    if (room.summary() != null) {
-      json.putObject("summary")
-          .put("m.joined_member_count", room.summary().joinedCount())
-          .put("chat.harbor.official", room.summary().official())
-          .put("chat.harbor.state_digest", room.summary().stateDigest().toString());
-    }
+    if (room.summary() != null) json.set("summary", json(room.summary()));
+    return json;
+  }
+
+  private static ObjectNode json(RoomBatch.Summary summary) {
+    ObjectNode json =
+        Json.object()
+            .put("m.joined_member_count", summary.joinedCount())
+            .put("chat.harbor.official", summary.official())
+            .put("chat.harbor.state_digest", summary.stateDigest().toString());
+    if (summary.invitedCount() == null) return json;
+    ArrayNode heroes =
+        json.put("m.invited_member_count", summary.invitedCount()).putArray("m.heroes");
+    for (UserId hero : summary.heroes()) heroes.add(Ids.user(hero));
     return json;
   }
 }

@@ -1,8 +1,9 @@
-package harbor.matrix.json;
+package harbor.matrix.feed;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.json.EventJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.StateKey;
@@ -26,7 +27,8 @@ final class EventJsonCache {
       @Nullable EventId redaction,
       @Nullable StateKey slot,
       ClientEvent.@Nullable Subject subject,
-      @Nullable Verdict answered) {}
+      @Nullable Verdict answered,
+      @Nullable Key previous) {}
 
   private final Map<Key, JsonNode> copies = new HashMap<>();
   private int keptBytes;
@@ -65,6 +67,7 @@ final class EventJsonCache {
         entry.redaction() == null ? null : entry.redaction().id(),
         line.slot(),
         line.subject(),
-        line.answered());
+        line.answered(),
+        line.previous() == null ? null : keyOf(line.previous()));
   }
 }

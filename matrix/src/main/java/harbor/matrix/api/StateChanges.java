@@ -1,0 +1,112 @@
+package harbor.matrix.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.RoomView;
+import harbor.matrix.view.StateKey;
+import harbor.node.Replica;
+import harbor.room.Action;
+import harbor.room.Room;
+import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits changes of a room's state, after Matrix's checks that depend on the present state.
+ *
+ * <p>The room's own rules cannot make these checks: they must accept the kick of someone who had
+ * left meanwhile on the far side of a split. Any thread may call it.
+ */
+final class StateChanges {
+  // A check must see the user's change before it, or two like requests would both pass.
+  private final Map<UserId, CompletableFuture<ObjectNode>> lastChanges = new HashMap<>();
+
+  /** Gives the event's id. A change that the user has made already gives the event that made it. */
+  synchronized CompletableFuture<ObjectNode> submit(Exchange exchange, Action action) {
+    EventId room = exchange.roomId();
+    UserId user = exchange.session().user();
+    CompletableFuture<ObjectNode> change =
+        lastChanges
+            .getOrDefault(user, completedFuture(Json.object()))
+            .handle((done, failure) -> action)
+            .thenCompose(
+                next ->
+                    exchange
+                        .node()
+                        .<@Nullable ClientEvent>ask(replica -> check(exchange, replica, next)))
+            .thenCompose(
+                earlier ->
+                    earlier == null
+                        ? exchange.submit(room, action).thenApply(Exchange::receipt)
+                        : completedFuture(receipt(earlier)));
+    lastChanges.put(user, change);
+    return change;
+  }
+
+  static ObjectNode receipt(ClientEvent earlier) {
+    return Exchange.receipt(earlier.placed().roomEvent()).put("event_id", earlier.matrixId());
+  }
+
+  /** Returns the event that the action would only repeat, if there is one. */
+  private static @Nullable ClientEvent check(Exchange exchange, Replica replica, Action action) {
+    UserId user = exchange.session().user();
+    // The node refuses these itself, and knows better whether more history could change that.
+    if (replica.room(exchange.roomId()) == null) return null;
+    RoomView view = exchange.view(replica);
+    Room room = view.room();
+    if (room.membership(user) != Membership.JOINED) return null;
+
+    String objection = objection(action, room);
+    if (objection != null) throw Exchange.missing(replica, MatrixError.forbidden(objection));
+
+    // What a node that is behind takes for the present state may have been replaced since.
+    if (replica.status().catchingUp()) return null;
+    ClientEvent current = equivalent(action, view, user);
+    return current != null && current.placed().roomEvent().sender().equals(user) ? current : null;
+  }
+
+  private static @Nullable String objection(Action action, Room room) {
+    if (action instanceof Action.Kick kick) {
+      Membership membership = room.membership(kick.user());
+      if (membership != Membership.JOINED && membership != Membership.INVITED)
+        return "That user is not in the room.";
+    } else if (action instanceof Action.Unban unban) {
+      if (room.membership(unban.user()) != Membership.BANNED) return "That user is not banned.";
+    } else if (action instanceof Action.Invite invite) {
+      if (room.membership(invite.user()) == Membership.JOINED)
+        return "That user is in the room already.";
+    }
+    return null;
+  }
+
+  /** The current state event that says just what the action would. */
+  private static @Nullable ClientEvent equivalent(Action action, RoomView view, UserId user) {
+    Room room = view.room();
+    StateKey key = null;
+    if (action instanceof Action.Join) {
+      key = StateKey.member(user);
+    } else if (action instanceof Action.Invite invite
+        && room.membership(invite.user()) == Membership.INVITED) {
+      key = StateKey.member(invite.user());
+    } else if (action instanceof Action.Ban ban
+        && room.membership(ban.user()) == Membership.BANNED) {
+      key = StateKey.member(ban.user());
+    } else if (action instanceof Action.SetPower set && set.levels().equals(room.levels())) {
+      key = StateKey.sole(StateKey.LEVELS);
+    } else if (action instanceof Action.SetJoinRule set && set.rule() == room.joinRule()) {
+      key = StateKey.sole(StateKey.JOIN_RULE);
+    } else if (action instanceof Action.Configure set
+        && set.value().equals(room.setting(set.key()))) {
+      key = StateKey.setting(set.key());
+    }
+    return key == null ? null : view.current(key);
+  }
+}

@@ -1,0 +1,194 @@
+package harbor.matrix.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.account.IgnoreList;
+import harbor.matrix.account.PushEvaluator;
+import harbor.matrix.account.PushEvaluator.Outcome;
+import harbor.matrix.account.PushRules;
+import harbor.matrix.account.Receipts;
+import harbor.matrix.account.Receipts.Receipt;
+import harbor.matrix.json.EventJson;
+import harbor.matrix.json.LevelsJson;
+import harbor.matrix.session.AccountData;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.ReadCache;
+import harbor.matrix.view.RoomView;
+import harbor.node.Replica;
+import harbor.room.Entry;
+import harbor.room.Room;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Counts each user's unread notifications. A count goes up with the feed, and is made anew from the
+ * history only after something that could lower it. On the node's thread.
+ */
+final class UnreadCounter {
+  /** A new count reads no further back, so that no reader holds the node up for long. */
+  private static final int EVENTS_MAX = 512;
+
+  private static final int BYTES_MAX = 128 << 10;
+  private static final int STEP = 32;
+
+  record Counts(int notifications, int highlights) {
+    static final Counts NONE = new Counts(0, 0);
+
+    Counts plus(Counts more) {
+      return new Counts(notifications + more.notifications, highlights + more.highlights);
+    }
+  }
+
+  private record Account(PushEvaluator rules, Map<EventId, Tally> tallies) {}
+
+  private final Replica replica;
+  private final ReadCache cache;
+  private final Feed feed;
+  private final Map<UserId, Account> accounts = new HashMap<>();
+
+  UnreadCounter(Replica replica, ReadCache cache, Feed feed) {
+    this.replica = replica;
+    this.cache = cache;
+    this.feed = feed;
+  }
+
+  /** To be called with the user's account data that has changed. */
+  void note(UserId user, List<AccountData.Item> items) {
+    Account account = accounts.get(user);
+    if (account == null) return;
+    for (AccountData.Item item : items) {
+      if (item.type().equals(PushRules.TYPE) || item.type().equals(IgnoreList.TYPE))
+        accounts.remove(user);
+      if (item.type().equals(Receipts.TYPE)) account.tallies().remove(Ids.parseRoom(item.room()));
+    }
+  }
+
+  /** By thread: {@link Receipts#MAIN}, or the id of a root. The user must be in the room. */
+  Map<String, Counts> count(UserId user, EventId room, boolean byThread) {
+    Account account =
+        accounts.computeIfAbsent(
+            user,
+            same ->
+                new Account(
+                    new PushEvaluator(new PushRules(AccountData.of(replica, user), user)),
+                    new HashMap<>()));
+    RoomView view = cache.view(replica, requireNonNull(replica.room(room)), user);
+    Tally tally = account.tallies().get(room);
+    if (tally == null || !tally.follow(view)) {
+      tally = new Tally(user, account.rules(), view);
+      account.tallies().put(room, tally);
+    }
+    return byThread
+        ? new HashMap<>(tally.counts)
+        : Map.of(Receipts.MAIN, tally.counts.values().stream().reduce(Counts.NONE, Counts::plus));
+  }
+
+  /** One user's counts in one room, up to a moment in the feed. */
+  private final class Tally {
+    private final UserId user;
+    private final PushEvaluator rules;
+    private final Map<String, Counts> counts = new HashMap<>();
+    private final Map<String, OrderKey> readInThread = new HashMap<>();
+    private OrderKey readEverywhere;
+    private String token = feed.token();
+
+    Tally(UserId user, PushEvaluator rules, RoomView view) {
+      this.user = user;
+      this.rules = rules;
+      readEverywhere = requireNonNull(view.room().member(user)).since().key();
+      JsonNode receipts =
+          AccountData.find(
+              AccountData.of(replica, user), Ids.room(view.room().id()), Receipts.TYPE);
+      for (Receipt receipt : Receipts.in(receipts)) {
+        EventId id = Ids.eventBehind(receipt.event());
+        Placed read = id == null ? null : replica.history().placed(id);
+        if (read == null) continue;
+        if (receipt.thread() == null) readEverywhere = later(readEverywhere, read.key());
+        else readInThread.merge(receipt.thread(), read.key(), UnreadCounter::later);
+      }
+      recount(view);
+    }
+
+    private void recount(RoomView view) {
+      OrderKey at = null;
+      int bytes = 0;
+      for (int scanned = 0; scanned < EVENTS_MAX; scanned += STEP) {
+        List<Entry> page = view.page(true, at, STEP);
+        for (Entry entry : page) {
+          at = entry.placed().key();
+          bytes += entry.placed().event().bytes().length;
+          if (bytes > BYTES_MAX || isRead(at, Receipts.MAIN)) return;
+          add(entry, view);
+        }
+        if (page.size() < STEP) return;
+      }
+    }
+
+    /** Adds what is new in the feed. Returns false if the counts must be made anew instead. */
+    boolean follow(RoomView view) {
+      Long position = feed.positionOf(token);
+      if (position == null) return false;
+      int bytes = 0;
+      for (FeedItem item : feed.from(position)) {
+        if (!(item instanceof FeedItem.Touched news) || !news.room().equals(view.room().id()))
+          continue;
+        Entry entry = view.entry(news.id());
+        Placed placed = entry.placed();
+        bytes += placed.event().bytes().length;
+        if (news.before() != null
+            || placed.kind() == Kind.REDACTION
+            || isOwn(placed)
+            || bytes > BYTES_MAX) return false;
+        add(entry, view);
+      }
+      token = feed.token();
+      return true;
+    }
+
+    private void add(Entry entry, RoomView view) {
+      Placed placed = entry.placed();
+      String thread = Receipts.MAIN;
+      if (!entry.verdict().isAccepted() || isRead(placed.key(), thread)) return;
+      if (isOwn(placed)) {
+        // Whoever speaks has read what came before.
+        if (placed.kind() == Kind.MESSAGE) readInThread.put(thread, placed.key());
+      } else if (entry.redaction() == null && view.shows(placed)) {
+        Outcome outcome = rules.evaluate(factsOf(entry, view));
+        if (outcome != Outcome.SILENT)
+          counts.merge(thread, new Counts(1, outcome == Outcome.HIGHLIGHT ? 1 : 0), Counts::plus);
+      }
+    }
+
+    private PushEvaluator.Facts factsOf(Entry entry, RoomView view) {
+      Room room = view.room();
+      UserId sender = entry.placed().roomEvent().sender();
+      boolean mayNotifyRoom =
+          sender.equals(room.creation().roomEvent().sender())
+              || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
+      String name = Objects.toString(replica.history().displayName(user), "");
+      return new PushEvaluator.Facts(
+          EventJson.bare(view.line(entry)), room.joinedCount(), name, mayNotifyRoom);
+    }
+
+    private boolean isRead(OrderKey key, String thread) {
+      return key.compareTo(later(readEverywhere, readInThread.getOrDefault(thread, readEverywhere)))
+          <= 0;
+    }
+
+    private boolean isOwn(Placed placed) {
+      return placed.roomEvent().sender().equals(user);
+    }
+  }
+
+  private static OrderKey later(OrderKey one, OrderKey other) {
+    return one.compareTo(other) > 0 ? one : other;
+  }
+}

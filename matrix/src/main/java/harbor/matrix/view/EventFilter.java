@@ -1,0 +1,106 @@
+package harbor.matrix.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Matrix's {@code RoomEventFilter}: which events a client wants, by room, sender and type. */
+public final class EventFilter {
+  public static final EventFilter ALL = new EventFilter(Fields.none());
+
+  private static final int TYPES_MAX = 64;
+
+  private final Predicate<String> rooms;
+  private final Predicate<String> senders;
+  private final Predicate<String> types;
+  private final boolean needsUrl;
+  private final boolean passesAll;
+  private final boolean lazyMembers;
+  private final int limit;
+
+  public EventFilter(Fields json) {
+    rooms = selection(json, "rooms", name -> oneOf(json.texts(name), "!"));
+    senders = selection(json, "senders", name -> oneOf(json.texts(name), "@"));
+    types = selection(json, "types", name -> matchesAny(json.texts(name)));
+    needsUrl = json.flag("contains_url");
+    passesAll =
+        !needsUrl
+            && json.names().stream()
+                .noneMatch(
+                    name ->
+                        name.endsWith("rooms")
+                            || name.endsWith("senders")
+                            || name.endsWith("types"));
+    lazyMembers = json.flag("lazy_load_members");
+    limit = json.number("limit", Integer.MAX_VALUE);
+    if (limit < 0) throw MatrixError.badJson("limit must not be negative.");
+  }
+
+  /** From a request's query. */
+  public static EventFilter parse(@Nullable String json) {
+    return json == null ? ALL : new EventFilter(Json.parse(json.getBytes(UTF_8)));
+  }
+
+  private static Predicate<String> selection(
+      Fields json, String name, Function<String, Predicate<String>> listed) {
+    Predicate<String> included = json.has(name) ? listed.apply(name) : value -> true;
+    return included.and(listed.apply("not_" + name).negate());
+  }
+
+  private static Predicate<String> oneOf(List<String> ids, String sigil) {
+    for (String id : ids)
+      if (!id.startsWith(sigil)) throw MatrixError.badJson("A filter lists a malformed id.");
+    return new HashSet<>(ids)::contains;
+  }
+
+  private static Predicate<String> matchesAny(List<String> patterns) {
+    if (patterns.size() > TYPES_MAX) throw MatrixError.tooLarge("A filter lists too many types.");
+    List<Glob> globs = new ArrayList<>();
+    for (String pattern : patterns) globs.add(new Glob(pattern));
+    return type -> globs.stream().anyMatch(glob -> glob.matches(type));
+  }
+
+  public boolean lazyMembers() {
+    return lazyMembers;
+  }
+
+  /** {@link Integer#MAX_VALUE} if the client has set none. */
+  public int limit() {
+    return limit;
+  }
+
+  public int limitOr(int otherwise) {
+    return limit == Integer.MAX_VALUE ? otherwise : limit;
+  }
+
+  public boolean passesRoom(EventId room) {
+    return passesAll || rooms.test(Ids.room(room));
+  }
+
+  public boolean passes(Placed placed) {
+    return passesAll || passes(placed, ClientEvent.typeOf(placed, StateKey.of(placed)));
+  }
+
+  public boolean passes(ClientEvent event) {
+    return passesAll || passes(event.placed(), event.type());
+  }
+
+  private boolean passes(Placed placed, String type) {
+    return passes(Ids.room(placed.room()), Ids.user(placed.roomEvent().sender()), type);
+  }
+
+  /** No event has a URL. */
+  public boolean passes(String room, String sender, String type) {
+    return !needsUrl && rooms.test(room) && senders.test(sender) && types.test(type);
+  }
+}

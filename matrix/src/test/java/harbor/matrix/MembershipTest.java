@@ -1,0 +1,189 @@
+package harbor.matrix;
+
+import static harbor.matrix.Client.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.room.Action;
+import harbor.room.event.JoinRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of membership and state do what Matrix says, or are refused. */
+class MembershipTest {
+  private final Phone phone = new Phone(17, "Ana");
+  private final Client ana = phone.owner();
+  private final Attendee ben = new Attendee(2, "Ben");
+
+  @AfterEach
+  void stop() {
+    phone.close();
+  }
+
+  @Test
+  void onlyMembersAreKickedAndOnlyTheBannedAreUnbanned() {
+    String room = ana.createRoom();
+    assertThat(moderate(room, "kick").error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(moderate(room, "unban").error()).isEqualTo("403 M_FORBIDDEN");
+    benJoins(room);
+    assertThat(moderate(room, "unban").error()).isEqualTo("403 M_FORBIDDEN");
+    assertThat(moderate(room, "invite").error()).isEqualTo("403 M_FORBIDDEN");
+    moderate(room, "ban").ok();
+    assertThat(moderate(room, "kick").error()).isEqualTo("403 M_FORBIDDEN");
+
+    assertThat(ana.history(room, "f", 100))
+        .extracting(event -> event.at("/content/membership").asText())
+        .containsExactly("", "join", "ban");
+  }
+
+  @Test
+  void aRepeatedJoinOrStateMakesNoNewEvent() {
+    String room = ana.createRoom();
+    String state = "/rooms/" + room + "/state/";
+    List<CompletableFuture<Client.Reply>> atOnce = new ArrayList<>();
+    for (int i = 0; i < 5; i++)
+      atOnce.add(ana.begin("PUT", state + "m.room.topic", "{'topic': 'Talks'}"));
+    assertThat(atOnce.stream().map(reply -> reply.join().ok().path("event_id")).distinct())
+        .hasSize(1);
+
+    ana.post("/join/" + room, "");
+    for (String type :
+        List.of("m.room.power_levels", "m.room.join_rules", "m.room.history_visibility")) {
+      String id = ana.put(state + type, ana.get(state + type).toString()).path("event_id").asText();
+      assertThat(ana.event(room, id)).isEqualTo(ana.get(state + type + "?format=event"));
+    }
+    for (String verb : List.of("invite", "invite", "ban", "ban")) moderate(room, verb).ok();
+
+    assertThat(ana.history(room, "f", 100))
+        .extracting(event -> event.path("type").asText())
+        .containsExactly("m.room.create", "m.room.topic", "m.room.member", "m.room.member");
+  }
+
+  @Test
+  void stateEventsSayWhatTheyReplaced() {
+    String room = ana.createRoom();
+    String state = "/rooms/" + room + "/state/";
+    benJoins(room);
+    for (String verb : List.of("kick", "ban", "unban")) moderate(room, verb).ok();
+    String first = ana.put(state + "m.room.name", "{'name': 'One'}").path("event_id").asText();
+    ana.get("/sync");
+    ana.put(state + "m.room.name", "{'name': 'Two'}");
+    ana.put(state + "m.room.power_levels", "{'kick': 7}");
+
+    List<JsonNode> events = ana.history(room, "f", 100);
+    assertThat(events.subList(1, 5))
+        .extracting(event -> event.at("/unsigned/prev_content/membership").asText())
+        .containsExactly("", "join", "leave", "ban");
+    assertThat(events.get(6).at("/unsigned/prev_content")).isEqualTo(json("{'name': 'One'}"));
+    assertThat(events.get(6).at("/unsigned/replaces_state").asText()).isEqualTo(first);
+    assertThat(events.get(7).at("/unsigned/prev_content/kick").asInt()).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(JoinRule.class)
+  void aSyncAfterAKickHasWhatCameBeforeItOnceAndNothingLater(JoinRule rule) {
+    String room = ben.creates(rule);
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.says(room, "old");
+    ben.tells(phone);
+    ana.post("/join/" + room, "");
+    String since = ana.get("/sync").path("next_batch").asText();
+    ben.hears(phone, room);
+    ben.does(room, new Action.Configure("topic", "before"));
+    ben.says(room, "before");
+    ben.does(room, new Action.Kick(phone.user()));
+    ben.does(room, new Action.Configure("topic", "after"));
+    ben.says(room, "after");
+    ben.tells(phone);
+
+    JsonNode left = ana.get("/sync?since=" + since).at("/rooms/leave").path(room);
+    assertThat(left.at("/timeline/events"))
+        .extracting(event -> event.path("type").asText())
+        .containsExactly("m.room.topic", "m.room.message", "m.room.member");
+    assertThat(left.at("/timeline/limited").asBoolean()).isFalse();
+    JsonNode afresh =
+        ana.get(
+                "/sync?filter="
+                    + Client.encode("{'room': {'include_leave': true, 'timeline': {'limit': 2}}}"))
+            .at("/rooms/leave")
+            .path(room);
+    assertThat(Client.bodies(afresh.at("/timeline/events"))).containsExactly("before");
+    assertThat(afresh.path("state").findValuesAsText("topic")).containsExactly("before");
+    assertThat(left.toString() + afresh).doesNotContain("after");
+
+    // Anyone may read a public room.
+    boolean open = rule == JoinRule.PUBLIC;
+    assertThat(ana.texts(room))
+        .isEqualTo(open ? List.of("old", "before", "after") : List.of("old", "before"));
+    assertThat(ana.get("/rooms/" + room + "/state/m.room.topic").path("topic").asText())
+        .isEqualTo(open ? "after" : "before");
+  }
+
+  @Test
+  void whoeverDeclinesAnInvitationReadsNothing() {
+    String room = ben.creates(JoinRule.INVITE);
+    ben.does(room, new Action.Configure("topic", "a secret"));
+    ben.does(room, new Action.Configure("topic", "Lunch"));
+    ben.says(room, "a secret");
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    String since = ana.get("/sync").path("next_batch").asText();
+    ana.post("/rooms/" + room + "/leave", "");
+
+    assertThat(ana.get("/sync?since=" + since).toString())
+        .contains("Lunch")
+        .doesNotContain("secret");
+    assertThat(ana.call("GET", "/rooms/" + room + "/messages?dir=b", "").status()).isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'creation_content': {'type': 'm.space'}}",
+        "{'room_alias_name': 'hall'}",
+        "{'invite': ['@u17:harbor']}",
+        "{'invite_3pid': [{}]}",
+        "{'preset': 'secret_chat'}",
+        "{'preset': 'public_chat', 'visibility': 'private'}",
+        "{'power_level_content_override': {'notifications': {'room': 0}}}",
+        "{'initial_state': [{'type': 'm.room.history_visibility', 'content': {'history_visibility': 'joined'}}]}"
+      })
+  void aRoomThatWouldNotBeAsAskedIsNotMade(String request) {
+    assertThat(ana.call("POST", "/createRoom", request).status()).isEqualTo(400);
+    assertThat(ana.get("/joined_rooms").path("joined_rooms")).isEmpty();
+  }
+
+  @Test
+  void aDirectChatIsMarkedAndNamedAfterItsGuest() {
+    String room =
+        ana.post(
+                "/createRoom",
+                "{'preset': 'trusted_private_chat', 'is_direct': true, 'invite': ['@u2:harbor']}")
+            .path("room_id")
+            .asText();
+    String state = "/rooms/" + room + "/state/";
+
+    assertThat(ana.get(state + "m.room.member/@u2:harbor").path("is_direct").asBoolean()).isTrue();
+    assertThat(ana.get(state + "m.room.power_levels").at("/users/@u2:harbor").asInt())
+        .isEqualTo(100);
+    JsonNode summary = Follower.joined(ana.get("/sync"), room).path("summary");
+    assertThat(summary.path("m.heroes")).isEqualTo(json("['@u2:harbor']"));
+    assertThat(summary.path("m.invited_member_count").asInt()).isEqualTo(1);
+  }
+
+  private Client.Reply moderate(String room, String verb) {
+    return ana.call("POST", "/rooms/" + room + "/" + verb, "{'user_id': '" + ben.id() + "'}");
+  }
+
+  private void benJoins(String room) {
+    ben.hears(phone, room);
+    ben.does(room, new Action.Join());
+    ben.tells(phone);
+  }
+}

@@ -1,0 +1,122 @@
+package harbor.matrix;
+
+import static harbor.matrix.Follower.joined;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.event.JoinRule;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Push rules, and the counts of unread notifications that follow from them. */
+class NotificationsTest {
+  private static final String RULES = "/pushrules/global/";
+
+  private final Phone phone = new Phone(17, "Ana");
+  private final Client ana = phone.owner();
+  private final Attendee ben = new Attendee(2, "Ben");
+  private final Attendee cy = new Attendee(3, "Cy");
+  private final String room = ben.creates(JoinRule.PUBLIC);
+  private String since = "";
+
+  @BeforeEach
+  void join() {
+    ben.says(room, "Ana is not here yet");
+    cy.hears(ben);
+    cy.does(room, new Action.Join());
+    cy.tells(phone);
+    ana.post("/join/" + room, "");
+    assertThat(unread()).isEqualTo("0/0");
+  }
+
+  @AfterEach
+  void stop() {
+    phone.close();
+  }
+
+  @Test
+  void messagesNotifyAndMentionsHighlightUntilTheyAreRead() {
+    String first = say(ben, "A banana");
+    ben.does(room, new Action.React(Ids.parseEvent(first), "+"));
+    ben.does(room, new Action.Edit(Ids.parseEvent(first), "Ana's banana"));
+    String mention = say(ben, "Hello, @ana!");
+    assertThat(unread()).isEqualTo("2/1");
+    say(cy, "@room, I may not call you all");
+    say(ben, "@room, but I may");
+    assertThat(unread()).isEqualTo("4/2");
+
+    ana.post("/rooms/" + room + "/receipt/m.read.private/" + mention, "{}");
+    assertThat(unread()).isEqualTo("2/1");
+    ana.post("/rooms/" + room + "/receipt/m.read/" + first, "{}");
+    assertThat(unread()).isEqualTo("2/1");
+    phone.restart();
+    assertThat(unread()).isEqualTo("2/1");
+  }
+
+  @Test
+  void whatIsDeletedWithdrawnOrAnsweredCountsNoMore() {
+    String regretted = say(ben, "Ana?");
+    say(ben, "Anyone?");
+    say(cy, "Buy my book, Ana");
+    assertThat(unread()).isEqualTo("3/2");
+    ben.does(room, new Action.Redact(Ids.parseEvent(regretted)));
+    ben.tells(phone);
+    assertThat(unread()).isEqualTo("2/1");
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.tells(phone);
+    assertThat(unread()).isEqualTo("1/0");
+    ana.say(room, "Here");
+    assertThat(unread()).isEqualTo("0/0");
+  }
+
+  @Test
+  void theUsersOwnRulesCount() {
+    ana.put(RULES + "room/" + room, "{'actions': []}");
+    ana.put(
+        RULES + "content/food",
+        "{'pattern': 'cake*lie', 'actions': ['notify', {'set_tweak': 'highlight'}]}");
+    JsonNode told = ana.get("/sync?since=" + since).at("/account_data/events/0");
+    assertThat(told.path("content")).isEqualTo(ana.get("/pushrules/"));
+    say(ben, "Muted");
+    say(ben, "The CAKE is a lie.");
+    assertThat(unread()).isEqualTo("1/1");
+
+    ana.put(RULES + "override/.m.rule.master/enabled", "{'enabled': true}");
+    say(ben, "Ana!");
+    assertThat(unread()).isEqualTo("0/0");
+  }
+
+  @Test
+  void rulesKeepTheOrderThatIsAskedFor() {
+    for (String rule : List.of("a", "b", "c?after=b", "d?before=b", "a"))
+      ana.put(RULES + "override/" + rule, "{'actions': []}");
+
+    assertThat(ana.get(RULES).path("override").findValuesAsText("rule_id"))
+        .startsWith(".m.rule.master", "d", "b", "c", "a");
+    assertThat(ana.call("PUT", RULES + "override/.mine", "{'actions': []}").status())
+        .isEqualTo(400);
+    assertThat(ana.call("PUT", RULES + "override/e?after=z", "{'actions': []}").status())
+        .isEqualTo(400);
+    assertThat(ana.call("DELETE", RULES + "override/.m.rule.master", "").status()).isEqualTo(400);
+    assertThat(ana.call("GET", RULES + "override/e", "").status()).isEqualTo(404);
+  }
+
+  private String say(Attendee person, String text) {
+    person.hears(phone, room);
+    String id = person.says(room, text);
+    person.tells(phone);
+    return id;
+  }
+
+  /** Notifications, and highlights among them. */
+  private String unread() {
+    JsonNode sync = ana.get("/sync?since=" + since);
+    since = sync.path("next_batch").asText();
+    JsonNode counts = joined(sync, room).path("unread_notifications");
+    return counts.path("notification_count") + "/" + counts.path("highlight_count");
+  }
+}
