@@ -162,8 +162,8 @@ Seeds 30001 to 33000 found two things.
   frames of upkeep alone keep it full for five minutes after the last event has come. Nothing is lost and the views agree, but the check of the idle air fails. `9554f4f` has the
   same collapse, and only ends it 100 s sooner. Connections have nothing like the broadcast link's rota. Replay it with `./harbor lab fuzz --seeds 32924`.
 
-Seeds 40001 to 50000, at `8e34c24a`, found three more. **All are open.** None loses anything that was confirmed, or leaves views apart.
+Seeds 40001 to 50000, at `8e34c24a`, found three more. None loses anything that was confirmed, or leaves views apart.
 
 - **40119 and 48883.** A ban or a change of levels soon after a plain restart has no final answer when the node next goes down, 15 and 54 s later, and nor have the steps behind it.
-  The checker allows 15 s there. Probably it is put off as "catching up"; that was not traced. Both fail at `9554f4f` too.
-- **46529.** An idle cell carries 631 B/s against 560. Not traced.
+  The checker allows 15 s there. Both are mended: see [when a ban waits](ban-wait.md).
+- **46529, open.** An idle cell carries 631 B/s against 560. Not traced.

@@ -27,6 +27,9 @@ final class Readiness {
   /** The first neighbours that a node meets with an empty disk may have lost theirs too. */
   private static final long DOUBT_MILLIS = 600_000;
 
+  /** Long enough for a catch-up to begin on a slow link: see {@link #mayWithdrawWhatItShowed}. */
+  private static final long EARLIER_EVENT_WAIT_MILLIS = 14_000;
+
   /** As after a start, streams that were dropped must be dialled again. */
   private static final long WAKING_MILLIS = 10_000;
 
@@ -43,6 +46,7 @@ final class Readiness {
   private final Recovery recovery;
   private final Leftovers leftovers = new Leftovers();
   private final long startedAt;
+  private final boolean startedEmpty;
   private final Set<Chain> signedIn = new HashSet<>();
 
   /** This device's events that came back from others, and still lack something. */
@@ -56,6 +60,7 @@ final class Readiness {
   private long refusedAt = Timers.LONG_AGO;
   private long strayAt;
   private long progressAt;
+  private long earlierEventAt;
   private long clockFloor;
   private boolean caughtUpOnce;
   private boolean levelOnce;
@@ -72,12 +77,23 @@ final class Readiness {
     this.recovery = recovery;
     this.startedAt = clock.steadyMillis();
     this.progressAt = startedAt;
-    this.lostDisk = sync.heldCount() == 0 || recovery.isUnderway();
+    this.earlierEventAt = startedAt;
+    this.startedEmpty = sync.heldCount() == 0;
+    this.lostDisk = recovery.isUnderway();
+  }
+
+  /** An empty store is a lost one only then. Otherwise the device is new, and forgot nothing. */
+  void hasRunBefore() {
+    if (!startedEmpty) return;
+    lostDisk = true;
+    recovery.begin();
   }
 
   void note(Group group) {
     for (Arrival arrival : group.stored) {
-      if (isCatchUp(arrival)) progressAt = clock.steadyMillis();
+      boolean earlier = precedesStart(arrival);
+      if (earlier) earlierEventAt = clock.steadyMillis();
+      if (earlier || arrival.bulk()) progressAt = clock.steadyMillis();
       if (arrival.from() != null
           && arrival.event() instanceof RoomEvent event
           && event.device().equals(self)) {
@@ -109,10 +125,10 @@ final class Readiness {
     caughtUpOnce = caughtUpOnce || (!isHolding() && sync.hasCompared() && !isBehind());
   }
 
-  /** What was said before the start is, even if whoever brought it took it for news. */
-  private boolean isCatchUp(Arrival arrival) {
+  /** Such an event is catch-up, even if whoever brought it took it for news. */
+  private boolean precedesStart(Arrival arrival) {
     long wallAtStart = clock.wallMillis() - (clock.steadyMillis() - startedAt);
-    return arrival.bulk() || (arrival.from() != null && arrival.event().clock() < wallAtStart);
+    return arrival.from() != null && arrival.event().clock() < wallAtStart;
   }
 
   /** The process was frozen. Nobody could tell it anything meanwhile, so its waits begin anew. */
@@ -189,7 +205,17 @@ final class Readiness {
     if (!author.equals(self)
         ? mayLackEventsOf(author, request.room())
         : lacksOwnEvents() || mayLackOwnEvents()) throw catchingUp();
-    if (cuts && (isUnsure() || (recovery.isUnderway() && isUnproved()))) throw catchingUp();
+    if (cuts && mayWithdrawWhatItShowed()) throw catchingUp();
+  }
+
+  /**
+   * A cut withdraws whatever the node lacks. After a known loss, any neighbour's word that it lacks
+   * something makes it wait. With no sign of a loss, the disk may still be an old copy, but a liar
+   * must not hold up a moderator: it waits only while events from before its start keep coming.
+   */
+  private boolean mayWithdrawWhatItShowed() {
+    if (lostDisk) return isUnsure() || (recovery.isUnderway() && isUnproved());
+    return isUnsure() && clock.steadyMillis() - earlierEventAt < EARLIER_EVENT_WAIT_MILLIS;
   }
 
   /**
@@ -204,7 +230,7 @@ final class Readiness {
                   || !caughtUpOnce
                   || sync.knowsOfGaps()
                   || sync.isBehind();
-          case FORBIDDEN -> lostDisk && (isUnsure() || isRecoveringAlone());
+          case FORBIDDEN -> lacksHistory() && (isUnsure() || isRecoveringAlone());
           case UNKNOWN_TARGET -> isUnsure() || isRecoveringAlone();
           default -> false;
         };
@@ -259,7 +285,7 @@ final class Readiness {
   }
 
   private boolean hasFetchedAllItCan() {
-    return (lostDisk || recovery.isUnderway()) && levelOnce && !sync.isBehind();
+    return lacksHistory() && levelOnce && !sync.isBehind();
   }
 
   private boolean isRecoveringAlone() {
@@ -272,7 +298,11 @@ final class Readiness {
   }
 
   private boolean isBehind() {
-    return sync.isBehind() || (lostDisk && sync.knowsOfGaps());
+    return sync.isBehind() || (lacksHistory() && sync.knowsOfGaps());
+  }
+
+  private boolean lacksHistory() {
+    return startedEmpty || lostDisk;
   }
 
   private Refused catchingUp() {

@@ -80,7 +80,7 @@ public final class Replica {
 
   /** Says, before it starts, that the device has run before: an empty store is then a lost one. */
   public void hasRunBefore() {
-    if (sync.heldCount() == 0) recovery.begin();
+    readiness.hasRunBefore();
   }
 
   /**

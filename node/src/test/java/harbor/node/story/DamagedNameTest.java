@@ -3,6 +3,7 @@ package harbor.node.story;
 import static harbor.room.Refused.Reason.CATCHING_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
@@ -56,11 +57,12 @@ class DamagedNameTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aNameWhoseSpeakerHasLeftHoldsUpANewModeratorsBanForAMinuteWhateverElseComes(long seed) {
+  void aNameWhoseSpeakerHasLeftHoldsUpAWipedModeratorsBanForAMinuteWhateverElseComes(long seed) {
     Conference venue = new Conference(seed);
     Peer ben = venue.member("ben");
     Peer gone = venue.member("gone");
     Peer moderator = new Peer(venue, venue.organiser);
+    moderator.restartWith(new MemoryStore());
     Set<Peer> hall = venue.air.hall(moderator, ben);
     venue.pass(60_000);
     Action ban = new Action.Ban(ben.device.user());

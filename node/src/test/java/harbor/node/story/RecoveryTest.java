@@ -142,6 +142,41 @@ class RecoveryTest {
     assertThat(ben.timeline()).containsExactly(seen);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aModeratorWhoLostNothingBansThoughANeighbourIsAhead(boolean restarts) {
+    Peer moderator = new Peer(venue, venue.organiser);
+    Set<Peer> hall = venue.air.hall(moderator, ben);
+    venue.awaitAgreement(moderator, ben);
+    venue.pass(15_000);
+    hall.remove(moderator);
+    if (restarts) moderator.restart();
+    venue.pass(1_000);
+    Event late = ben.post("Fetched on her return");
+    Event lacking = ben.post("Only ever spoken of");
+    venue.pass(20_000);
+    venue.air.jam(item -> Air.reveals(item, lacking));
+    hall.add(moderator);
+    venue.within(120_000, () -> moderator.holds(late));
+
+    assertThat(banBen(moderator).confirmations).hasSize(1);
+  }
+
+  @Test
+  void aBanFromAnOldDiskThatShowsNoSignOfItKeepsWhatSheHadSeen() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    MemoryStore backup = moderator.disk.copy();
+    for (int i = 0; i < 200; i++) ben.post("Seen after the backup " + i);
+    venue.meet(moderator, ben);
+    venue.air.hall(moderator, ben);
+    moderator.restartWith(backup);
+
+    venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, ben);
+    assertThat(ben.timeline()).hasSize(200);
+  }
+
   @Test
   void anEventThatNeverComesHoldsUpABanForAMinuteOnly() {
     Peer moderator = wipedModeratorWhoCannotGet(ben.post("Only ever spoken of"));
