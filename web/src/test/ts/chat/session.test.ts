@@ -115,26 +115,6 @@ test("superseded events change no state, and whole state forgets the rest", asyn
   assert.equal(room.state.joinedCount.value, 1);
 });
 
-test("nobody passes for another by taking their name", async () => {
-  const { sync, room } = await open([]);
-  await sync(roomSync([memberAt(3, BEN, "join", "A\u200bna\u202e")]));
-  assert.deepEqual(
-    [ANA, BEN].map((user) => room.state.nameOf(user)),
-    ["Ana (u1)", "Ana (u2)"],
-  );
-});
-
-test("nor by a name that only looks the same, or that claims a badge's number", async () => {
-  const { sync, room } = await open([]);
-  let time = 3;
-  for (const name of ["An\u200da", "Ana\ufe0f", "A\u00adna", "Ana\u3164", "\u0410n\u0430", "ana"]) {
-    await sync(roomSync([memberAt(time++, BEN, "join", name)]));
-    assert.match(room.state.nameOf(BEN), / \(u2\)$/, escape(name));
-  }
-  await sync(roomSync([memberAt(time, BEN, "join", "Ana (u1)")]));
-  assert.equal(room.state.nameOf(BEN), "Ana (u1) (u2)");
-});
-
 test("a delivery never moves back, and a sync afresh forgets the rooms that it leaves out", async () => {
   const { session, sync } = await open([]);
   const own = eventAt(10, { sender: ANA });

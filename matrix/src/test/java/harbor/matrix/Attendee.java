@@ -13,6 +13,7 @@ import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.MemoryEventStore;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,11 @@ final class Attendee {
   private long clockMillis = System.currentTimeMillis();
 
   Attendee(int number, String name) {
-    device = Badges.device(number, name);
+    this(number, Role.ATTENDEE, name);
+  }
+
+  Attendee(int number, Role role, String name) {
+    device = Badges.device(number, role, name);
     history =
         new History(
             device.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});

@@ -110,7 +110,7 @@ class FollowingTest {
     return events.stream().map(event -> event.path("event_id").asText()).toList();
   }
 
-  /** As in Matrix, a client applies a redaction to its own copy. */
+  /** As in Matrix, a client applies a redaction to its own copy, and hides its edits. */
   private static List<String> unredactedTexts(List<JsonNode> events) {
     Set<String> redacted = new HashSet<>();
     for (JsonNode event : events)
@@ -118,6 +118,7 @@ class FollowingTest {
     return Client.bodies(
         events.stream()
             .filter(event -> !redacted.contains(event.path("event_id").asText()))
+            .filter(event -> !redacted.contains(event.at("/unsigned/chat.harbor.edits").asText()))
             .toList());
   }
 }

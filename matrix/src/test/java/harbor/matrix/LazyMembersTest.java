@@ -85,24 +85,6 @@ class LazyMembersTest {
   }
 
   @Test
-  void whoeverTakesAMembersNameComesWithThatMember() {
-    app.sync();
-    people.get(3).renames("\u041c\u043e\u200d 1O7");
-    people.get(3).tells(phone);
-    assertThat(usersInNextState()).containsExactlyInAnyOrder("103", "107");
-
-    JsonNode alone = ana.get("/rooms/" + room + "/members?chat.harbor.user=@u107:harbor");
-    assertThat(usersIn(alone.path("chunk"))).containsExactlyInAnyOrder("103", "107");
-
-    people.get(3).renames("Myself again");
-    people.get(3).tells(phone);
-    say(7);
-    app.sync();
-    say(7);
-    assertThat(usersInNextState()).containsExactly("107");
-  }
-
-  @Test
   void aPageBringsItsSendersIfAsked() {
     say(4);
     String path = "/rooms/" + room + "/messages?dir=b&limit=1";

@@ -46,6 +46,31 @@ class SyncTest {
   }
 
   @Test
+  void aRedactionHidesAMessagesEditsTooAndTheyReturnIfItIsOverturned() {
+    Attendee mod = member(3, 50);
+    String message = ana.say(room, "first draft");
+    String edit =
+        ana.send(
+            room,
+            "m.room.message",
+            "{'m.new_content': {'msgtype': 'm.text', 'body': 'second draft'}, 'm.relates_to':"
+                + (" {'rel_type': 'm.replace', 'event_id': '" + message + "'}}"));
+    mod.hears(phone, room);
+    mod.does(room, new Action.Redact(Ids.parseEvent(message)));
+    mod.tells(phone);
+
+    Follower newcomer = new Follower(ana, 50);
+    assertThat(newcomer.sync().toString()).doesNotContain("draft");
+    assertThat(ana.history(room, "b", 50).toString()).doesNotContain("draft");
+    assertThat(ana.event(room, edit).path("content")).isEmpty();
+
+    ben.does(room, new Action.Ban(mod.user()));
+    ben.tells(phone);
+    newcomer.sync();
+    assertThat(newcomer.texts(room)).containsExactly("first draft", "* second draft");
+  }
+
+  @Test
   void aLongPollEndsWithTheNewsAndOnlyThat() {
     String elsewhere = ben.creates(JoinRule.PUBLIC);
     ben.tells(phone);

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of a timeline.
  *
- * @param edit the latest accepted edit that is not itself redacted
- * @param redaction the earliest accepted redaction; the content is then not to be shown
+ * @param edit the latest accepted edit that is not itself redacted; none once the event is
+ * @param redaction the earliest accepted redaction of it, or else of the message that it edits; the
+ *     content is then not to be shown
  */
 public record Entry(
     Placed placed, Verdict verdict, @Nullable Placed edit, @Nullable Placed redaction) {}

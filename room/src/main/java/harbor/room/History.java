@@ -16,6 +16,7 @@ import harbor.room.graph.Cuts;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Graph;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -264,5 +265,20 @@ public final class History {
   /** The latest accepted profile, or else the name on the badge, if either is held. */
   public @Nullable String displayName(UserId user) {
     return people.nameOf(user);
+  }
+
+  /** Whether the user holds an organiser's badge that has not been revoked. */
+  public boolean isStaff(UserId user) {
+    Badge badge = people.badgeOf(user);
+    return badge != null
+        && badge.role() == Role.ORGANISER
+        && !rooms.revocations().coverWholeBadge(user);
+  }
+
+  /** Everyone of whom any event is held. */
+  public Set<UserId> users() {
+    Set<UserId> users = new HashSet<>();
+    store.weigh((author, weight) -> users.add(author));
+    return users;
   }
 }

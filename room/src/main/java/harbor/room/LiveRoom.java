@@ -1,5 +1,7 @@
 package harbor.room;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -142,8 +144,19 @@ final class LiveRoom implements Room {
   @Override
   public Entry entry(Placed placed) {
     List<Placed> annotations = annotationsOf(placed);
+    Placed redaction = firstRedaction(annotations);
+    if (redaction == null && placed.kind() == Kind.EDIT) {
+      redaction = firstRedaction(store.annotationsOf(requireNonNull(placed.target())));
+    }
     return new Entry(
-        placed, state.verdict(placed), lastEdit(annotations), firstRedaction(annotations));
+        placed, state.verdict(placed), redaction == null ? lastEdit(annotations) : null, redaction);
+  }
+
+  @Override
+  public List<Placed> editsOf(EventId message) {
+    List<Placed> edits = new ArrayList<>(store.annotationsOf(message));
+    edits.removeIf(each -> !counts(each, Kind.EDIT));
+    return edits;
   }
 
   private List<Placed> annotationsOf(Placed placed) {

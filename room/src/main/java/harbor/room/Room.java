@@ -46,6 +46,9 @@ public interface Room {
 
   Entry entry(Placed placed);
 
+  /** The accepted edits of a message, the earliest first. */
+  List<Placed> editsOf(EventId message);
+
   /** Placed events, whatever their verdict, before a key (null: the end), the latest first. */
   List<Entry> pageBefore(@Nullable OrderKey before, int limit);
 

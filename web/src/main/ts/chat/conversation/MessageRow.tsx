@@ -7,6 +7,7 @@ import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { Text } from "./Text";
 import { clockOf, whyWithdrawn } from "./words";
+import { StaffMark } from "../members/StaffMark";
 
 interface Props {
   room: Room;
@@ -56,9 +57,12 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
       {!own && !continued && <Avatar id={sender} name={name} size="small" />}
       <div class="message-body">
         <div class="bubble" onClick={onTap}>
-          <bdi class={own || continued ? "unseen" : `sender ${tintOf(sender)}`} title={sender}>
-            {own ? "You" : name}
-          </bdi>
+          <div class={own || continued ? "unseen" : "byline"}>
+            <bdi class={`sender ${tintOf(sender)}`} title={sender}>
+              {own ? "You" : name}
+            </bdi>
+            {!own && room.state.roll.isStaff(sender) && <StaffMark />}
+          </div>
           {replyTo && (
             <button class="quote-link" onClick={() => room.jumpTo(replyTo)}>
               <Quote room={room} id={replyTo} />

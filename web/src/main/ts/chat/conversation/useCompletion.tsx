@@ -3,6 +3,7 @@ import { completions, mentionBegun } from "../model/mentions";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
+import { StaffMark } from "../members/StaffMark";
 
 const RECENT_MESSAGES = 100;
 
@@ -59,6 +60,7 @@ export function useCompletion(room: Room, field: () => HTMLTextAreaElement) {
           >
             <Avatar id={member.user} name={member.name} size="small" />
             <bdi>{member.name}</bdi> <span class="quiet">{badgeOf(member.user)}</span>
+            {member.staff && <StaffMark />}
           </li>
         ))}
       </ul>

@@ -8,6 +8,7 @@ import { Dialog } from "../ui/Dialog";
 import { onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
 import { matching } from "./MemberList";
+import { StaffMark } from "./StaffMark";
 
 const SHOWN_MAX = 6;
 
@@ -40,16 +41,21 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
         {found.length === 0 && (
           <li class="footnote">Nobody found. Try the number on their badge.</li>
         )}
-        {found.map(({ user, name }) => (
+        {found.map(({ user, name, staff }) => (
           <li key={user} class="row">
             <Avatar id={user} name={name} size="small" />
             <bdi class="name">{name}</bdi>
+            {staff && <StaffMark />}
             {room.state.members.value.get(user)?.membership === "invite" ? (
               <span class="tag" role="status">
                 Invited
               </span>
             ) : (
-              <ActionButton class="pill" label={`Invite ${name}`} act={() => invite(user)}>
+              <ActionButton
+                class="pill"
+                label={`Invite ${name}${staff ? ", staff" : ""}`}
+                act={() => invite(user)}
+              >
                 Invite
               </ActionButton>
             )}

@@ -6,6 +6,7 @@ import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { deedsUpon, titleOf, type Deed } from "./deeds";
+import { StaffMark } from "./StaffMark";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
   return {
@@ -38,6 +39,7 @@ export function MemberCard({ room, member, onClose }: Props) {
       <p class="member-standing quiet">
         <Avatar id={member.user} name={member.name} />
         Badge {badgeOf(member.user)} · {standingOf(room, member) ?? "Member"}
+        {member.staff && <StaffMark />}
       </p>
       {deedsUpon(room, member).map((deed) => (
         <button

@@ -5,6 +5,7 @@ import { badgeOf, type Member } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { MemberCard, standingOf } from "./MemberCard";
+import { StaffMark } from "./StaffMark";
 
 const ROW_PX = 52;
 /** Drawn beyond each edge, so that the Tab key always has a next row to scroll to. */
@@ -41,6 +42,7 @@ export function MemberList({ room }: { room: Room }) {
             <button type="button" class="row" onClick={() => (chosen.value = each.user)}>
               <Avatar id={each.user} name={each.name} size="small" />
               <bdi class="name">{each.name}</bdi>
+              {each.staff && <StaffMark />}
               {each.user === room.session.user && <span class="tag">You</span>}
               <span class={`tag ${each.membership}`}>{standingOf(room, each)}</span>
             </button>

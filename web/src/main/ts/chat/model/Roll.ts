@@ -1,12 +1,13 @@
 import { computed, signal } from "@preact/signals";
 import type { Membership, StateEvent } from "./events";
-import { ambiguityAmong, tidy } from "./names";
 import { isFinal, pauseAfter, roomPath, type Request } from "./requests";
 
 export interface Member {
   user: string;
-  /** The display name, with the badge's number if it could be taken for another's. */
+  /** The node adds the badge's number to a name that could be taken for another's. */
   name: string;
+  /** Whether the badge is an organiser's. */
+  staff?: boolean;
   membership: Membership;
 }
 
@@ -70,6 +71,10 @@ export class Roll {
     return name ?? badgeOf(user);
   }
 
+  isStaff(user: string): boolean {
+    return this.named.value.get(user)?.staff === true;
+  }
+
   /** In an effect, this keeps everyone loaded. */
   loadAll() {
     const edition = this.edition.value;
@@ -105,19 +110,15 @@ const byUser = (events: StateEvent[]) => events.map((event) => [event.state_key!
 
 const saysTheSame = ({ content }: StateEvent, held: StateEvent | undefined) =>
   content.membership === held?.content.membership &&
-  content.displayname === held?.content.displayname;
+  content.displayname === held?.content.displayname &&
+  content["chat.harbor.staff"] === held?.content["chat.harbor.staff"];
 
 function membersIn(events: Map<string, StateEvent>): ReadonlyMap<string, Member> {
   const members = [...events].map(([user, { content }]) => ({
     user,
-    name: tidy(String(content.displayname ?? "")),
+    name: String(content.displayname || badgeOf(user)),
+    staff: content["chat.harbor.staff"] === true,
     membership: content.membership as Membership,
   }));
-  const isAmbiguous = ambiguityAmong(members.map(({ name }) => name));
-  for (const member of members) {
-    const badge = badgeOf(member.user);
-    if (!member.name) member.name = badge;
-    else if (isAmbiguous(member.name)) member.name += ` (${badge})`;
-  }
   return new Map(members.map((member) => [member.user, member]));
 }

@@ -9,6 +9,7 @@ import { reasonOf } from "../ui/FormDialog";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { briefTime, counted } from "../ui/words";
 import { Finder, type Hit } from "./Finder";
+import { StaffMark } from "../members/StaffMark";
 
 const TYPING_MILLIS = 250;
 const BEFORE_MAX = 30;
@@ -99,7 +100,7 @@ function Result({ session, hit: { room, message }, term, named }: ResultProps) {
         <span class="lines">
           <span class="line">
             <span class="name">
-              <bdi>{sender}</bdi>
+              <bdi>{sender}</bdi> {state.roll.isStaff(message.sender) && <StaffMark />}
               {named && (
                 <span class="quiet">
                   {" "}

@@ -10,6 +10,7 @@ import { ActionButton } from "../ui/ActionButton";
 import { counted } from "../ui/words";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
+import { StaffMark } from "../members/StaffMark";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
 const wide = signal(roomForThree.matches);
@@ -94,7 +95,8 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
       >
         {invited && host && (
           <p>
-            <bdi>{host.name}</bdi> invites you to <bdi>{invited.name.value}</bdi>.
+            <bdi>{host.name}</bdi> {host.staff && <StaffMark />} invites you to{" "}
+            <bdi>{invited.name.value}</bdi>.
           </p>
         )}
         {invited?.topic.value && <p>{invited.topic.value}</p>}

@@ -2,6 +2,8 @@ package harbor.android.notice;
 
 import harbor.android.Preferences;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Names;
+import harbor.matrix.view.Person;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Change;
@@ -21,19 +23,27 @@ public final class Mailbox implements harbor.node.Listener {
   private static final String NO_LETTER_AFTER = "(?![\\p{L}\\p{N}])";
 
   private final Replica replica;
+  private final Names names;
   private final UserId owner;
   private final Preferences preferences;
   private final MessageNotices notices;
 
   public Mailbox(Replica replica, Preferences preferences, MessageNotices notices) {
     this.replica = replica;
+    this.names = new Names(replica);
     this.owner = replica.device().user();
     this.preferences = preferences;
     this.notices = notices;
   }
 
   @Override
+  public void placed(Placed placed) {
+    names.placed(placed);
+  }
+
+  @Override
   public void changed(Change change) {
+    names.changed(change);
     Placed placed = change.placed();
     if (change.withdraws()) notices.retract(placed.id());
     if (!change.shows() || change.before() != null) return;
@@ -81,6 +91,7 @@ public final class Mailbox implements harbor.node.Listener {
   }
 
   private String nameOf(UserId user) {
-    return Objects.toString(replica.history().displayName(user), Ids.user(user));
+    Person person = names.of(user);
+    return person == null ? Ids.user(user) : person.name();
   }
 }

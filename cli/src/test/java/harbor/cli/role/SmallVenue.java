@@ -20,16 +20,23 @@ public final class SmallVenue {
 
   public final Shell shell;
   public final String room;
+  private final String path;
   private final List<RunningNode> started = new ArrayList<>();
 
   public SmallVenue(Path folder) throws Exception {
     shell = new Shell(folder);
-    String venue = folder.resolve("v").toString();
-    harbor("venue", "init", venue);
-    harbor("venue", "badge", venue, "--role", "home", "Home");
-    harbor("venue", "badge", venue, "--role", "gateway", "Gateway");
-    harbor("venue", "badge", venue, "Ana", "Ben", "Cy");
-    room = harbor("venue", "room", venue, "Hall");
+    path = folder.resolve("v").toString();
+    harbor("venue", "init", path);
+    harbor("venue", "badge", path, "--role", "home", "Home");
+    harbor("venue", "badge", path, "--role", "gateway", "Gateway");
+    harbor("venue", "badge", path, "Ana", "Ben", "Cy");
+    room = harbor("venue", "room", path, "Hall");
+  }
+
+  /** Issues the badge u6, and returns the arguments that start its phone. */
+  public String addOrganiser(String name) {
+    harbor("venue", "badge", path, "--role", "organiser", name);
+    return "phone --data organiser --badge v/badges/u6.badge";
   }
 
   /** In this JVM: starting five others would take longer than most tests do. */

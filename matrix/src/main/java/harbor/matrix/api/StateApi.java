@@ -134,7 +134,7 @@ final class StateApi {
             ClientEvent.Subject subject = requireNonNull(line.subject());
             if (subject.membership() != Membership.JOINED) continue;
             ObjectNode member = joined.putObject(requireNonNull(line.slot()).key());
-            if (subject.displayName() != null) member.put("display_name", subject.displayName());
+            if (subject.person() != null) member.put("display_name", subject.person().name());
           }
           return json;
         });

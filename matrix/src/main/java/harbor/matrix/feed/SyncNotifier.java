@@ -54,6 +54,7 @@ final class SyncNotifier implements Listener {
     this.accounts = new AccountChanges(feed);
     this.unread = new UnreadCounter(replica, cache, feed);
     this.statusWatch = new StatusWatch(replica.status());
+    cache.names().watch(this::notePersonal);
   }
 
   Batch read(SyncQuery query) {
@@ -147,11 +148,7 @@ final class SyncNotifier implements Listener {
     Placed placed = change.placed();
     membershipsUnsure |= change.before() != null;
     if (placed.room().equals(EventId.VENUE)) {
-      UserId user = placed.subject();
-      if (user != null) {
-        feed.add(new FeedItem.Personal(user));
-        usersChanged.add(user);
-      }
+      if (placed.subject() != null) notePersonal(placed.subject());
       return;
     }
     boolean unsettles = placed.kind().governs() || (placed.kind().isState() && change.withdraws());
@@ -160,8 +157,17 @@ final class SyncNotifier implements Listener {
     roomsTouched.add(placed.room());
     if (change.withdraws() && (placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION)) {
       // What it had changed reads differently now, and the client may never have seen that text.
-      feed.add(new FeedItem.Touched(placed.room(), requireNonNull(placed.target()), null, false));
+      EventId target = requireNonNull(placed.target());
+      feed.add(new FeedItem.Touched(placed.room(), target, null, false));
+      for (Placed edit : requireNonNull(replica.room(placed.room())).editsOf(target)) {
+        feed.add(new FeedItem.Touched(placed.room(), edit.id(), null, false));
+      }
     }
+  }
+
+  private void notePersonal(UserId user) {
+    feed.add(new FeedItem.Personal(user));
+    usersChanged.add(user);
   }
 
   @Override

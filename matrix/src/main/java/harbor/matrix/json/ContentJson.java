@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Person;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.Body;
@@ -97,7 +98,9 @@ public final class ContentJson {
 
   private static ObjectNode ofMember(ClientEvent.Subject subject) {
     ObjectNode content = Json.object().put("membership", word(subject.membership()));
-    if (subject.displayName() != null) content.put("displayname", subject.displayName());
+    Person person = subject.person();
+    if (person != null) content.put("displayname", person.name());
+    if (person != null && person.staff()) content.put("chat.harbor.staff", true);
     if (subject.direct()) content.put("is_direct", true);
     return content;
   }

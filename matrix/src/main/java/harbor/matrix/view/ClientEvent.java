@@ -37,7 +37,7 @@ public record ClientEvent(
   /**
    * @param direct it is an invitation to a direct chat
    */
-  public record Subject(Membership membership, @Nullable String displayName, boolean direct) {}
+  public record Subject(Membership membership, @Nullable Person person, boolean direct) {}
 
   /** Those who sent the lines, and those whom they are about. */
   public static Set<UserId> peopleIn(List<ClientEvent> lines) {

@@ -36,11 +36,11 @@ public final class ReadCache implements Listener {
 
   private final Map<EventId, Entry> entries = new HashMap<>();
   private final Map<EventId, Map<Stretch, List<Entry>>> pagesByRoom = new HashMap<>();
-  private final Map<EventId, Namesakes> namesakesByRoom = new HashMap<>();
   private final Map<EventId, Boolean> officialByRoom = new HashMap<>();
   private final Map<EventId, Integer> invitedByRoom = new HashMap<>();
   private final Map<UserId, Set<String>> ignoreLists = new HashMap<>();
   final StateHistory stateHistory = new StateHistory();
+  private @Nullable Names names;
   private int keptBytes;
 
   private final BiFunction<Replica, UserId, Set<String>> ignoreListOf;
@@ -54,7 +54,12 @@ public final class ReadCache implements Listener {
    */
   public static ReadCache of(Node node, BiFunction<Replica, UserId, Set<String>> ignoreListOf) {
     ReadCache cache = new ReadCache(ignoreListOf);
-    node.tell(replica -> replica.listen(cache));
+    node.tell(
+        replica -> {
+          cache.names = new Names(replica);
+          replica.listen(cache.names);
+          replica.listen(cache);
+        });
     return cache;
   }
 
@@ -78,8 +83,6 @@ public final class ReadCache implements Listener {
     if (change.before() != null || placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION) {
       forget();
     }
-    UserId subject = placed.subject();
-    if (subject != null) namesakesByRoom.values().forEach(each -> each.reconsider(subject));
   }
 
   Entry entry(History history, Room room, EventId id) {
@@ -148,9 +151,7 @@ public final class ReadCache implements Listener {
     return officialByRoom.computeIfAbsent(room.id(), id -> RoomView.isOfficial(room, replica));
   }
 
-  @Nullable UserId namesakeOf(History history, Room room, UserId user) {
-    return namesakesByRoom
-        .computeIfAbsent(room.id(), id -> new Namesakes(room))
-        .of(history, room, user);
+  public Names names() {
+    return requireNonNull(names);
   }
 }

@@ -20,7 +20,6 @@ import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -252,9 +251,7 @@ public final class RoomView {
     UserId user = requireNonNull(placed.subject());
     String direct = membership == Membership.INVITED ? room.setting(DIRECT) : null;
     return new ClientEvent.Subject(
-        membership,
-        replica.history().displayName(user),
-        direct != null && direct.contains(Ids.user(user)));
+        membership, cache.names().of(user), direct != null && direct.contains(Ids.user(user)));
   }
 
   /** What fills a slot now, if anything. */
@@ -305,17 +302,9 @@ public final class RoomView {
     return lines;
   }
 
-  /** These members, and for each a namesake if there is one. */
   public List<ClientEvent> members(Collection<UserId> users) {
-    Set<UserId> wanted = new LinkedHashSet<>(users);
-    if (mayReadAll) {
-      for (UserId user : users) {
-        UserId namesake = cache.namesakeOf(replica.history(), room, user);
-        if (namesake != null) wanted.add(namesake);
-      }
-    }
     List<ClientEvent> lines = new ArrayList<>();
-    for (UserId user : wanted) {
+    for (UserId user : users) {
       Member member = room.member(user);
       ClientEvent line = member == null ? null : line(member);
       if (line != null) lines.add(line);

@@ -46,7 +46,7 @@ public final class Revocations {
     return of(device.user()).stream().filter(each -> each.covers(device)).findFirst().orElse(null);
   }
 
-  boolean coverWholeBadge(UserId user) {
+  public boolean coverWholeBadge(UserId user) {
     return of(user).stream().anyMatch(each -> each.device() == null);
   }
 

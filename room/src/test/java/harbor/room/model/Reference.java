@@ -140,11 +140,14 @@ final class Reference {
     for (Placed event : room.events) {
       List<Placed> edits = aimedAt(event, EDIT, accepted);
       edits.removeIf(edit -> !aimedAt(edit, REDACTION, accepted).isEmpty());
-      facts.put(Topic.EDIT, event.event(), last(edits, edit -> true));
-      facts.put(
-          Topic.REDACTION,
-          event.event(),
-          aimedAt(event, REDACTION, accepted).stream().findFirst().orElse(null));
+      List<Placed> redactions = aimedAt(event, REDACTION, accepted);
+      for (Placed original : room.events) {
+        if (event.kind() == EDIT && original.id().equals(event.target())) {
+          redactions.addAll(aimedAt(original, REDACTION, accepted));
+        }
+      }
+      facts.put(Topic.EDIT, event.event(), last(edits, edit -> redactions.isEmpty()));
+      facts.put(Topic.REDACTION, event.event(), redactions.stream().findFirst().orElse(null));
     }
   }
 

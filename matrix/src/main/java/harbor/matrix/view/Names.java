@@ -1,0 +1,110 @@
+package harbor.matrix.view;
+
+import harbor.node.Listener;
+import harbor.node.Replica;
+import harbor.room.Change;
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells apart everyone in the venue. Anyone may choose any name, and a client knows only a few
+ * people, so it is the node that adds a badge's number to a name that looks like another. An
+ * organiser keeps a plain name unless another organiser shares it. On the node's thread.
+ */
+public final class Names implements Listener {
+  /** A name that imitates a badge's number, as "u5" or "Olga (u5)" does. */
+  private static final Pattern NUMBER = Pattern.compile("(?i)\\bu\\P{L}?\\p{N}|\\p{N}\\p{Pe}");
+
+  private record Bearer(UserId user, String name, String skeleton, boolean staff) {}
+
+  private final Replica replica;
+  private final Map<UserId, Bearer> bearers = new HashMap<>();
+  private final Map<String, List<Bearer>> bySkeleton = new HashMap<>();
+  private final Set<UserId> numbered = new HashSet<>();
+  private Consumer<UserId> watcher = user -> {};
+  private boolean loaded;
+
+  /** The caller must pass on what the replica tells its listeners. */
+  public Names(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** The watcher hears of each user who gains or loses the number. */
+  public void watch(Consumer<UserId> watcher) {
+    this.watcher = watcher;
+  }
+
+  /** Null if the node holds no badge of theirs. */
+  public @Nullable Person of(UserId user) {
+    if (!loaded) {
+      for (UserId each : replica.history().users()) index(each);
+      for (List<Bearer> namesakes : bySkeleton.values()) renumber(namesakes);
+      loaded = true;
+    }
+    Bearer bearer = bearers.get(user);
+    if (bearer == null) return null;
+    if (bearer.name().isEmpty()) return new Person(user.toString(), bearer.staff());
+    String number = numbered.contains(user) ? " (" + user + ")" : "";
+    return new Person(bearer.name() + number, bearer.staff());
+  }
+
+  @Override
+  public void placed(Placed placed) {
+    if (placed.kind() == Kind.ENROLMENT) update(placed.subject());
+  }
+
+  @Override
+  public void changed(Change change) {
+    if (change.placed().room().equals(EventId.VENUE)) update(change.placed().subject());
+  }
+
+  private void update(@Nullable UserId user) {
+    if (!loaded || user == null) return;
+    Bearer before = bearers.get(user);
+    if (before != null) {
+      bySkeleton.computeIfPresent(
+          before.skeleton(), (key, all) -> all.remove(before) && all.isEmpty() ? null : all);
+    }
+    index(user);
+    for (Bearer each : new @Nullable Bearer[] {before, bearers.get(user)}) {
+      if (each != null) renumber(bySkeleton.getOrDefault(each.skeleton(), List.of()));
+    }
+  }
+
+  private void index(UserId user) {
+    History history = replica.history();
+    String name = history.displayName(user);
+    if (name == null) return;
+    Bearer bearer =
+        new Bearer(user, Confusables.tidy(name), Confusables.skeleton(name), history.isStaff(user));
+    bearers.put(user, bearer);
+    bySkeleton.computeIfAbsent(bearer.skeleton(), key -> new ArrayList<>(1)).add(bearer);
+  }
+
+  private void renumber(List<Bearer> namesakes) {
+    long staff = namesakes.stream().filter(Bearer::staff).count();
+    for (Bearer each : namesakes) {
+      boolean ambiguous = each.staff() ? staff > 1 : namesakes.size() > 1 || isSuspect(each);
+      boolean changed = ambiguous ? numbered.add(each.user()) : numbered.remove(each.user());
+      if (changed && loaded) watcher.accept(each.user());
+    }
+  }
+
+  private static boolean isSuspect(Bearer bearer) {
+    return Confusables.mixesScripts(bearer.name())
+        || NUMBER.matcher(bearer.name()).find()
+        || bearer.skeleton().endsWith("staff");
+  }
+}
