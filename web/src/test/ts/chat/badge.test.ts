@@ -8,7 +8,7 @@ const CODE: string = vectors.printedBadge;
 const base64 = (hex: string) => Buffer.from(hex, "hex").toString("base64url");
 
 test("the browser signs the enrolment of the protocol's vectors, byte for byte", () => {
-  const { bytes, fields } = vectors.events[0];
+  const { bytes, fields } = vectors.events[1];
   assert.equal(Badge.parse(CODE).enrol(base64(fields.deviceKey)), base64(bytes));
 });
 

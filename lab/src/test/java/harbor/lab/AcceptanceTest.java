@@ -31,6 +31,7 @@ class AcceptanceTest {
           "custody",
           "faults",
           "hostile",
+          "wrong-clocks",
           "newcomers",
           "gateways",
           "crowd",

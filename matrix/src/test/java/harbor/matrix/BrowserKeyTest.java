@@ -6,9 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Secrets;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
-import harbor.room.event.Event;
 import harbor.room.identity.SigningKey;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -143,8 +141,7 @@ class BrowserKeyTest {
   }
 
   private static String signature(JsonNode draft, Device signer) {
-    byte[] bytes = Event.decode(Secrets.bytes(draft.path("draft").asText())).bytes();
-    byte[] content = Arrays.copyOf(bytes, bytes.length - 64);
+    byte[] content = Secrets.bytes(draft.path("signed_content").asText());
     return Secrets.text(signer.key().sign(signer.venue().statement("event", content)));
   }
 }

@@ -120,6 +120,23 @@ class TimelineTest {
   }
 
   @Test
+  void aWrongClockIsShownOnItsOwnMessagesOnly() {
+    long now = ana.event(room, ana.say(room, "before")).path("origin_server_ts").asLong();
+    long nextYear = now + 365 * 86_400_000L;
+    ben.setClock(nextYear);
+    benJoins();
+    ben.says(room, "odd");
+    ben.tells(phone);
+
+    String after = ana.say(room, "after");
+
+    assertThat(Client.bodies(ana.history(room, "f", 100)))
+        .containsExactly("before", "odd", "after");
+    assertThat(ana.event(room, after).path("origin_server_ts").asLong())
+        .isBetween(now, now + 3_600_000);
+  }
+
+  @Test
   void aLateMessageIsInItsPlaceInBothDirectionsAtAnyPageSize() {
     ben.setClock(0);
     benJoins();

@@ -5,10 +5,12 @@ import harbor.room.Admission;
 import harbor.room.Change;
 import harbor.room.History;
 import harbor.room.Room;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Venue;
 import harbor.sync.lane.Arrival;
 import java.util.LinkedHashSet;
@@ -18,15 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** The store and the history over it, written in groups that take effect whole or not at all. */
 final class Archive implements History.Observer {
   final Store store;
+  final OrderClock orderClock;
   private final Venue venue;
+  private final DeviceId self;
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
   private History history;
   private Group group = new Group();
 
-  Archive(Venue venue, Store store, Notary notary) {
+  Archive(Device device, Store store, Notary notary, Clock clock) {
     this.store = store;
-    this.venue = venue;
+    this.orderClock = new OrderClock(store, clock);
+    this.venue = device.venue();
+    this.self = device.id();
     this.notary = notary;
     this.history = new History(venue, store.events(), notary, this);
   }
@@ -54,15 +60,25 @@ final class Archive implements History.Observer {
   }
 
   Group commit() {
+    for (Placed placed : group.placed) if (movesOrderClock(placed)) orderClock.follow(placed);
     store.commit();
     Group committed = group;
     group = new Group();
     return committed;
   }
 
+  /** Other rooms are only carried, and are not judged just for this. */
+  private boolean movesOrderClock(Placed placed) {
+    EventId room = placed.room();
+    return placed.time() > orderClock.nowMillis(room)
+        && (opened.contains(room) || store.events().latestOf(room, self) != null)
+        && history.verdict(placed).isAccepted();
+  }
+
   /** Forgets the group. The history is derived, so it is simply made anew. */
   void abandon() {
     store.rollback();
+    orderClock.reload();
     group = new Group();
     history = new History(venue, store.events(), notary, this);
     for (EventId id : opened) history.room(id);

@@ -2,6 +2,8 @@ package harbor.node;
 
 import harbor.room.Refused;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Composes an event for a device whose key is in a browser, and stores nothing. The event's
@@ -11,7 +13,12 @@ import harbor.room.event.RoomEvent;
  *     the browser's last one, even if this node has not got that yet
  */
 record Drafting(
-    Request request, long notBefore, Answer answer, Archive archive, Readiness readiness)
+    Request request,
+    long notBefore,
+    CompletableFuture<Placed> draft,
+    Archive archive,
+    Readiness readiness,
+    Clock clock)
     implements Write {
   @Override
   public Runnable apply(Group group) throws Refused {
@@ -19,10 +26,19 @@ record Drafting(
     readiness.born(request.author().id());
     readiness.check(request);
     try {
-      long time = Math.max(notBefore, readiness.wallMillis());
-      RoomEvent draft =
-          archive.history().compose(request.author(), request.room(), request.action(), time);
-      return () -> answer.confirmed(draft);
+      long time = Math.max(notBefore, archive.orderClock.nowMillis(request.room()));
+      RoomEvent event =
+          archive
+              .history()
+              .compose(
+                  request.author(),
+                  request.room(),
+                  request.action(),
+                  clock.wallMillis(),
+                  time,
+                  null);
+      Placed placed = archive.history().placeOf(event);
+      return () -> draft.complete(placed);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }
@@ -30,6 +46,6 @@ record Drafting(
 
   @Override
   public void refuse(Refused refusal) {
-    answer.refused(refusal);
+    draft.completeExceptionally(refusal);
   }
 }

@@ -36,8 +36,6 @@ final class Readiness {
   /** A doubt may last for one turn of the loop, and the status must not belie a refusal for it. */
   private static final long REFUSAL_SHOWN_MILLIS = 2_000;
 
-  private static final long LEAP_MILLIS = 1_000;
-
   private record Chain(DeviceId device, EventId room) {}
 
   private final Sync sync;
@@ -175,23 +173,14 @@ final class Readiness {
         || isUnsure();
   }
 
-  /** The time to declare: even a fork must come after what the device said before. */
-  long wallMillis() {
-    return strays.isEmpty() ? clock.wallMillis() : Math.max(clock.wallMillis(), clockFloor);
+  /** Even a fork must come after the device's own events that have come back and still wait. */
+  long timeMin() {
+    return strays.isEmpty() ? 0 : clockFloor;
   }
 
-  /**
-   * Where a fast clock has run a room's time ahead, each event declares one tick more than the
-   * last. The first after a start would then tie with one that was lost with the disk and has not
-   * come back yet, and might be ordered before it. So it leaps a little further.
-   *
-   * @return the time to declare instead, if the event is such a first one
-   */
-  OptionalLong leapFor(EventId room, RoomEvent event) {
-    boolean first = signedIn.add(new Chain(event.device(), room));
-    return first && event.clock() > wallMillis()
-        ? OptionalLong.of(event.clock() + LEAP_MILLIS)
-        : OptionalLong.empty();
+  /** For when the event is committed: one that was refused proves nothing about its chain. */
+  void signed(DeviceId device, EventId room) {
+    signedIn.add(new Chain(device, room));
   }
 
   void check(Request request) throws Refused {

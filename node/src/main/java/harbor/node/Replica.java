@@ -25,6 +25,7 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ public final class Replica {
   public Replica(Device device, Store store, Notary notary, Clock clock, Random random) {
     this.device = device;
     this.clock = clock;
-    archive = new Archive(device.venue(), store, notary);
+    archive = new Archive(device, store, notary, clock);
     Holdings holdings = new StoredHoldings(store.events(), archive::history);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
@@ -128,13 +129,16 @@ public final class Replica {
 
   /** Requests are answered in the order given. Just after a start they wait, 10 s at most. */
   public void submit(Request request, Answer answer) {
-    requests.add(new Submission(request, answer, archive, readiness));
+    requests.add(new Submission(request, answer, archive, readiness, clock));
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
-  public void draft(Request request, long notBefore, Answer answer) {
-    if (canStore()) requests.add(new Drafting(request, notBefore, answer, archive, readiness));
-    else answer.refused(new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
+  public void draft(Request request, long notBefore, CompletableFuture<Placed> draft) {
+    if (canStore())
+      requests.add(new Drafting(request, notBefore, draft, archive, readiness, clock));
+    else
+      draft.completeExceptionally(
+          new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
   }
 
   public void upload(Upload upload) {

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Refused;
@@ -8,11 +10,10 @@ import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.sync.lane.Arrival;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A client's {@link Request}, on its way to becoming an event. */
-record Submission(Request request, Answer answer, Archive archive, Readiness readiness)
+record Submission(Request request, Answer answer, Archive archive, Readiness readiness, Clock clock)
     implements Write {
   @Override
   public Runnable apply(Group group) throws Refused {
@@ -38,11 +39,12 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
 
   private RoomEvent sign(Group group) throws Refused {
     readiness.check(request);
-    RoomEvent event = compose(readiness.wallMillis());
-    OptionalLong leap = readiness.leapFor(request.room(), event);
-    if (leap.isPresent()) event = compose(leap.getAsLong());
+    RoomEvent event = compose();
     archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
     archive.add(new Arrival(event, null, false, true, 0));
+    // The room may not be open, and its last event may have been in the store before this run.
+    archive.orderClock.follow(requireNonNull(archive.history().placed(event.id())));
+    group.answers.add(() -> readiness.signed(event.device(), request.room()));
     OwnEvent own = new OwnEvent(event.id(), request.transaction(), Delivery.ONLY_ON_THIS_DEVICE);
     archive.store.putOwn(own);
     if (event.kind() != Kind.CREATE) archive.store.putNote(lastSignedKey(), event.id().toString());
@@ -50,14 +52,28 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     return event;
   }
 
-  private RoomEvent compose(long nowMillis) throws Refused {
+  private RoomEvent compose() throws Refused {
+    EventId lastSigned = lastSigned();
     try {
       return archive
           .history()
-          .compose(request.author(), request.room(), request.action(), nowMillis, lastSigned());
+          .compose(
+              request.author(),
+              request.room(),
+              request.action(),
+              clock.wallMillis(),
+              timeMin(lastSigned),
+              lastSigned);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }
+  }
+
+  private long timeMin(@Nullable EventId lastSigned) {
+    long time = Math.max(archive.orderClock.nowMillis(request.room()), readiness.timeMin());
+    Placed lastOwn = archive.store.events().latestOf(request.room(), request.author().id());
+    if (lastOwn == null || lastOwn.id().equals(lastSigned)) return time;
+    return Math.max(time, archive.orderClock.estimateAfterLoss(lastOwn, archive.history()));
   }
 
   private @Nullable EventId lastSigned() {

@@ -13,6 +13,7 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Graph;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.RoomState;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * it signs the event, and asks for the verdict that every other node would reach.
  */
 final class Composer {
+  private static final long BURST_MILLIS = 1_000;
+
   private final EventStore store;
   private final Graph graph;
   private final Rooms rooms;
@@ -47,14 +50,19 @@ final class Composer {
   }
 
   RoomEvent compose(
-      Device author, EventId room, Action action, long nowMillis, @Nullable EventId lastSigned)
+      Device author,
+      EventId room,
+      Action action,
+      long nowMillis,
+      long timeMin,
+      @Nullable EventId lastSigned)
       throws Refused {
     long wallClock = Math.max(0, Math.min(nowMillis, Event.CLOCK_MAX));
     try {
       if (action instanceof Action.Create create && room.equals(EventId.VENUE)) {
         return found(author, new Body.Create(create.rule(), create.levels()), wallClock);
       }
-      RoomEvent event = author.sign(draft(author, room, action, wallClock, lastSigned));
+      RoomEvent event = author.sign(draft(author, room, action, wallClock, timeMin, lastSigned));
       Verdict verdict = rooms.verdict(requireNonNull(graph.place(event)));
       if (!verdict.isAccepted()) throw new Refused(verdict);
       return event;
@@ -74,7 +82,12 @@ final class Composer {
   }
 
   private Draft draft(
-      Device author, EventId room, Action action, long wallClock, @Nullable EventId lastSigned)
+      Device author,
+      EventId room,
+      Action action,
+      long wallClock,
+      long timeMin,
+      @Nullable EventId lastSigned)
       throws Refused {
     RoomState state = stateOf(room);
     EventId target = Bodies.targetOf(action);
@@ -86,10 +99,12 @@ final class Composer {
     List<Placed> tail = rooms.tailOf(room);
 
     Set<EventId> after = new TreeSet<>();
-    long clock = tail.isEmpty() ? wallClock : Math.max(wallClock, tail.get(0).time() + 1);
-    if (clock > Event.CLOCK_MAX) {
-      clock = wallClock;
-      after.add(tail.get(0).id());
+    long time = timeMin;
+    if (!tail.isEmpty()) {
+      Placed last = tail.get(0);
+      time = Math.max(time, last.time() + 1);
+      if (last.time() >= OrderKey.reachFrom(previous == null ? 0 : previous.time()))
+        after.add(last.id());
     }
     if (state != null && body.kind().governs()) {
       for (EventId head : state.powerHeads())
@@ -100,15 +115,24 @@ final class Composer {
       for (EventId end : branches.looseEndsBeside(previous))
         if (after.size() < Citations.AFTER_MAX) after.add(end);
     }
-    return new Draft(
-        room,
-        previous == null ? 0 : previous.roomEvent().sequence() + 1,
-        previous == null ? null : previous.id(),
-        clock,
-        target,
-        citations(state, author.user(), previous, new ArrayList<>(after)),
-        parents(tail, previous),
-        body);
+    Draft draft =
+        new Draft(
+            room,
+            previous == null ? 0 : previous.roomEvent().sequence() + 1,
+            previous == null ? null : previous.id(),
+            clockAfter(previous, wallClock),
+            target,
+            citations(state, author.user(), previous, new ArrayList<>(after)),
+            parents(tail, previous),
+            body);
+    long earliest = graph.earliestTime(draft);
+    return draft.advancedBy(Math.max(0, Math.min(time, OrderKey.reachFrom(earliest)) - earliest));
+  }
+
+  /** Sync finds a device's latest events by their clocks, so those of one burst must differ. */
+  private static long clockAfter(@Nullable Placed previous, long wallClock) {
+    long next = previous == null ? 0 : Math.min(previous.event().clock() + 1, Event.CLOCK_MAX);
+    return wallClock < next && next <= wallClock + BURST_MILLIS ? next : wallClock;
   }
 
   /**

@@ -147,20 +147,32 @@ public final class History {
   /** Signs the event for an action, if it would be accepted. It is not added. */
   public RoomEvent compose(Device author, EventId room, Action action, long nowMillis)
       throws Refused {
-    return compose(author, room, action, nowMillis, null);
+    return compose(author, room, action, nowMillis, 0, null);
   }
 
   /**
+   * @param nowMillis the wall clock, which is the time shown
+   * @param timeMin the earliest place in the order that the event should take
    * @param lastSigned what the author last signed in the room, as far as this node remembers: of a
    *     forked chain, the branch with that event is the one continued
    */
   public RoomEvent compose(
-      Device author, EventId room, Action action, long nowMillis, @Nullable EventId lastSigned)
+      Device author,
+      EventId room,
+      Action action,
+      long nowMillis,
+      long timeMin,
+      @Nullable EventId lastSigned)
       throws Refused {
     if (limiter.overdrawn().contains(author.user())) throw allowanceSpent();
-    RoomEvent event = composer.compose(author, room, action, nowMillis, lastSigned);
+    RoomEvent event = composer.compose(author, room, action, nowMillis, timeMin, lastSigned);
     requireAllowanceFor(event);
     return event;
+  }
+
+  /** Where an event that was just composed will be placed. */
+  public Placed placeOf(RoomEvent composed) {
+    return requireNonNull(graph.place(composed));
   }
 
   /** An honest device signs or enrols nothing that takes its badge beyond the honest share. */

@@ -12,7 +12,7 @@ import {
 
 const CODE = /harbor:badge\/(\d+)\/([\w-]*)/;
 const CHALLENGE_BYTES = 32;
-const ENROLMENT_HEADER = 0x20;
+const ENROLMENT_HEADER = 0x40;
 
 /** Says, to the person who holds the badge, what is wrong with it. */
 export class BadBadge extends Error {}

@@ -4,7 +4,7 @@ import { Deliveries } from "../model/Deliveries";
 import type { Delivery } from "../model/events";
 import type { Request } from "../model/requests";
 import type { Signed, SignedLog } from "./SignedLog";
-import { type DeviceKey, fromBase64, SIGNATURE_BYTES, signAs, toBase64 } from "./signing";
+import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
 
 const FROM_OUTBOX = /^\/rooms\/([^/]+)\/(?:send|redact)\/[^/]+\/([^/]+)$/;
 /** A host takes 64 KiB in one request. */
@@ -15,6 +15,8 @@ const RECENT_MAX = 30;
 interface Draft {
   draft_id: string;
   draft: string;
+  /** What the signature covers: the draft, with a hash in place of its text. */
+  signed_content: string;
   room_id: string;
   time: string;
 }
@@ -105,9 +107,8 @@ export class Signer {
     throw new Refusal(403, "M_FORBIDDEN", "The room did not accept it.", undefined, verdict);
   }
 
-  private sign({ draft_id, draft, room_id, time }: Draft, name = draft_id): Signed {
-    const content = fromBase64(draft).slice(0, -SIGNATURE_BYTES);
-    const signature = toBase64(signAs(this.device, "event", content));
+  private sign({ draft_id, draft, signed_content, room_id, time }: Draft, name = draft_id): Signed {
+    const signature = toBase64(signAs(this.device, "event", fromBase64(signed_content)));
     return { name, room: room_id, time: Number(time), upload: { draft, signature } };
   }
 

@@ -46,6 +46,7 @@ final class Pen {
         previous == null ? 0 : previous.roomEvent().sequence() + 1,
         previous == null ? null : previous.id(),
         honest == null ? clock : honest.clock(),
+        honest == null ? 0 : honest.advance(),
         null,
         honest == null ? Citations.INHERITED : honest.citations(),
         List.of(),

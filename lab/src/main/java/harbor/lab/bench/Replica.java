@@ -37,7 +37,7 @@ final class Replica implements AutoCloseable {
     }
     store.commit();
     double micros = (System.nanoTime() - startNanos) / 1e3 / events.size();
-    for (byte[] bytes : events) requireAccepted(EventId.hashOf(bytes));
+    for (byte[] bytes : events) requireAccepted(Event.decode(bytes).id());
     return micros;
   }
 

@@ -29,6 +29,8 @@ public final class Checker {
         new LatencyCheck(run, findings, latency).check();
       } else if (expectation instanceof Expectation.Airtime airtime) {
         new AirCheck(run, findings).check(airtime);
+      } else if (expectation instanceof Expectation.Clocks clocks) {
+        new ClockCheck(run, findings, clocks).check();
       } else if (expectation instanceof Expectation.Idle idle) {
         new AirCheck(run, findings).check(idle);
       } else {

@@ -28,6 +28,8 @@ public enum Promise {
   LEFT_TRUTHFUL("'left' is truthful"),
   LEFT_IN_THE_END("'left' is shown in the end"),
   SURVIVES_RESTART("confirmed messages survive a restart"),
+  SHOWN_TIMES_RIGHT("shown times are right"),
+  ORDER_FOLLOWS_TIME("the order follows time"),
   LATENCY("latency"),
   LINKS_SHAPED("the links were shaped"),
   AIRTIME("airtime"),

@@ -43,15 +43,23 @@ public final class Client {
     return http.token;
   }
 
-  /** Returns the size of the signed event. */
-  public int send(EventId room, String transaction, String text, @Nullable EventId replyTo)
+  /**
+   * @param bytes the size of the signed event
+   * @param shownMillis the Unix time that clients show for it
+   */
+  public record Sent(int bytes, long shownMillis) {}
+
+  public Sent send(EventId room, String transaction, String text, @Nullable EventId replyTo)
       throws IOException, InterruptedException {
     Map<String, Object> content = new HashMap<>(Map.of("msgtype", "m.text", "body", text));
     if (replyTo != null) {
       content.put("m.relates_to", Map.of("m.in_reply_to", Map.of("event_id", Ids.event(replyTo))));
     }
     String path = pathOf(room) + "/send/m.room.message/" + transaction;
-    return http.send("PUT", path, content).path("chat.harbor.bytes").asInt();
+    JsonNode answer = http.send("PUT", path, content);
+    return new Sent(
+        answer.path("chat.harbor.bytes").asInt(),
+        answer.path("chat.harbor.origin_server_ts").asLong());
   }
 
   /** The verb is join or leave. */

@@ -49,12 +49,12 @@ final class ChatQueue implements Outcome {
   }
 
   @Override
-  public void confirmed(int eventBytes) {
+  public void confirmed(int eventBytes, double stamp) {
     Step.Chat step = steps.element();
     String replyTo = answered == null ? null : answered.id;
     finish(
         step.deed() instanceof Deed.Send send
-            ? new Line.Sent(stage.now(), step.node(), send.id(), eventBytes, replyTo)
+            ? new Line.Sent(stage.now(), step.node(), send.id(), eventBytes, stamp, replyTo)
             : new Line.Done(stage.now(), step.node(), step.index()));
   }
 

@@ -98,8 +98,9 @@ final class ProcessMachine implements Machine {
     life.use(
         client -> {
           try {
-            int eventBytes = perform(step, replyTo, client);
-            life.tell(() -> outcome.confirmed(eventBytes));
+            Client.Sent sent = perform(step, replyTo, client);
+            double stamp = fleet.setup().secondsAt(sent.shownMillis());
+            life.tell(() -> outcome.confirmed(sent.bytes(), stamp));
           } catch (ApiError e) {
             if (e.isCatchingUp()) life.tell(outcome::stillCatchingUp);
             else life.tell(() -> outcome.refused(String.valueOf(e.getMessage())));
@@ -131,8 +132,8 @@ final class ProcessMachine implements Machine {
     life().goOnAir();
   }
 
-  /** Returns the size of a message's event. Nobody asks for the size of any other. */
-  private int perform(Step.Chat step, @Nullable EventId replyTo, Client client)
+  /** Nobody asks for the size or the time of any event but a message. */
+  private Client.Sent perform(Step.Chat step, @Nullable EventId replyTo, Client client)
       throws IOException, InterruptedException {
     EventId room = fleet.setup().room(step.room());
     Cast cast = fleet.setup().cast();
@@ -148,7 +149,7 @@ final class ProcessMachine implements Machine {
     else if (deed instanceof Deed.SetPower d)
       client.setPower(room, cast.user(d.target()), d.level());
     else client.set(room, "topic", ((Deed.SetTopic) deed).text());
-    return 0;
+    return new Client.Sent(0, 0);
   }
 
   /** One task for each call, since any of them may be the one that destroys the node. */

@@ -27,9 +27,15 @@ public sealed interface Line {
    * The node confirmed a message.
    *
    * @param bytes the signed event as it travels
+   * @param stamp the time that clients show for it, on the scenario's clock
    */
-  record Sent(double t, String node, String id, int bytes, @Nullable String replyTo)
-      implements Line {}
+  record Sent(double t, String node, String id, int bytes, double stamp, @Nullable String replyTo)
+      implements Line {
+    /** Shown with its true time. */
+    public Sent(double t, String node, String id, int bytes, @Nullable String replyTo) {
+      this(t, node, id, bytes, t, replyTo);
+    }
+  }
 
   /** The node confirmed a chat step that is not a message. */
   record Done(double t, String node, int step) implements Line {}

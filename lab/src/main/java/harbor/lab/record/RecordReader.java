@@ -50,7 +50,13 @@ public final class RecordReader {
     return switch (line.text("is")) {
       case "run" -> new Line.Run(t, line.choice("mode", Line.Mode.values()));
       case "sent" ->
-          new Line.Sent(t, node(line), id(line), line.count("bytes"), line.textOrNull("reply_to"));
+          new Line.Sent(
+              t,
+              node(line),
+              id(line),
+              line.count("bytes"),
+              line.number("stamp"),
+              line.textOrNull("reply_to"));
       case "done" -> new Line.Done(t, node(line), line.count("step"));
       case "refused" -> new Line.Refused(t, node(line), line.count("step"), line.text("why"));
       case "attacked" ->

@@ -61,6 +61,7 @@ public final class RecordWriter implements Consumer<Line>, Closeable {
     } else if (line instanceof Line.Sent sent) {
       aboutMessage("sent", sent.node(), sent.id());
       json.writeNumberField("bytes", sent.bytes());
+      json.writeNumberField("stamp", sent.stamp());
       if (sent.replyTo() != null) json.writeStringField("reply_to", sent.replyTo());
     } else if (line instanceof Line.Attacked attacked) {
       aboutMessage("attacked", attacked.node(), attacked.id());

@@ -13,6 +13,8 @@ public sealed interface Expectation {
   record Idle(double from, double to, String cell, double maxBytesPerSecond)
       implements Expectation {}
 
+  record Clocks(double from, double to, double slackSeconds) implements Expectation {}
+
   record CaughtUp(double since, double withinSeconds, boolean onlyConnected)
       implements Expectation {}
 }

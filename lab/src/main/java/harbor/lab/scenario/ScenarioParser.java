@@ -112,6 +112,7 @@ final class ScenarioParser {
               fields.has("copies") ? fields.count("copies") : 0);
       case "idle" ->
           new Expectation.Idle(from, to, cells.named(fields), fields.atLeast("max_bytes_per_s", 0));
+      case "clocks" -> new Expectation.Clocks(from, to, fields.atLeast("slack_s", 0));
       case "caught_up" ->
           new Expectation.CaughtUp(
               fields.number("since"), fields.atLeast("within_s", 0), fields.flag("only_connected"));

@@ -106,6 +106,11 @@ public final class Setup {
     return zeroMillis;
   }
 
+  /** What the scenario's clock reads at a Unix time. */
+  public double secondsAt(long unixMillis) {
+    return (unixMillis - zeroMillis) / 1000.0;
+  }
+
   private void found(RoomSpec room, double at) {
     PowerLevels levels = PowerLevels.USUAL;
     for (String moderator : room.moderators()) {
@@ -132,7 +137,14 @@ public final class Setup {
     if (step.deed() instanceof Deed.Send send) {
       messages.put(send.id(), event.id());
       String answered = replyTo == null ? null : send.replyTo();
-      sent.add(new Line.Sent(step.at(), step.node(), send.id(), event.bytes().length, answered));
+      sent.add(
+          new Line.Sent(
+              step.at(),
+              step.node(),
+              send.id(),
+              event.bytes().length,
+              secondsAt(event.clock()),
+              answered));
     }
   }
 

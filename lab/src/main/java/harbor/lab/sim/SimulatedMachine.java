@@ -175,7 +175,7 @@ final class SimulatedMachine implements Machine {
     now.client.watch(room);
     Action action = world.setup.cast().action(step.deed(), replyTo, () -> levelsOf(room));
     Request request = new Request(now.replica.device(), room, action, "step-" + step.index());
-    now.replica.submit(request, new Relayed(outcome, now.outbox, audit));
+    now.replica.submit(request, new Relayed(outcome, now.outbox, audit, world.setup));
   }
 
   @Override
@@ -197,11 +197,12 @@ final class SimulatedMachine implements Machine {
     return Objects.requireNonNull(running, "the node is off");
   }
 
-  private record Relayed(Outcome outcome, Outbox outbox, Audit audit) implements Answer {
+  private record Relayed(Outcome outcome, Outbox outbox, Audit audit, Setup setup)
+      implements Answer {
     @Override
     public void confirmed(RoomEvent event) {
       outbox.execute(() -> audit.tellsOf(event.id()));
-      outbox.execute(() -> outcome.confirmed(event.bytes().length));
+      outbox.execute(() -> outcome.confirmed(event.bytes().length, setup.secondsAt(event.clock())));
     }
 
     @Override

@@ -50,6 +50,21 @@ final class Doctor {
       case LEFT_TRUTHFUL -> story.add(new Line.Left(39, "late", "sorry"));
       case LEFT_IN_THE_END -> story.drop(Line.Left.class, left -> left.id().equals("sorry"));
       case SURVIVES_RESTART -> story.onPage(30, "ana", page -> page.messages.remove("thanks"));
+      case SHOWN_TIMES_RIGHT ->
+          story
+              .expectingClocks(0)
+              .change(
+                  Line.Sent.class,
+                  it ->
+                      new Line.Sent(
+                          it.t(), it.node(), it.id(), it.bytes(), it.t() + 6, it.replyTo()));
+      case ORDER_FOLLOWS_TIME ->
+          story
+              .expectingClocks(2)
+              .inTalk(
+                  page -> {
+                    if (page.t == 100) Collections.swap(page.messages, 2, 3);
+                  });
       case LATENCY -> story.showAt(9.01, "cy", "thanks");
       case LINKS_SHAPED -> story.showAt(5.2, "home", "answer");
       case AIRTIME -> story.add(Story.air(30, "hall", 2000));

@@ -209,6 +209,11 @@ public final class Story {
         Map.of("at", at, "do", "walk", "node", node, "to", List.of(toMetres, 0), "for_s", seconds));
   }
 
+  Story expectingClocks(int slackSeconds) {
+    scenario.withArray("expect").addObject().put("check", "clocks").put("slack_s", slackSeconds);
+    return this;
+  }
+
   Story fault(double at, String kind, String node) {
     return step(Map.of("at", at, "do", kind, "nodes", List.of(node)));
   }

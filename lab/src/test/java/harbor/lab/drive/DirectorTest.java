@@ -43,7 +43,7 @@ class DirectorTest {
     assertThat(lines)
         .containsExactly(
             new Line.Run(0, Line.Mode.SIMULATED),
-            new Line.Sent(4, "ben", "m1", 150, null),
+            new Line.Sent(4, "ben", "m1", 150, 3.5, null),
             new Line.Done(4, "ben", 1));
   }
 
@@ -218,7 +218,7 @@ class DirectorTest {
     public void act(Step.Chat step, @Nullable EventId replyTo, Outcome outcome) {
       calls.add("step " + step.index() + " answers " + replyTo);
       if (agenda.nowSeconds() < catchingUpUntil) outcome.stillCatchingUp();
-      else outcome.confirmed(150);
+      else outcome.confirmed(150, 3.5);
     }
 
     @Override

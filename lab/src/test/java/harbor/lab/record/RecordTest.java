@@ -22,7 +22,7 @@ class RecordTest {
     List<Line> lines =
         List.of(
             new Line.Run(-1, Line.Mode.SIMULATED),
-            new Line.Sent(1.5, "p1", "m2", 150, "m1"),
+            new Line.Sent(1.5, "p1", "m2", 150, -88.5, "m1"),
             new Line.Done(2, "p1", 3),
             new Line.Refused(3, "p1", 4, "the disk is full"),
             new Line.Attacked(4, "x1", "x", 30, 4_000),

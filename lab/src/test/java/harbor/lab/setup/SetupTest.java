@@ -49,7 +49,8 @@ class SetupTest {
     assertThat(setup.sent()).extracting(Line.Sent::id).containsExactly("m1", "m2");
     Line.Sent line = setup.sent().get(1);
     Placed reply = requireNonNull(historyOfACopy(setup).placed(setup.eventOf(line)));
-    assertThat(line).isEqualTo(new Line.Sent(-10, "ben", "m2", reply.event().bytes().length, "m1"));
+    assertThat(line)
+        .isEqualTo(new Line.Sent(-10, "ben", "m2", reply.event().bytes().length, -100, "m1"));
     assertThat(reply.target()).isEqualTo(setup.eventOf(setup.sent().get(0)));
     assertThat(reply.event().clock()).isEqualTo(ZERO_MILLIS - 100_000);
   }

@@ -80,6 +80,7 @@ record Exchange(Call call, Session session, ReadQueue reads, Submitter submitter
   static ObjectNode receipt(RoomEvent event) {
     return Json.object()
         .put("event_id", Ids.event(event.id()))
-        .put("chat.harbor.bytes", event.bytes().length);
+        .put("chat.harbor.bytes", event.bytes().length)
+        .put("chat.harbor.origin_server_ts", event.clock());
   }
 }

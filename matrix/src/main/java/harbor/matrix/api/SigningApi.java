@@ -12,7 +12,6 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
-import harbor.node.Answer;
 import harbor.node.Node;
 import harbor.node.Request;
 import harbor.node.Upload;
@@ -20,6 +19,7 @@ import harbor.room.Refused;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -192,24 +192,25 @@ final class SigningApi {
     }
 
     private CompletableFuture<RoomEvent> askToSign(Request request) {
-      CompletableFuture<RoomEvent> drafted = new CompletableFuture<>();
-      node.tell(replica -> replica.draft(request, notBefore, Answer.completing(drafted)));
+      CompletableFuture<Placed> drafted = new CompletableFuture<>();
+      node.tell(replica -> replica.draft(request, notBefore, drafted));
       return drafted.thenCompose(
-          event -> {
+          placed -> {
             String id = Secrets.drawText();
-            Draft draft = new Draft(this, event, new CompletableFuture<>());
+            Draft draft = new Draft(this, placed.roomEvent(), new CompletableFuture<>());
             if (request.transaction() == null) keep(session.user(), id, draft);
-            respond(null, signatureNeeded(id, request.room(), event));
+            respond(null, signatureNeeded(id, request.room(), placed));
             return draft.stored();
           });
     }
   }
 
-  private static MatrixError signatureNeeded(String id, EventId room, RoomEvent draft) {
+  private static MatrixError signatureNeeded(String id, EventId room, Placed draft) {
     return new MatrixError(428, "CHAT.HARBOR_SIGNATURE_NEEDED", "Sign this draft.")
         .with("draft_id", id)
-        .with("draft", Secrets.text(draft.bytes()))
+        .with("draft", Secrets.text(draft.event().bytes()))
+        .with("signed_content", Secrets.text(draft.event().signedContent()))
         .with("room_id", Ids.room(room))
-        .with("time", Long.toString(draft.clock()));
+        .with("time", Long.toString(draft.time()));
   }
 }

@@ -56,7 +56,7 @@ final class SyntheticEventJson {
             .put("event_id", id)
             .put("room_id", Ids.room(about.room()))
             .put("sender", Ids.SYSTEM_USER)
-            .put("origin_server_ts", about.time());
+            .put("origin_server_ts", about.event().clock());
     event.putObject("content");
     return event;
   }

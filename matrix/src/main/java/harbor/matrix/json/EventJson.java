@@ -92,7 +92,7 @@ public final class EventJson {
             .put("event_id", Ids.event(placed.id()))
             .put("room_id", Ids.room(placed.room()))
             .put("sender", Ids.user(placed.roomEvent().sender()))
-            .put("origin_server_ts", placed.time());
+            .put("origin_server_ts", placed.event().clock());
     if (slot != null) event.put("state_key", slot.key());
     if (placed.kind() == Kind.REDACTION) event.put("redacts", ContentJson.target(placed));
     event.putObject("unsigned").put("chat.harbor.order", PageTokens.orderKey(placed.key()));

@@ -1,10 +1,6 @@
 package harbor.node.store;
 
-import harbor.room.event.Event;
-import harbor.room.identity.UserId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -17,33 +13,10 @@ final class Migrations {
    * The oldest schema that can be migrated. It rises only when the format of events changes: they
    * are signed, so no step can convert them.
    */
-  static final int OLDEST = 1;
+  static final int OLDEST = 3;
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
-  static final List<Consumer<Database>> STEPS = List.of(Migrations::addWeights);
+  static final List<Consumer<Database>> STEPS = List.of();
 
   private Migrations() {}
-
-  /** Some stores of schema 1 have this table already. */
-  private static void addWeights(Database database) {
-    database.update("DROP TABLE IF EXISTS weights");
-    database.update(
-        """
-        CREATE TABLE weights (
-          author INTEGER PRIMARY KEY, weight BIGINT NOT NULL, balance BIGINT NOT NULL)
-        """);
-    Map<Integer, Long> weights = new HashMap<>();
-    database.scan(
-        "events",
-        "id, bytes",
-        row -> {
-          Event event = EventRows.event(row);
-          UserId author = event.author();
-          if (author != null) weights.merge(author.number(), (long) event.weight(), Long::sum);
-        });
-    weights.forEach(
-        (author, weight) ->
-            database.update(
-                "INSERT INTO weights VALUES (?, ?, ?)", author, weight, author - weight));
-  }
 }

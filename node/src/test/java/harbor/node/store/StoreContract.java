@@ -153,7 +153,7 @@ public abstract class StoreContract {
     Body banOfBen = new Body.SetMembership(Kind.BAN, BEN.user(), null, Cut.KEEPS_NOTHING);
     Placed ban = put(event(ANA, HALL, 30, null, banOfBen));
     Placed join = put(event(BEN, HALL, 10, null, new Body.Join(null)));
-    Placed otherJoin = put(event(BEN, TWIN_HALL, 11, null, new Body.Join(null)));
+    Placed otherJoin = put(event(BEN, TWIN_HALL, 13, null, new Body.Join(null)));
     Placed topic = put(event(ANA, HALL, 20, null, new Body.Setting("topic", "Boats")));
     put(message(BEN, HALL, 15, "hello"));
     Placed creation = put(Samples.creation(ANA, 1));

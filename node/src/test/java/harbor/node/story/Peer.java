@@ -3,6 +3,7 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Clock;
 import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.store.Delivery;
@@ -26,10 +27,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One device: a replica, its disk and its radio. */
-final class Peer {
+final class Peer implements Clock {
   final Device device;
   final Air.Radio radio;
   MemoryStore disk = new MemoryStore();
+
+  /** How far its wall clock is ahead. */
+  long skewMillis;
 
   private final Conference conference;
   private final List<Link> links = new ArrayList<>();
@@ -65,8 +69,7 @@ final class Peer {
     boolean hasRunBefore = starts++ > 0;
     disk = otherDisk;
     replica =
-        new Replica(
-            device, disk, Notary.PLAIN, conference, new Random(conference.random.nextLong()));
+        new Replica(device, disk, Notary.PLAIN, this, new Random(conference.random.nextLong()));
     if (hasRunBefore) replica.hasRunBefore();
     if (takesOver) replica.takesOver();
     tell(each -> links.forEach(each::attach));
@@ -153,6 +156,16 @@ final class Peer {
     if (atMillis != wakeAt) return;
     wakeAt = Timers.NEVER;
     tell(each -> {});
+  }
+
+  @Override
+  public long steadyMillis() {
+    return conference.steadyMillis();
+  }
+
+  @Override
+  public long wallMillis() {
+    return conference.wallMillis() + skewMillis;
   }
 
   @Override

@@ -5,6 +5,7 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Limits;
 import harbor.room.wire.Malformed;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link RoomEvent} says. Each record checks its own limits. */
 public sealed interface Body {
   int TEXT_BYTES_MAX = 8_000;
+  int REASON_BYTES_MAX = 500;
 
   Kind kind();
 
@@ -71,10 +73,16 @@ public sealed interface Body {
    * A ban, kick, unban or invitation of someone else. Only bans and kicks have tips in their cut.
    *
    * @param prior the subject's membership as the author saw it
+   * @param reason for people to read; empty if none is given, here as in the other bodies
    */
-  record SetMembership(Kind kind, UserId subject, @Nullable EventId prior, Cut cut)
+  record SetMembership(Kind kind, UserId subject, @Nullable EventId prior, Cut cut, String reason)
       implements Body {
+    public SetMembership(Kind kind, UserId subject, @Nullable EventId prior, Cut cut) {
+      this(kind, subject, prior, cut, "");
+    }
+
     public SetMembership {
+      Limits.text(reason, REASON_BYTES_MAX);
       boolean removes = kind == Kind.BAN || kind == Kind.KICK;
       boolean grants = kind == Kind.UNBAN || kind == Kind.INVITE;
       Malformed.unless(removes || (grants && cut.tips().isEmpty()), Flaw.BAD_SHAPE);
@@ -91,7 +99,15 @@ public sealed interface Body {
   /**
    * @param rule the join rule that it relies on; null for the room's first
    */
-  record Join(@Nullable EventId rule) implements Body {
+  record Join(@Nullable EventId rule, String reason) implements Body {
+    public Join(@Nullable EventId rule) {
+      this(rule, "");
+    }
+
+    public Join {
+      Limits.text(reason, REASON_BYTES_MAX);
+    }
+
     @Override
     public Kind kind() {
       return Kind.JOIN;
@@ -103,7 +119,15 @@ public sealed interface Body {
     }
   }
 
-  record Leave() implements Body {
+  record Leave(String reason) implements Body {
+    public Leave() {
+      this("");
+    }
+
+    public Leave {
+      Limits.text(reason, REASON_BYTES_MAX);
+    }
+
     @Override
     public Kind kind() {
       return Kind.LEAVE;
@@ -130,7 +154,11 @@ public sealed interface Body {
   }
 
   /** With a target, a reply. */
-  record Message(String text) implements Body {
+  record Message(String text, MessageOptions options) implements Body {
+    public Message(String text) {
+      this(text, MessageOptions.PLAIN);
+    }
+
     public Message {
       Limits.text(text, TEXT_BYTES_MAX);
     }
@@ -163,7 +191,15 @@ public sealed interface Body {
     }
   }
 
-  record Redaction() implements Body {
+  record Redaction(String reason) implements Body {
+    public Redaction() {
+      this("");
+    }
+
+    public Redaction {
+      Limits.text(reason, REASON_BYTES_MAX);
+    }
+
     @Override
     public Kind kind() {
       return Kind.REDACTION;
@@ -197,6 +233,29 @@ public sealed interface Body {
     @Override
     public Kind kind() {
       return Kind.HOME_RECEIPT;
+    }
+  }
+
+  /**
+   * A body that this version cannot read. It is stored and carried like any other and never shown,
+   * so that phones of two versions can share a hall.
+   *
+   * @param code the kind in its header
+   */
+  record Opaque(int code, ByteBuffer content) implements Body {
+    public Opaque {
+      Malformed.unless(Kind.OPAQUE.ordinal() <= code && code <= Kind.CODE_MAX, Flaw.OUT_OF_RANGE);
+      content = content.asReadOnlyBuffer();
+    }
+
+    @Override
+    public ByteBuffer content() {
+      return content.duplicate();
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.OPAQUE;
     }
   }
 }

@@ -5,6 +5,7 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class BodyCodec {
   private BodyCodec() {}
 
-  static Body read(Kind kind, WireReader in) {
+  static int header(Body body) {
+    return body instanceof Body.Opaque opaque ? Kind.header(opaque.code()) : body.kind().header();
+  }
+
+  static Body read(int header, WireReader in) {
+    Kind kind = Kind.ofHeader(header);
     return switch (kind) {
       case CREATE -> new Body.Create(in.choice(JoinRule.values()), PowerLevels.read(in));
       case SET_POWER -> new Body.SetPower(PowerLevels.read(in), Cut.read(in));
@@ -21,22 +27,25 @@ final class BodyCodec {
           new Body.SetJoinRule(
               in.choice(JoinRule.values()), optionalId(in), readUsers(in), readRejoins(in));
       case BAN, KICK, UNBAN, INVITE ->
-          new Body.SetMembership(kind, UserId.read(in), optionalId(in), Cut.read(in));
-      case JOIN -> new Body.Join(optionalId(in));
-      case LEAVE -> new Body.Leave();
-      case SETTING -> new Body.Setting(in.text(in.varint()), in.text(in.remaining()));
-      case MESSAGE -> new Body.Message(in.text(in.remaining()));
-      case EDIT -> new Body.Edit(in.text(in.remaining()));
-      case REACTION -> new Body.Reaction(in.text(in.remaining()));
-      case REDACTION -> new Body.Redaction();
-      case PROFILE -> new Body.Profile(in.text(in.remaining()));
+          new Body.SetMembership(kind, UserId.read(in), optionalId(in), Cut.read(in), rest(in));
+      case JOIN -> new Body.Join(optionalId(in), rest(in));
+      case LEAVE -> new Body.Leave(rest(in));
+      case SETTING -> new Body.Setting(in.text(in.varint()), rest(in));
+      case MESSAGE -> readMessage(in);
+      case EDIT -> new Body.Edit(rest(in));
+      case REACTION -> new Body.Reaction(rest(in));
+      case REDACTION -> new Body.Redaction(rest(in));
+      case PROFILE -> new Body.Profile(rest(in));
       case HOME_RECEIPT ->
           new Body.HomeReceipt(in.list(Body.HomeReceipt.COUNT_MAX, each -> each.fixed(8)));
+      case OPAQUE ->
+          new Body.Opaque(header & Kind.CODE_MAX, ByteBuffer.wrap(in.bytes(in.remaining())));
       case ENROLMENT, REVOCATION -> throw new IllegalArgumentException(kind + " has no body");
     };
   }
 
-  static void write(Body body, WireWriter out) {
+  static byte[] encode(Body body) {
+    WireWriter out = new WireWriter();
     if (body instanceof Body.Create create) {
       create.levels().write(out.u8(create.rule().ordinal()));
     } else if (body instanceof Body.SetPower power) {
@@ -50,11 +59,18 @@ final class BodyCodec {
       change.subject().write(out);
       writeOptionalId(change.prior(), out);
       change.cut().write(out);
+      out.text(change.reason());
     } else if (body instanceof Body.Join join) {
       writeOptionalId(join.rule(), out);
+      out.text(join.reason());
+    } else if (body instanceof Body.Leave leave) {
+      out.text(leave.reason());
+    } else if (body instanceof Body.Redaction redaction) {
+      out.text(redaction.reason());
     } else if (body instanceof Body.Setting setting) {
       out.sizedText(setting.key()).text(setting.value());
     } else if (body instanceof Body.Message message) {
+      message.options().write(out);
       out.text(message.text());
     } else if (body instanceof Body.Edit edit) {
       out.text(edit.text());
@@ -64,14 +80,26 @@ final class BodyCodec {
       out.text(profile.name());
     } else if (body instanceof Body.HomeReceipt receipt) {
       out.list(receipt.prefixes(), (prefix, each) -> each.fixed(8, prefix));
+    } else if (body instanceof Body.Opaque opaque) {
+      for (ByteBuffer content = opaque.content(); content.hasRemaining(); ) out.u8(content.get());
     }
+    return out.toBytes();
   }
 
-  private static @Nullable EventId optionalId(WireReader in) {
+  private static String rest(WireReader in) {
+    return in.text(in.remaining());
+  }
+
+  private static Body readMessage(WireReader in) {
+    MessageOptions options = MessageOptions.read(in);
+    return new Body.Message(rest(in), options);
+  }
+
+  static @Nullable EventId optionalId(WireReader in) {
     return in.bool() ? EventId.read(in) : null;
   }
 
-  private static void writeOptionalId(@Nullable EventId id, WireWriter out) {
+  static void writeOptionalId(@Nullable EventId id, WireWriter out) {
     out.bool(id != null);
     if (id != null) id.write(out);
   }

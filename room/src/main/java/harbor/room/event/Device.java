@@ -1,6 +1,7 @@
 package harbor.room.event;
 
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
@@ -9,7 +10,8 @@ import harbor.room.identity.Venue;
 /** An enrolled device with its secret: the one thing that can sign room events. */
 public record Device(Venue venue, Enrolment enrolment, SigningKey key) {
   public static Device enrol(PrintedBadge badge, SigningKey key) {
-    return new Device(badge.venue(), Enrolment.sign(badge, key.verifyingKey()), key);
+    Enrolment enrolment = Enrolment.sign(badge, key.verifyingKey(), EncryptionKey.of(key));
+    return new Device(badge.venue(), enrolment, key);
   }
 
   public DeviceId id() {
@@ -21,6 +23,8 @@ public record Device(Venue venue, Enrolment enrolment, SigningKey key) {
   }
 
   public RoomEvent sign(Draft draft) {
-    return (RoomEvent) Event.sign(venue, key, RoomEvent.encode(id(), draft));
+    return (RoomEvent)
+        Event.sign(
+            venue, key, RoomEvent.encode(id(), draft, unsalted -> key.derive("salt", unsalted)));
   }
 }

@@ -2,6 +2,7 @@ package harbor.room.event;
 
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
+import harbor.room.wire.WireReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param room {@link EventId#VENUE} for a room's creation, a profile or a receipt
  * @param previous the device's event at {@code sequence - 1}; null at 0
+ * @param clock the sender's wall clock
+ * @param advance see {@link RoomEvent#advance}
  * @param target what it replies to, edits, reacts to or redacts
  * @param parents the latest events that the sender had seen
  */
@@ -18,6 +21,7 @@ public record Draft(
     int sequence,
     @Nullable EventId previous,
     long clock,
+    long advance,
     @Nullable EventId target,
     Citations citations,
     List<EventId> parents,
@@ -25,7 +29,33 @@ public record Draft(
   public Draft {
     Malformed.unless((sequence == 0) == (previous == null), Flaw.BAD_SHAPE);
     Malformed.unless(0 <= clock && clock <= Event.CLOCK_MAX, Flaw.OUT_OF_RANGE);
+    Malformed.unless(0 <= advance && advance <= WireReader.VARLONG_MAX, Flaw.OUT_OF_RANGE);
     Malformed.unless(parents.size() <= RoomEvent.PARENTS_MAX, Flaw.TOO_MANY);
     parents = List.copyOf(parents);
+  }
+
+  /** With no advance. */
+  public Draft(
+      EventId room,
+      int sequence,
+      @Nullable EventId previous,
+      long clock,
+      @Nullable EventId target,
+      Citations citations,
+      List<EventId> parents,
+      Body body) {
+    this(room, sequence, previous, clock, 0, target, citations, parents, body);
+  }
+
+  public List<EventId> needs() {
+    List<EventId> needs = citations.all();
+    needs.addAll(body.needs());
+    needs.add(previous != null ? previous : room);
+    if (target != null) needs.add(target);
+    return needs;
+  }
+
+  public Draft advancedBy(long millis) {
+    return new Draft(room, sequence, previous, clock, millis, target, citations, parents, body);
   }
 }

@@ -2,6 +2,7 @@ package harbor.room.event;
 
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
@@ -9,24 +10,36 @@ import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A badge's word that a device key speaks for it. It carries its own proof, and needs nothing. */
 public final class Enrolment extends Event {
+  private final EventId id;
   private final Badge badge;
   private final VerifyingKey deviceKey;
+  private final @Nullable EncryptionKey encryptionKey;
   private final DeviceId device;
 
   Enrolment(byte[] bytes, WireReader in) {
     super(Kind.ENROLMENT, bytes);
     badge = Badge.read(in);
+    id = EventId.of(badge.user(), signedContent(), signature());
     deviceKey = VerifyingKey.read(in);
+    encryptionKey = in.remaining() > 0 ? EncryptionKey.read(in) : null;
     device = DeviceId.of(badge.user(), deviceKey);
   }
 
   public static Enrolment sign(PrintedBadge printed, VerifyingKey deviceKey) {
+    return sign(printed, deviceKey, null);
+  }
+
+  public static Enrolment sign(
+      PrintedBadge printed, VerifyingKey deviceKey, @Nullable EncryptionKey encryptionKey) {
     WireWriter out = new WireWriter().u8(Kind.ENROLMENT.header());
     printed.badge().write(out);
-    return (Enrolment) Event.sign(printed.venue(), printed.secret(), out.bytes(deviceKey.bytes()));
+    out.bytes(deviceKey.bytes());
+    if (encryptionKey != null) out.bytes(encryptionKey.bytes());
+    return (Enrolment) Event.sign(printed.venue(), printed.secret(), out);
   }
 
   /** Whether the organiser signed the badge, and the badge this. */
@@ -42,6 +55,11 @@ public final class Enrolment extends Event {
     return deviceKey;
   }
 
+  /** Null for a device that cannot take part in encrypted rooms. */
+  public @Nullable EncryptionKey encryptionKey() {
+    return encryptionKey;
+  }
+
   public DeviceId device() {
     return device;
   }
@@ -49,6 +67,11 @@ public final class Enrolment extends Event {
   @Override
   public UserId author() {
     return badge.user();
+  }
+
+  @Override
+  public EventId id() {
+    return id;
   }
 
   @Override

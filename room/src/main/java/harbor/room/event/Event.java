@@ -29,12 +29,10 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
 
   private final Kind kind;
   private final byte[] bytes;
-  private final EventId id;
 
   Event(Kind kind, byte[] bytes) {
     this.kind = kind;
     this.bytes = bytes;
-    this.id = EventId.hashOf(bytes);
   }
 
   /**
@@ -57,33 +55,41 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
   }
 
   static Event sign(Venue venue, SigningKey key, WireWriter unsigned) {
-    byte[] signature = key.sign(venue.statement(PURPOSE, unsigned.toBytes()));
-    return decode(unsigned.bytes(signature).toBytes());
-  }
-
-  public final boolean isSignedBy(Venue venue, VerifyingKey key) {
-    int split = bytes.length - VerifyingKey.SIGNATURE_BYTES;
-    return key.verifies(
-        venue.statement(PURPOSE, Arrays.copyOf(bytes, split)),
-        Arrays.copyOfRange(bytes, split, bytes.length));
+    Event blank = decode(unsigned.bytes(new byte[VerifyingKey.SIGNATURE_BYTES]).toBytes());
+    return blank.withSignature(key.sign(venue.statement(PURPOSE, blank.signedContent())));
   }
 
   /** The same content under another signature, for an event that is drafted and signed apart. */
   public final Event withSignature(byte[] signature) {
     Malformed.unless(signature.length == VerifyingKey.SIGNATURE_BYTES, Flaw.TRUNCATED);
     byte[] signed = bytes.clone();
-    System.arraycopy(signature, 0, signed, signed.length - signature.length, signature.length);
+    System.arraycopy(signature, 0, signed, signatureAt(), signature.length);
     return decode(signed);
+  }
+
+  public final boolean isSignedBy(Venue venue, VerifyingKey key) {
+    return key.verifies(venue.statement(PURPOSE, signedContent()), signature());
+  }
+
+  /** What the signature covers: the bytes before it, with a salted body replaced by its hash. */
+  public byte[] signedContent() {
+    return Arrays.copyOf(bytes, signatureAt());
+  }
+
+  final byte[] signature() {
+    return Arrays.copyOfRange(bytes, signatureAt(), bytes.length);
+  }
+
+  final int signatureAt() {
+    return bytes.length - VerifyingKey.SIGNATURE_BYTES;
   }
 
   public final Kind kind() {
     return kind;
   }
 
-  /** The hash of all the bytes, signature included: one id never stands for two encodings. */
-  public final EventId id() {
-    return id;
-  }
+  /** Covers the signed content and the signature: one id never stands for two encodings. */
+  public abstract EventId id();
 
   /** The event as it travels. Shared, not copied: never write to it. */
   public final byte[] bytes() {
@@ -102,24 +108,29 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
         + (kind() == Kind.ENROLMENT ? ENROLMENT_WEIGHT : 0);
   }
 
-  /** The time that the signer declared, in Unix milliseconds. It may be anything. */
+  /** The signer's own wall clock, in Unix milliseconds: the time to show. It may be anything. */
   public abstract long clock();
 
-  /** The needs that the event names in full. */
+  /** Every event that it names, and cannot be placed without. */
+  public List<EventId> needs() {
+    return namedNeeds();
+  }
+
+  /** Those of its needs that are not its room, its previous event or its target. */
   public abstract List<EventId> namedNeeds();
 
   @Override
   public final boolean equals(@Nullable Object other) {
-    return other instanceof Event event && id.equals(event.id);
+    return other instanceof Event event && id().equals(event.id());
   }
 
   @Override
   public final int hashCode() {
-    return id.hint();
+    return id().hint();
   }
 
   @Override
   public final String toString() {
-    return kind + " " + id.toString().substring(0, 8);
+    return kind + " " + id().toString().substring(0, 8);
   }
 }

@@ -1,5 +1,6 @@
 package harbor.room.event;
 
+import harbor.room.identity.UserId;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.Sha256;
@@ -11,7 +12,8 @@ import org.bouncycastle.util.encoders.Hex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * 160 bits of SHA-256, most significant first. A room's id is that of the event that created it.
+ * 144 bits of SHA-256, and then 16 of the author's badge number, so that whoever cites an event
+ * also says whose it is. A room's id is that of the event that created it.
  */
 public record EventId(long high, long middle, int low) implements Comparable<EventId> {
   public static final int BYTES = 20;
@@ -19,8 +21,16 @@ public record EventId(long high, long middle, int low) implements Comparable<Eve
   /** The room of what concerns the whole venue: enrolments, revocations, names and receipts. */
   public static final EventId VENUE = new EventId(0, 0, 0);
 
+  private static final int AUTHOR_MASK = 0xffff;
+
   public static EventId hashOf(byte[] bytes) {
     return read(new WireReader(Sha256.of(bytes)));
+  }
+
+  static EventId of(@Nullable UserId author, byte[] signedContent, byte[] signature) {
+    EventId hash = read(new WireReader(Sha256.of(signedContent, signature)));
+    int number = author == null ? 0 : author.number();
+    return new EventId(hash.high, hash.middle, (hash.low & ~AUTHOR_MASK) | (number & AUTHOR_MASK));
   }
 
   public static EventId read(WireReader in) {
@@ -48,6 +58,11 @@ public record EventId(long high, long middle, int low) implements Comparable<Eve
   /** The first four bytes: enough to find candidates, never enough to trust one. */
   public int hint() {
     return (int) (high >>> 32);
+  }
+
+  /** The author's badge number, modulo 65,536. A revocation has no author, and gives 0. */
+  public UserId author() {
+    return new UserId(low & AUTHOR_MASK);
   }
 
   public void write(WireWriter out) {

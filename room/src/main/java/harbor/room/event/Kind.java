@@ -22,9 +22,13 @@ public enum Kind {
   REACTION,
   REDACTION,
   PROFILE,
-  HOME_RECEIPT;
+  HOME_RECEIPT,
+  /** Every later code: a sealed body, or whatever a later version adds. See {@link Body.Opaque}. */
+  OPAQUE;
 
-  private static final int VERSION = 1;
+  static final int CODE_MAX = 31;
+
+  private static final int VERSION = 2;
   private static final Kind[] ALL = values();
 
   /** Matrix's power events: those that state resolution puts in order. */
@@ -41,14 +45,22 @@ public enum Kind {
     return this == MESSAGE || this == EDIT || this == REACTION;
   }
 
+  /** Whether the signature covers a salted hash of the body, so that the body could be erased. */
+  boolean isSalted() {
+    return this == MESSAGE || this == EDIT || this == REACTION || this == OPAQUE;
+  }
+
   /** An event's first byte. */
   int header() {
-    return VERSION << 5 | ordinal();
+    return header(ordinal());
+  }
+
+  static int header(int code) {
+    return VERSION << 5 | code;
   }
 
   static Kind ofHeader(int header) {
     Malformed.unless(header >>> 5 == VERSION, Flaw.UNKNOWN_VERSION);
-    Malformed.unless((header & 31) < ALL.length, Flaw.UNKNOWN_KIND);
-    return ALL[header & 31];
+    return ALL[Math.min(header & CODE_MAX, OPAQUE.ordinal())];
   }
 }

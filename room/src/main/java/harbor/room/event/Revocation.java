@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The organiser's cut, across the venue, of a whole badge or of one of its devices. */
 public final class Revocation extends Event {
+  private final EventId id;
   private final long clock;
   private final UserId user;
   private final @Nullable DeviceId device;
@@ -21,6 +22,7 @@ public final class Revocation extends Event {
 
   Revocation(byte[] bytes, WireReader in) {
     super(Kind.REVOCATION, bytes);
+    id = EventId.of(null, signedContent(), signature());
     clock = in.fixed(CLOCK_BYTES);
     device = in.bool() ? DeviceId.read(in) : null;
     user = device != null ? device.user() : UserId.read(in);
@@ -64,6 +66,11 @@ public final class Revocation extends Event {
   @Override
   public @Nullable UserId author() {
     return null;
+  }
+
+  @Override
+  public EventId id() {
+    return id;
   }
 
   @Override

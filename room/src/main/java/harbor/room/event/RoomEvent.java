@@ -5,21 +5,26 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Limits;
 import harbor.room.wire.Malformed;
+import harbor.room.wire.Sha256;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A link in one device's chain in one room.
  *
- * <p>The room, the previous event and the target travel as four-byte hints, and one 160-bit
- * commitment binds all three in full. So the signature can be checked with no history, and a holder
- * of the history finds out for certain what the hints meant: see {@link #commitsTo}.
+ * <p>The first link names its room. Each later one names the link before it, and adds only a
+ * four-byte hint of the room, for relays that hold no history.
+ *
+ * <p>What people write is salted, and the id and the signature cover only its hash. So the text can
+ * be erased and the graph still verifies, and without the salt nobody can confirm a guess at it.
  */
 public final class RoomEvent extends Event {
   public static final int PARENTS_MAX = 3;
@@ -30,43 +35,69 @@ public final class RoomEvent extends Event {
   private static final int HAS_MEMBERSHIP = 4;
   private static final int HAS_AFTER = 8;
   private static final int PARENTS_SHIFT = 4;
+  private static final int HAS_ADVANCE = 64;
 
+  /** Set only in the signed content, so that no body can pass for the hash of another. */
+  private static final int BODY_IS_HASHED = 128;
+
+  static final int SALT_BYTES = 8;
+
+  private final EventId id;
   private final DeviceId device;
   private final int roomHint;
   private final int sequence;
   private final long clock;
-  private final OptionalInt previousHint;
-  private final OptionalInt targetHint;
+  private final long advance;
+
+  /** The previous event, or at sequence 0 the room. */
+  private final EventId predecessor;
+
+  private final @Nullable EventId target;
   private final Citations citations;
   private final List<Integer> parentHints;
-  private final EventId commitment;
+  private final int bodyAt;
   private final Body body;
 
   RoomEvent(Kind kind, byte[] bytes, WireReader in) {
     super(kind, bytes);
     int flags = in.u8();
-    Malformed.unless(flags >>> PARENTS_SHIFT <= PARENTS_MAX, Flaw.TOO_MANY);
+    Malformed.unless((flags & BODY_IS_HASHED) == 0, Flaw.BAD_SHAPE);
     device = DeviceId.read(in);
-    roomHint = hint(in);
     sequence = in.varint();
     clock = in.fixed(CLOCK_BYTES);
-    previousHint = sequence > 0 ? OptionalInt.of(hint(in)) : OptionalInt.empty();
-    targetHint = (flags & HAS_TARGET) != 0 ? OptionalInt.of(hint(in)) : OptionalInt.empty();
+    advance = (flags & HAS_ADVANCE) != 0 ? in.varlong() : 0;
+    Malformed.unless(advance > 0 || (flags & HAS_ADVANCE) == 0, Flaw.NOT_CANONICAL);
+    int laterRoomHint = sequence > 0 ? hint(in) : 0;
+    predecessor = EventId.read(in);
+    roomHint = sequence > 0 ? laterRoomHint : predecessor.hint();
+    target = (flags & HAS_TARGET) != 0 ? EventId.read(in) : null;
     citations = readCitations(flags, in);
     List<Integer> parents = new ArrayList<>();
-    for (int i = 0; i < flags >>> PARENTS_SHIFT; i++) parents.add(hint(in));
+    for (int i = 0; i < (flags >>> PARENTS_SHIFT & PARENTS_MAX); i++) parents.add(hint(in));
     parentHints = Limits.ascending(parents, PARENTS_MAX);
-    commitment = EventId.read(in);
-    body = BodyCodec.read(kind, in);
+    bodyAt = signatureAt() - in.remaining();
+    if (kind.isSalted()) in.bytes(SALT_BYTES);
+    body = BodyCodec.read(bytes[0], in);
     Malformed.unless(referencesFit(flags), Flaw.BAD_SHAPE);
+    id = EventId.of(device.user(), signedContent(), signature());
+  }
+
+  @Override
+  public byte[] signedContent() {
+    if (!kind().isSalted()) return super.signedContent();
+    byte[] hash = Sha256.of(Arrays.copyOfRange(bytes(), bodyAt, signatureAt()));
+    byte[] content = Arrays.copyOf(bytes(), bodyAt + EventId.BYTES);
+    content[1] |= (byte) BODY_IS_HASHED;
+    System.arraycopy(hash, 0, content, bodyAt, EventId.BYTES);
+    return content;
   }
 
   private boolean referencesFit(int flags) {
     return switch (kind()) {
-      case CREATE -> flags == 0 && sequence == 0 && commitsTo(EventId.VENUE, null, null);
-      case EDIT, REACTION, REDACTION -> targetHint.isPresent();
-      case MESSAGE -> true;
-      default -> !targetHint.isPresent();
+      case CREATE -> flags == 0 && sequence == 0 && predecessor.equals(EventId.VENUE);
+      case EDIT, REACTION, REDACTION -> target != null;
+      case MESSAGE, OPAQUE -> true;
+      default -> target == null;
     };
   }
 
@@ -84,7 +115,10 @@ public final class RoomEvent extends Event {
     return (int) in.fixed(HINT_BYTES);
   }
 
-  static WireWriter encode(DeviceId device, Draft draft) {
+  /**
+   * @param salter makes at least {@link #SALT_BYTES} unguessable bytes of the event without them
+   */
+  static WireWriter encode(DeviceId device, Draft draft, UnaryOperator<byte[]> salter) {
     Citations cited = draft.citations();
     Set<Integer> parents = new TreeSet<>();
     for (EventId parent : draft.parents()) parents.add(parent.hint());
@@ -93,37 +127,25 @@ public final class RoomEvent extends Event {
             | (cited.power() != null ? HAS_POWER : 0)
             | (cited.membership() != null ? HAS_MEMBERSHIP : 0)
             | (cited.after().isEmpty() ? 0 : HAS_AFTER)
+            | (draft.advance() > 0 ? HAS_ADVANCE : 0)
             | parents.size() << PARENTS_SHIFT;
-    WireWriter out = new WireWriter().u8(draft.body().kind().header()).u8(flags);
+    WireWriter out = new WireWriter().u8(BodyCodec.header(draft.body())).u8(flags);
     device.write(out);
-    out.fixed(HINT_BYTES, draft.room().hint());
     out.varint(draft.sequence()).fixed(CLOCK_BYTES, draft.clock());
-    if (draft.previous() != null) out.fixed(HINT_BYTES, draft.previous().hint());
-    if (draft.target() != null) out.fixed(HINT_BYTES, draft.target().hint());
+    if (draft.advance() > 0) out.varlong(draft.advance());
+    if (draft.previous() == null) draft.room().write(out);
+    else draft.previous().write(out.fixed(HINT_BYTES, draft.room().hint()));
+    if (draft.target() != null) draft.target().write(out);
     if (cited.power() != null) cited.power().write(out);
     if (cited.membership() != null) cited.membership().write(out);
     if (!cited.after().isEmpty()) out.list(cited.after(), EventId::write);
     for (int parent : parents) out.fixed(HINT_BYTES, parent);
-    commitment(draft.room(), draft.previous(), draft.target()).write(out);
-    BodyCodec.write(draft.body(), out);
-    return out;
-  }
-
-  private static EventId commitment(
-      EventId room, @Nullable EventId previous, @Nullable EventId target) {
-    WireWriter out = new WireWriter().text("harbor/1/needs");
-    room.write(out);
-    if (previous != null) previous.write(out);
-    if (target != null) target.write(out);
-    return EventId.hashOf(out.toBytes());
-  }
-
-  /** Whether these are exactly what the hints stand for. */
-  public boolean commitsTo(EventId room, @Nullable EventId previous, @Nullable EventId target) {
-    return room.hint() == roomHint
-        && hintOf(previous).equals(previousHint)
-        && hintOf(target).equals(targetHint)
-        && commitment.equals(commitment(room, previous, target));
+    byte[] body = BodyCodec.encode(draft.body());
+    if (draft.body().kind().isSalted()) {
+      byte[] unsalted = new WireWriter().bytes(out.toBytes()).bytes(body).toBytes();
+      out.bytes(Arrays.copyOf(salter.apply(unsalted), SALT_BYTES));
+    }
+    return out.bytes(body);
   }
 
   private static OptionalInt hintOf(@Nullable EventId id) {
@@ -146,12 +168,30 @@ public final class RoomEvent extends Event {
     return sequence;
   }
 
+  /** How much later it is ordered than its clock and its needs alone would have it, in ms. */
+  public long advance() {
+    return advance;
+  }
+
+  /** Null unless it is the first of its chain: the others inherit their room. */
+  public @Nullable EventId room() {
+    return sequence == 0 ? predecessor : null;
+  }
+
+  public @Nullable EventId previous() {
+    return sequence == 0 ? null : predecessor;
+  }
+
+  public @Nullable EventId target() {
+    return target;
+  }
+
   public OptionalInt previousHint() {
-    return previousHint;
+    return hintOf(previous());
   }
 
   public OptionalInt targetHint() {
-    return targetHint;
+    return hintOf(target);
   }
 
   public Citations citations() {
@@ -173,8 +213,21 @@ public final class RoomEvent extends Event {
   }
 
   @Override
+  public EventId id() {
+    return id;
+  }
+
+  @Override
   public long clock() {
     return clock;
+  }
+
+  @Override
+  public List<EventId> needs() {
+    List<EventId> needs = namedNeeds();
+    if (sequence > 0 || !predecessor.equals(EventId.VENUE)) needs.add(predecessor);
+    if (target != null) needs.add(target);
+    return needs;
   }
 
   @Override

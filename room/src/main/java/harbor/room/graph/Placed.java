@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * An event whose needs are all held, with what follows from them. None of this depends on any
  * verdict, so it is worked out once and never changes.
  *
- * @param time the larger of the declared clock and one more than the time of each need
+ * @param time its place in the order, after all that it needs. It is not the time to show, which is
+ *     the event's clock
  * @param power the power levels that it cites or inherits; the room's id if none
  * @param membership its sender's membership that it cites or inherits
  */

@@ -2,7 +2,11 @@ package harbor.room.identity;
 
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
+import harbor.room.wire.WireWriter;
 import java.util.Random;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.macs.HMac;
+import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,17 @@ public final class SigningKey {
     byte[] signature = new byte[VerifyingKey.SIGNATURE_BYTES];
     Ed25519.sign(seed, 0, verifyingKey.bytes(), 0, message, 0, message.length, signature, 0);
     return signature;
+  }
+
+  /** 32 bytes that only this secret's holder can know: HMAC-SHA256 of a purpose and an input. */
+  public byte[] derive(String purpose, byte[] input) {
+    byte[] message = new WireWriter().sizedText("harbor/2/" + purpose).bytes(input).toBytes();
+    HMac mac = new HMac(new SHA256Digest());
+    mac.init(new KeyParameter(seed));
+    mac.update(message, 0, message.length);
+    byte[] derived = new byte[mac.getMacSize()];
+    mac.doFinal(derived, 0);
+    return derived;
   }
 
   public VerifyingKey verifyingKey() {

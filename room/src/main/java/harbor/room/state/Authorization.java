@@ -52,6 +52,7 @@ final class Authorization {
   /** Judges any but a power event against the finished walk. */
   Verdict ofOther(Placed placed, @Nullable Placed target) {
     if (revocations.revokes(placed)) return Verdict.REVOKED;
+    if (placed.kind() == Kind.OPAQUE) return Verdict.UNKNOWN_KIND;
     if (isInWrongRoom(placed, target)) return Verdict.WRONG_ROOM;
     Verdict objection = removalCheck(placed, anyCut -> true);
     if (objection == null) objection = membershipCheck(placed);

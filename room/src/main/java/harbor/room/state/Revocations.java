@@ -55,6 +55,7 @@ public final class Revocations {
     if (revokes(placed)) return Verdict.REVOKED;
     return switch (placed.kind()) {
       case ENROLMENT, REVOCATION, PROFILE, HOME_RECEIPT -> Verdict.ACCEPTED;
+      case OPAQUE -> Verdict.UNKNOWN_KIND;
       default -> Verdict.WRONG_ROOM;
     };
   }

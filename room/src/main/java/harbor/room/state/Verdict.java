@@ -19,7 +19,9 @@ public enum Verdict {
   /** An invitation of someone who is banned. */
   SUBJECT_BANNED,
   /** An edit of someone else's message, or an edit or redaction of what cannot have one. */
-  BAD_TARGET;
+  BAD_TARGET,
+  /** This version cannot read it. */
+  UNKNOWN_KIND;
 
   public boolean isAccepted() {
     return this == ACCEPTED;

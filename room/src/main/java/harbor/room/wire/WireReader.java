@@ -8,6 +8,8 @@ import java.util.function.Function;
 
 /** Reads untrusted bytes. Every value has one encoding; anything else throws {@link Malformed}. */
 public final class WireReader {
+  public static final long VARLONG_MAX = (1L << 56) - 1;
+
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -32,6 +34,11 @@ public final class WireReader {
     return bytes[position++] & 0xff;
   }
 
+  /** The next byte, which is left to be read, or -1 at the end. */
+  public int peek() {
+    return position < end ? bytes[position] & 0xff : -1;
+  }
+
   public boolean bool() {
     int value = u8();
     Malformed.unless(value <= 1, Flaw.OUT_OF_RANGE);
@@ -47,14 +54,23 @@ public final class WireReader {
 
   /** LEB128 in its shortest form, below 2^31. */
   public int varint() {
+    return (int) leb128(Integer.MAX_VALUE);
+  }
+
+  /** Likewise, below 2^56. */
+  public long varlong() {
+    return leb128(VARLONG_MAX);
+  }
+
+  private long leb128(long max) {
     long value = 0;
-    for (int shift = 0; shift < 35; shift += 7) {
+    for (int shift = 0; max >>> shift != 0; shift += 7) {
       int next = u8();
       value |= (long) (next & 0x7f) << shift;
       if (next < 0x80) {
         Malformed.unless(next != 0 || shift == 0, Flaw.NOT_CANONICAL);
-        Malformed.unless(value <= Integer.MAX_VALUE, Flaw.OUT_OF_RANGE);
-        return (int) value;
+        Malformed.unless(value <= max, Flaw.OUT_OF_RANGE);
+        return value;
       }
     }
     throw new Malformed(Flaw.OUT_OF_RANGE);

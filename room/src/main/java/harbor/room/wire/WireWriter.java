@@ -26,9 +26,13 @@ public final class WireWriter {
   }
 
   public WireWriter varint(int value) {
+    return varlong(value);
+  }
+
+  public WireWriter varlong(long value) {
     Malformed.unless(value >= 0, Flaw.OUT_OF_RANGE);
-    for (; value >= 0x80; value >>>= 7) u8(value | 0x80);
-    return u8(value);
+    for (; value >= 0x80; value >>>= 7) u8((int) value | 0x80);
+    return u8((int) value);
   }
 
   public WireWriter zigzag(int value) {

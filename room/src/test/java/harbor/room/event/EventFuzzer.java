@@ -1,11 +1,10 @@
 package harbor.room.event;
 
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.WireWriter;
 import java.util.Arrays;
-import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
 
 /** Jazzer's target for {@link Event#decode}: what it accepts is what its fields encode to. */
 public final class EventFuzzer {
@@ -23,7 +22,9 @@ public final class EventFuzzer {
     if (event instanceof Enrolment enrolment) {
       WireWriter out = new WireWriter().u8(Kind.ENROLMENT.header());
       enrolment.badge().write(out);
-      return out.bytes(enrolment.deviceKey().bytes()).toBytes();
+      out.bytes(enrolment.deviceKey().bytes());
+      EncryptionKey encryptionKey = enrolment.encryptionKey();
+      return (encryptionKey == null ? out : out.bytes(encryptionKey.bytes())).toBytes();
     }
     if (event instanceof Revocation revocation) {
       DeviceId device = revocation.device();
@@ -37,27 +38,27 @@ public final class EventFuzzer {
   }
 
   private static byte[] encodeInRoom(RoomEvent event) {
+    EventId room = event.room();
     Draft draft =
         new Draft(
-            Samples.id(event.roomHint()),
+            room != null ? room : Samples.id(event.roomHint()),
             event.sequence(),
-            id(event.previousHint()),
+            event.previous(),
             event.clock(),
-            id(event.targetHint()),
+            event.advance(),
+            event.target(),
             event.citations(),
             event.parentHints().stream().map(Samples::id).toList(),
             event.body());
-    byte[] encoded = RoomEvent.encode(event.device(), draft).toBytes();
-    // The commitment is a hash of ids that the event does not hold, so it is copied.
-    WireWriter body = new WireWriter();
-    BodyCodec.write(event.body(), body);
-    int commitmentAt = encoded.length - body.size() - EventId.BYTES;
-    System.arraycopy(event.bytes(), commitmentAt, encoded, commitmentAt, EventId.BYTES);
-    return encoded;
-  }
-
-  private static @Nullable EventId id(OptionalInt hint) {
-    return hint.isPresent() ? Samples.id(hint.getAsInt()) : null;
+    // The salt is any bytes, so it is copied.
+    return RoomEvent.encode(
+            event.device(),
+            draft,
+            unsalted -> {
+              int bodyAt = event.signatureAt() - BodyCodec.encode(event.body()).length;
+              return Arrays.copyOfRange(event.bytes(), bodyAt - RoomEvent.SALT_BYTES, bodyAt);
+            })
+        .toBytes();
   }
 
   private static byte[] unsigned(Event event) {

@@ -9,6 +9,7 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +35,8 @@ class FlawTest {
   @Test
   void everyFlawHasACase() {
     assertThat(Stream.concat(Misfit.events().stream(), Misfit.badges().stream()).map(Misfit::flaw))
-        .contains(Flaw.values());
+        // Only frames have unknown kinds: an event of one is well formed.
+        .containsAll(EnumSet.complementOf(EnumSet.of(Flaw.UNKNOWN_KIND)));
   }
 
   @Test

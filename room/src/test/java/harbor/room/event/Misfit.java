@@ -9,7 +9,6 @@ import static harbor.room.wire.Flaw.TOO_LARGE;
 import static harbor.room.wire.Flaw.TOO_MANY;
 import static harbor.room.wire.Flaw.TRAILING_BYTES;
 import static harbor.room.wire.Flaw.TRUNCATED;
-import static harbor.room.wire.Flaw.UNKNOWN_KIND;
 import static harbor.room.wire.Flaw.UNKNOWN_VERSION;
 
 import harbor.room.identity.PrintedBadge;
@@ -22,49 +21,63 @@ record Misfit(String name, Flaw flaw, String input) {
   private static final String SIGNATURE = "00".repeat(64);
   private static final String LOW_ID = "11".repeat(20);
   private static final String HIGH_ID = "ee".repeat(20);
+  private static final String SALT = "55".repeat(8);
+
+  /** A device, sequence 0 and a clock. */
+  private static final String SENDER = "07abcdef" + "00" + "000000000000";
+
   private static final String EIGHT_LEVELS = "00".repeat(8);
 
   static List<Misfit> events() {
     return List.of(
         new Misfit("nothing", TRUNCATED, ""),
         new Misfit("a signature alone", TRUNCATED, SIGNATURE),
-        new Misfit("a header alone", TRUNCATED, "2c" + SIGNATURE),
-        body("a key of 2 GiB", TRUNCATED, "2b", "ffffffff07"),
-        body("512 tips that are not there", TRUNCATED, "25", "07008004"),
-        body("a leave with a body", TRAILING_BYTES, "2a", "00"),
-        body("a reaction of 65 bytes", TOO_LARGE, "2e01", "aaaaaaaa", "61".repeat(65)),
-        body("a name of 65 bytes", TOO_LARGE, "30", "61".repeat(65)),
+        new Misfit("a header alone", TRUNCATED, "4c" + SIGNATURE),
+        body("a key of 2 GiB", TRUNCATED, "4b", "ffffffff07"),
+        body("512 tips that are not there", TRUNCATED, "45", "07008004"),
+        body("a receipt with more after it", TRAILING_BYTES, "51", "0000"),
+        body("half a salt", TRUNCATED, "4c", "00000000"),
+        body("a reason of 501 bytes", TOO_LARGE, "4a", "61".repeat(501)),
+        body("a reaction of 65 bytes", TOO_LARGE, "4e01", HIGH_ID, SALT + "61".repeat(65)),
+        body("a name of 65 bytes", TOO_LARGE, "50", "61".repeat(65)),
         body("version 0", UNKNOWN_VERSION, "0c", ""),
-        body("version 2", UNKNOWN_VERSION, "4c", ""),
-        body("kind 18", UNKNOWN_KIND, "32", ""),
-        body("a padded varint", NOT_CANONICAL, "25", "87000000"),
-        body("an empty after", NOT_CANONICAL, "2c08", "00", ""),
-        body("a repeated parent", NOT_CANONICAL, "2c20", "0000000100000001", ""),
-        body("parents in unsigned order", NOT_CANONICAL, "2c20", "0000000180000000", ""),
-        body("tips out of order", NOT_CANONICAL, "25", "070002" + HIGH_ID + LOW_ID),
-        body("a user with two levels", NOT_CANONICAL, "23", EIGHT_LEVELS + "020707000000"),
-        body("a repeated prefix", NOT_CANONICAL, "31", "02" + "00".repeat(16)),
-        body("a varint of 2^31", OUT_OF_RANGE, "25", "80808080080000"),
-        body("a varint of six bytes", OUT_OF_RANGE, "25", "8080808080010000"),
-        body("a bool of 2", OUT_OF_RANGE, "29", "02"),
-        body("join rule 2", OUT_OF_RANGE, "24", "020000"),
-        body("a level of 1,000,001", OUT_OF_RANGE, "23", "82897a" + "00".repeat(9)),
-        body("gaps that reach 2^31", OUT_OF_RANGE, "24", "010002ffffffff0700"),
-        new Misfit("role 4", OUT_OF_RANGE, "20070400" + "00".repeat(128) + SIGNATURE),
-        body("four parents", TOO_MANY, "2c40", "00000001000000020000000300000004", ""),
-        body("513 tips", TOO_MANY, "25", "07008104"),
-        body("17 in after", TOO_MANY, "2c08", "11", ""),
-        body("overlong UTF-8", BAD_TEXT, "2c", "c080"),
-        body("a surrogate pair in UTF-8", BAD_TEXT, "2c", "eda0bdedb18d"),
-        body("half a character", BAD_TEXT, "2c", "e4b8"),
-        body("beyond U+10FFFF", BAD_TEXT, "2c", "f4908080"),
-        body("an edit of nothing", BAD_SHAPE, "2d", "61"),
-        body("a leave with a target", BAD_SHAPE, "2a01", "aaaaaaaa", ""),
-        body("a create inside a room", BAD_SHAPE, "22", "00" + EIGHT_LEVELS + "00"),
-        body("an invitation with a cut", BAD_SHAPE, "28", "070001" + LOW_ID),
-        body("an opening that keeps someone", BAD_SHAPE, "24", "00000107"),
-        body("an opening with rejoins", BAD_SHAPE, "24", "00000001" + LOW_ID),
-        body("empty rejoins", NOT_CANONICAL, "24", "01000000"));
+        body("version 1", UNKNOWN_VERSION, "2c", ""),
+        body("version 3", UNKNOWN_VERSION, "6c", ""),
+        body("a hash in place of the text", BAD_SHAPE, "4c80", "", LOW_ID),
+        body("a message's options that say nothing", NOT_CANONICAL, "4c", SALT + "ff00000000"),
+        body("message type 3", OUT_OF_RANGE, "4c", SALT + "ff03000000"),
+        new Misfit("an advance of 0", NOT_CANONICAL, "4a40" + SENDER + "00" + LOW_ID + SIGNATURE),
+        new Misfit(
+            "an advance of 2^56",
+            OUT_OF_RANGE,
+            "4a40" + SENDER + "80".repeat(8) + "01" + LOW_ID + SIGNATURE),
+        body("a padded varint", NOT_CANONICAL, "45", "87000000"),
+        body("an empty after", NOT_CANONICAL, "4c08", "00", ""),
+        body("a repeated parent", NOT_CANONICAL, "4c20", "0000000100000001", ""),
+        body("parents in unsigned order", NOT_CANONICAL, "4c20", "0000000180000000", ""),
+        body("tips out of order", NOT_CANONICAL, "45", "070002" + HIGH_ID + LOW_ID),
+        body("a user with two levels", NOT_CANONICAL, "43", EIGHT_LEVELS + "020707000000"),
+        body("a repeated prefix", NOT_CANONICAL, "51", "02" + "00".repeat(16)),
+        body("a varint of 2^31", OUT_OF_RANGE, "45", "80808080080000"),
+        body("a varint of six bytes", OUT_OF_RANGE, "45", "8080808080010000"),
+        body("a bool of 2", OUT_OF_RANGE, "49", "02"),
+        body("join rule 2", OUT_OF_RANGE, "44", "020000"),
+        body("a level of 1,000,001", OUT_OF_RANGE, "43", "82897a" + "00".repeat(9)),
+        body("gaps that reach 2^31", OUT_OF_RANGE, "44", "010002ffffffff0700"),
+        new Misfit("role 4", OUT_OF_RANGE, "40070400" + "00".repeat(128) + SIGNATURE),
+        body("513 tips", TOO_MANY, "45", "07008104"),
+        body("17 in after", TOO_MANY, "4c08", "11", ""),
+        body("overlong UTF-8", BAD_TEXT, "4c", SALT + "c080"),
+        body("a surrogate pair in UTF-8", BAD_TEXT, "4c", SALT + "eda0bdedb18d"),
+        body("half a character", BAD_TEXT, "4c", SALT + "e4b8"),
+        body("beyond U+10FFFF", BAD_TEXT, "4c", SALT + "f4908080"),
+        body("an edit of nothing", BAD_SHAPE, "4d", SALT + "61"),
+        body("a leave with a target", BAD_SHAPE, "4a01", HIGH_ID, ""),
+        body("a create inside a room", BAD_SHAPE, "42", "00" + EIGHT_LEVELS + "00"),
+        body("an invitation with a cut", BAD_SHAPE, "48", "070001" + LOW_ID),
+        body("an opening that keeps someone", BAD_SHAPE, "44", "00000107"),
+        body("an opening with rejoins", BAD_SHAPE, "44", "00000001" + LOW_ID),
+        body("empty rejoins", NOT_CANONICAL, "44", "01000000"));
   }
 
   static List<Misfit> badges() {
@@ -100,11 +113,7 @@ record Misfit(String name, Flaw flaw, String input) {
   /** At sequence 0, so the references are those that the flags announce. */
   private static Misfit body(
       String name, Flaw flaw, String headerAndFlags, String references, String body) {
-    String deviceRoomSequenceClock = "07abcdef" + "12345678" + "00" + "000000000000";
-    return new Misfit(
-        name,
-        flaw,
-        headerAndFlags + deviceRoomSequenceClock + references + LOW_ID + body + SIGNATURE);
+    return new Misfit(name, flaw, headerAndFlags + SENDER + LOW_ID + references + body + SIGNATURE);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package harbor.room.event;
 
 import harbor.room.identity.UserId;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +22,21 @@ record RandomDrafts(Random random) {
     EventId target =
         switch (kind) {
           case EDIT, REACTION, REDACTION -> id();
-          case MESSAGE -> maybeId();
+          case MESSAGE, OPAQUE -> maybeId();
           default -> null;
         };
     Citations cited = new Citations(maybeId(), maybeId(), set(Citations.AFTER_MAX, this::id));
     List<EventId> parents = set(RoomEvent.PARENTS_MAX, this::id);
     return new Draft(
-        id(), sequence, sequence == 0 ? null : id(), clock(), target, cited, parents, body(kind));
+        id(),
+        sequence,
+        sequence == 0 ? null : id(),
+        clock(),
+        clock() << random.nextInt(9),
+        target,
+        cited,
+        parents,
+        body(kind));
   }
 
   private Body body(Kind kind) {
@@ -38,19 +47,32 @@ record RandomDrafts(Random random) {
           random.nextBoolean()
               ? new Body.SetJoinRule(JoinRule.PUBLIC, maybeId(), List.of(), Cut.KEEPS_NOTHING)
               : new Body.SetJoinRule(JoinRule.INVITE, maybeId(), set(3_000, this::user), cut());
-      case BAN, KICK -> new Body.SetMembership(kind, user(), maybeId(), cut());
+      case BAN, KICK -> new Body.SetMembership(kind, user(), maybeId(), cut(), reason());
       case UNBAN, INVITE -> new Body.SetMembership(kind, user(), maybeId(), Cut.KEEPS_NOTHING);
-      case JOIN -> new Body.Join(maybeId());
-      case LEAVE -> new Body.Leave();
+      case JOIN -> new Body.Join(maybeId(), reason());
+      case LEAVE -> new Body.Leave(reason());
       case SETTING -> new Body.Setting(text(64), text(Body.TEXT_BYTES_MAX));
-      case MESSAGE -> new Body.Message(text(Body.TEXT_BYTES_MAX));
+      case MESSAGE -> new Body.Message(text(Body.TEXT_BYTES_MAX), options());
       case EDIT -> new Body.Edit(text(Body.TEXT_BYTES_MAX));
       case REACTION -> new Body.Reaction(text(64));
-      case REDACTION -> new Body.Redaction();
+      case REDACTION -> new Body.Redaction(reason());
       case PROFILE -> new Body.Profile(text(64));
       case HOME_RECEIPT -> new Body.HomeReceipt(set(Body.HomeReceipt.COUNT_MAX, random::nextLong));
+      case OPAQUE -> new Body.Opaque(18 + random.nextInt(14), ByteBuffer.wrap(id().toBytes()));
       case ENROLMENT, REVOCATION -> throw new IllegalArgumentException(kind + " has no draft");
     };
+  }
+
+  private MessageOptions options() {
+    return new MessageOptions(
+        MessageOptions.Type.values()[random.nextInt(3)],
+        maybeId(),
+        set(MessageOptions.MENTIONS_MAX, this::user),
+        random.nextBoolean());
+  }
+
+  private String reason() {
+    return text(Body.REASON_BYTES_MAX);
   }
 
   private PowerLevels levels() {

@@ -1,18 +1,22 @@
 package harbor.room.event;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.wire.WireWriter;
 import java.util.Random;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.bouncycastle.util.encoders.Hex;
+import org.junit.jupiter.api.Test;
 
 /** What is signed is what is read. The other direction is {@link EventFuzzer}'s. */
 class RoundTripTest {
@@ -36,20 +40,33 @@ class RoundTripTest {
     assertThat(event.body()).isEqualTo(draft.body());
     assertThat(event.parentHints())
         .hasSameElementsAs(draft.parents().stream().map(EventId::hint).toList());
-    assertThat(event.commitsTo(draft.room(), draft.previous(), draft.target())).isTrue();
+    assertThat(event.advance()).isEqualTo(draft.advance());
+    assertThat(event.roomHint()).isEqualTo(draft.room().hint());
+    assertThat(event.room()).isEqualTo(draft.sequence() == 0 ? draft.room() : null);
+    assertThat(event.previous()).isEqualTo(draft.previous());
+    assertThat(event.target()).isEqualTo(draft.target());
+    assertThat(event.id().author()).isEqualTo(Samples.DEVICE.user());
   }
 
-  @Property(tries = 200)
-  void anIdThatOnlySharesTheHintDoesNotMeetTheCommitment(@ForAll long seed) {
-    Draft draft = new RandomDrafts(new Random(seed)).draft(Kind.EDIT);
-    RoomEvent event = Samples.DEVICE.sign(draft);
-    EventId room = Samples.id(event.roomHint());
-    EventId previous = Samples.id(event.previousHint().orElse(0));
-    EventId target = Samples.id(event.targetHint().orElseThrow());
+  @Test
+  void aMessageVerifiesWithoutItsTextOrItsSalt() {
+    Event event = Event.decode(Samples.bytesOf("message"));
+    int saltAt = event.signatureAt() - "Hello".length() - RoomEvent.SALT_BYTES;
+    String salt = Hex.toHexString(event.bytes(), saltAt, RoomEvent.SALT_BYTES);
+    byte[] content = event.signedContent();
 
-    assertThat(event.commitsTo(room, draft.previous(), draft.target())).isFalse();
-    assertThat(event.commitsTo(draft.room(), previous, draft.target())).isFalse();
-    assertThat(event.commitsTo(draft.room(), draft.previous(), target)).isFalse();
+    assertThat(Hex.toHexString(content)).doesNotContain(salt, "48656c6c6f");
+    assertThat(EventId.of(event.author(), content, event.signature())).isEqualTo(event.id());
+    byte[] statement = Samples.VENUE.statement("event", content);
+    assertThat(Samples.DEVICE.key().verifyingKey().verifies(statement, event.signature())).isTrue();
+  }
+
+  @Test
+  void aRelayCannotPassOnAMessageWithoutItsText() {
+    Event event = Event.decode(Samples.bytesOf("message"));
+    byte[] stub = new WireWriter().bytes(event.signedContent()).bytes(event.signature()).toBytes();
+
+    assertThatThrownBy(() -> Event.decode(stub)).hasMessage("BAD_SHAPE");
   }
 
   @Property(tries = 200)

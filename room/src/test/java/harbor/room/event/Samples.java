@@ -6,6 +6,8 @@ import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
+import harbor.room.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +52,8 @@ final class Samples {
 
   private void inTheVenue() {
     samples.add(new Sample("enrolment", DEVICE.enrolment(), null));
+    Enrolment bare = Enrolment.sign(PRINTED, DEVICE.key().verifyingKey());
+    samples.add(new Sample("enrolment with no encryption key", bare, null));
     EventId profile = add("profile", new Body.Profile("Ana 🌊"));
     add("home receipt", new Body.HomeReceipt(List.of(Long.MIN_VALUE, -1L, 0x0102030405060708L)));
     Event badge = Revocation.ofBadge(ORGANISER, BEN, Cut.KEEPS_NOTHING, CLOCK);
@@ -90,10 +94,26 @@ final class Samples {
     Body body = new Body.Message("!");
     sign(
         "every field",
-        new Draft(room, Integer.MAX_VALUE, last, Event.CLOCK_MAX, reply, cited, parents, body));
+        new Draft(
+            room,
+            Integer.MAX_VALUE,
+            last,
+            Event.CLOCK_MAX,
+            WireReader.VARLONG_MAX,
+            reply,
+            cited,
+            parents,
+            body));
     add(
         "closing with a rejoin",
         new Body.SetJoinRule(JoinRule.INVITE, closing, kept, Cut.at(List.of(join))));
+    add(
+        "notice in a thread",
+        new Body.Message(
+            "Room is full",
+            new MessageOptions(MessageOptions.Type.NOTICE, message, List.of(BEN), true)));
+    add("ban with a reason", new Body.SetMembership(Kind.BAN, BEN, kick, cut, "Spam"));
+    add("unknown kind", new Body.Opaque(31, ByteBuffer.wrap(new byte[] {-1, 0})));
   }
 
   private EventId add(String name, Body body) {

@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.room.identity.EdgeSignature;
+import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.VerifyingKey;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.bouncycastle.util.encoders.Hex;
 
@@ -37,11 +39,12 @@ final class VectorFile {
   private static void describe(Samples.Sample sample, ObjectNode out) {
     Event event = sample.event();
     out.put("name", sample.name()).putPOJO("bytes", event.bytes()).putPOJO("id", event.id());
-    out.putPOJO("kind", event.kind());
+    out.putPOJO("signedContent", event.signedContent()).putPOJO("kind", event.kind());
     if (event instanceof Enrolment enrolment) {
       out.putObject("fields")
           .putPOJO("badge", enrolment.badge())
           .putPOJO("deviceKey", enrolment.deviceKey())
+          .putPOJO("encryptionKey", enrolment.encryptionKey())
           .putPOJO("device", enrolment.device());
     } else if (event instanceof Revocation revocation) {
       out.putObject("fields")
@@ -59,6 +62,8 @@ final class VectorFile {
     writeAs(plain, byte[].class, Hex::toHexString);
     writeAs(plain, EventId.class, EventId::toString);
     writeAs(plain, VerifyingKey.class, VerifyingKey::toString);
+    writeAs(plain, EncryptionKey.class, EncryptionKey::toString);
+    writeAs(plain, ByteBuffer.class, each -> Hex.toHexString(bytesOf(each)));
     writeAs(plain, UserId.class, UserId::number);
     writeAs(plain, Cut.class, Cut::tips);
     // JSON's numbers do not hold 64 bits everywhere.
@@ -67,6 +72,12 @@ final class VectorFile {
         Body.HomeReceipt.class,
         receipt -> receipt.prefixes().stream().map("%016x"::formatted).toList());
     return new ObjectMapper().registerModule(plain);
+  }
+
+  private static byte[] bytesOf(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    return bytes;
   }
 
   private static <T> void writeAs(SimpleModule module, Class<T> type, Function<T, Object> simpler) {

@@ -123,7 +123,8 @@ final class HonestAuthor {
       case REDACTION -> new Action.Redact(recent(room));
       case PROFILE -> new Action.Rename(text);
       case HOME_RECEIPT -> new Action.Acknowledge(List.of(recent(room)));
-      case ENROLMENT, REVOCATION -> throw new IllegalArgumentException(kind + " is no action");
+      case ENROLMENT, REVOCATION, OPAQUE ->
+          throw new IllegalArgumentException(kind + " is no action");
     };
   }
 

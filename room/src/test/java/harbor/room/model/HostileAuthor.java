@@ -30,6 +30,8 @@ import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,7 +64,10 @@ final class HostileAuthor {
       return;
     }
     Device signer = dice.percent(5) ? forgerOf(device) : device;
+    if (kind == MESSAGE && dice.percent(5)) kind = Kind.OPAQUE;
     Draft draft = kind == CREATE ? founding() : draft(kind, signer, roomFor(kind, intendedRoom));
+    if (kind != CREATE && dice.percent(5))
+      draft = draft.advancedBy(dice.pick(List.of(1L, 60_000L, WireReader.VARLONG_MAX)));
     story.add(signer.sign(draft), draft.room(), signer.key());
   }
 
@@ -154,6 +159,7 @@ final class HostileAuthor {
       case REDACTION -> new Body.Redaction();
       case PROFILE -> new Body.Profile(text);
       case HOME_RECEIPT -> new Body.HomeReceipt(List.of(anything().high()));
+      case OPAQUE -> new Body.Opaque(31, ByteBuffer.allocate(3));
       case ENROLMENT, REVOCATION, CREATE -> throw new IllegalArgumentException(kind.name());
     };
   }

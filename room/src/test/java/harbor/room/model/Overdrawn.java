@@ -10,7 +10,6 @@ import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,28 +52,10 @@ final class Overdrawn {
     if (!counting.add(event) || badges.isEmpty()) return;
     List<@Nullable EventId> needs = new ArrayList<>(event.namedNeeds());
     if (event instanceof RoomEvent signed) {
-      List<EventId> rooms = candidates(OptionalInt.of(signed.roomHint()));
-      rooms.add(EventId.VENUE);
-      for (EventId room : rooms) {
-        for (EventId previous : candidates(signed.previousHint())) {
-          for (EventId target : candidates(signed.targetHint())) {
-            if (!signed.commitsTo(room, previous, target)) continue;
-            needs.add(room);
-            needs.add(previous);
-            needs.add(target);
-          }
-        }
-      }
+      needs.add(signed.room());
+      needs.add(signed.previous());
+      needs.add(signed.target());
     }
     for (Event each : held) if (needs.contains(each.id())) count(each);
-  }
-
-  /** The held ids that match a hint; where there is no hint, the one candidate is null. */
-  private List<EventId> candidates(OptionalInt hint) {
-    List<EventId> ids = new ArrayList<>();
-    if (hint.isEmpty()) ids.add(null);
-    if (hint.equals(OptionalInt.of(EventId.VENUE.hint()))) ids.add(EventId.VENUE);
-    for (Event each : held) if (hint.equals(OptionalInt.of(each.id().hint()))) ids.add(each.id());
-    return ids;
   }
 }

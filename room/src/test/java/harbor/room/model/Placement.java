@@ -19,7 +19,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -99,27 +98,14 @@ final class Placement {
     } else if (event.kind() == Kind.CREATE) {
       placed.put(
           event.id(), new Placed(event, event.id(), event.clock(), null, null, event.id(), null));
-    } else {
-      List<EventId> rooms = candidates(OptionalInt.of(signed.roomHint()));
-      rooms.add(EventId.VENUE);
-      for (EventId room : rooms) {
-        for (EventId previous : candidates(signed.previousHint())) {
-          for (EventId target : candidates(signed.targetHint())) {
-            if (signed.commitsTo(room, previous, target)) tryToLink(signed, room, previous, target);
-          }
-        }
-      }
+    } else if (signed.target() == null || placed.containsKey(signed.target())) {
+      EventId room = signed.room();
+      if (room == null && placed.containsKey(signed.previous()))
+        room = get(requireNonNull(signed.previous())).room();
+      boolean known = room != null && (room.equals(EventId.VENUE) || placed.containsKey(room));
+      if (known && requireNonNull(room).hint() == signed.roomHint())
+        tryToLink(signed, room, signed.previous(), signed.target());
     }
-  }
-
-  /** The placed ids that match a hint; where there is no hint, the one candidate is null. */
-  private List<EventId> candidates(OptionalInt hint) {
-    List<EventId> ids = new ArrayList<>();
-    if (hint.isEmpty()) ids.add(null);
-    for (EventId id : placed.keySet()) {
-      if (hint.equals(OptionalInt.of(id.hint()))) ids.add(id);
-    }
-    return ids;
   }
 
   private void tryToLink(
@@ -158,6 +144,8 @@ final class Placement {
     if (target != null) needs.add(target);
     long time = event.clock();
     for (EventId need : needs) time = Math.max(time, get(need).time() + 1);
+    if (event instanceof RoomEvent signed)
+      time = Math.min(time + signed.advance(), Math.max(time, 1L << 50) + (1L << 31));
     placed.put(event.id(), new Placed(event, room, time, previous, target, power, membership));
   }
 }

@@ -244,7 +244,7 @@ final class Promises {
               .beside(event, BAN)
               .filter(ban -> subject(ban).equals(subject(event)))
               .anyMatch(blindCut);
-      case WRONG_ROOM, BAD_TARGET -> false;
+      case UNKNOWN_KIND, WRONG_ROOM, BAD_TARGET -> false;
     };
   }
 }

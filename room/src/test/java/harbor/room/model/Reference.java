@@ -106,6 +106,7 @@ final class Reference {
   private Verdict verdictInVenue(Placed event) {
     if (is(event, ENROLMENT, REVOCATION)) return ACCEPTED;
     if (placement.isRevoked(event)) return REVOKED;
+    if (is(event, Kind.OPAQUE)) return Verdict.UNKNOWN_KIND;
     return is(event, PROFILE, HOME_RECEIPT) ? ACCEPTED : WRONG_ROOM;
   }
 

@@ -172,6 +172,7 @@ final class Walk {
           : requireNonNull(contest.objection(event));
     }
     if (room.placement.isRevoked(event)) return REVOKED;
+    if (is(event, Kind.OPAQUE)) return Verdict.UNKNOWN_KIND;
     if (is(event, PROFILE, HOME_RECEIPT)) return WRONG_ROOM;
     if (event.target() != null && room.inRoom(event.target()) == null) return WRONG_ROOM;
     Verdict removal = removalCheck(event, act -> true);

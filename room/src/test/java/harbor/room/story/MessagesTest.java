@@ -13,10 +13,22 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.RoomEvent;
 import harbor.room.state.Verdict;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MessagesTest extends Story {
+  @Test
+  void anUnknownKindIsStoredAndNotShownAndItsAuthorsChainGoesOn() throws Refused {
+    RoomEvent novel = hall.forge(ben, new Body.Opaque(25, ByteBuffer.wrap(new byte[] {-1})));
+    RoomEvent next = hall.post(ben, "after it");
+    hall.meet(hall.split());
+
+    assertThat(hall.verdict(novel)).isEqualTo(Verdict.UNKNOWN_KIND);
+    assertThat(next.previous()).isEqualTo(novel.id());
+    assertThat(hall.texts()).containsExactly("after it");
+  }
+
   @Test
   void aMessageReadsAsItsLastEditThatIsNotRedacted() throws Refused {
     Event note = hall.post(ben, "Hall A");

@@ -26,7 +26,7 @@ class PlacingTest extends Story {
   private static final Body HELLO = new Body.Message("hello");
 
   /** Found by counting up until two of {@link #creationAt}'s ids began alike. */
-  private static final long[] COLLIDING_CLOCKS = {21_938, 53_248};
+  private static final long[] COLLIDING_CLOCKS = {25_140, 119_937};
 
   @Test
   void aReplyWaitsForItsTargetButNotForItsParents() throws Refused {

@@ -1,0 +1,99 @@
+package harbor.node;
+
+import harbor.node.store.Store;
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The clock by which this node's events are ordered, one for each room. It is the wall clock until
+ * an accepted event comes from the future. Then it jumps to that event's time and <em>keeps
+ * running</em>, as it does on every other node, so the order still follows real time: also across a
+ * split, and between the branches of a forked chain.
+ *
+ * <p>An event always arrives after it was sent, so no node overtakes the fastest clock, and the
+ * clocks cannot drive each other further and further ahead.
+ */
+final class OrderClock {
+  /** A smaller change is not worth a write: a restart takes longer. */
+  private static final long SAVED_WITHIN_MILLIS = 1_000;
+
+  private static final int RECENT_EVENTS = 8;
+
+  /** An event that seems older more likely comes from a wrong clock. */
+  private static final long AGE_MAX_MILLIS = 86_400_000;
+
+  private final Store store;
+  private final Clock clock;
+
+  /** Against the steady clock, so that setting the wall clock right causes no second jump. */
+  private final Map<EventId, Long> offsets = new HashMap<>();
+
+  /** How far each room's clock was ahead of the wall clock, as the store has it. */
+  private final Map<EventId, Long> savedLeads = new HashMap<>();
+
+  OrderClock(Store store, Clock clock) {
+    this.store = store;
+    this.clock = clock;
+  }
+
+  long nowMillis(EventId room) {
+    long offset = offsets.computeIfAbsent(room, id -> wallOffset() + savedLead(id));
+    return clock.steadyMillis() + Math.max(offset, wallOffset());
+  }
+
+  /** Takes in an accepted event. It may write to the store, so call it before the commit. */
+  void follow(Placed placed) {
+    EventId room = placed.room();
+    long now = Math.max(nowMillis(room), placed.time());
+    offsets.put(room, now - clock.steadyMillis());
+    long lead = now - clock.wallMillis();
+    if (Math.abs(lead - savedLead(room)) <= SAVED_WITHIN_MILLIS) return;
+    store.putNote(noteOf(room), Long.toString(lead));
+    savedLeads.put(room, lead);
+  }
+
+  /**
+   * For a device whose last event in the room came back from others. It has lost its disk, and must
+   * still be ordered after its later events, which may not be back yet. It did not see the room's
+   * last events arrive, so it takes the time of each plus its age by the wall clock. Nobody else
+   * does that, since a sender's slow clock makes the age too high.
+   */
+  long estimateAfterLoss(Placed lastOwn, History history) {
+    List<Placed> recent = new ArrayList<>(List.of(lastOwn));
+    recent.addAll(store.events().pageBefore(lastOwn.room(), null, RECENT_EVENTS));
+    long now = 0;
+    for (Placed each : recent) {
+      long age = clock.wallMillis() - each.event().clock();
+      if (0 <= age && age < AGE_MAX_MILLIS && history.verdict(each).isAccepted())
+        now = Math.max(now, each.time() + age);
+    }
+    return now;
+  }
+
+  /** After a rollback. */
+  void reload() {
+    savedLeads.clear();
+  }
+
+  private long savedLead(EventId room) {
+    return savedLeads.computeIfAbsent(
+        room,
+        id -> {
+          String note = store.note(noteOf(id));
+          return note == null ? 0 : Long.parseLong(note);
+        });
+  }
+
+  private long wallOffset() {
+    return clock.wallMillis() - clock.steadyMillis();
+  }
+
+  private static String noteOf(EventId room) {
+    return "lead." + room;
+  }
+}

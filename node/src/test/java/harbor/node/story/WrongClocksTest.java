@@ -1,0 +1,155 @@
+package harbor.node.story;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.store.MemoryStore;
+import harbor.room.Action;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One wrong clock changes nobody else's time, and the order still follows real time. */
+class WrongClocksTest {
+  private static final long DAY = 86_400_000;
+
+  private final Conference venue = new Conference(11);
+  private final Peer ana = venue.member("ana");
+  private final Peer ben = venue.member("ben");
+  private final Peer wrong = venue.member("wrong");
+
+  /** A day ahead, a year ahead, before 1970, and beyond the largest date. */
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, 365 * DAY, -(1L << 50), Event.CLOCK_MAX})
+  void talkAcrossASplitStandsInTurnAndShowsItsTrueTime(long skewMillis) {
+    wrong.skewMillis = skewMillis;
+    Event odd = wrong.post("What day is it?");
+    venue.meet(ana, ben, wrong);
+
+    assertThat(talkApart(odd)).allMatch(said -> said.namedNeeds().isEmpty());
+  }
+
+  @Test
+  void soItDoesAfterAMemberHasAdvancedAsFarAsItCan() {
+    EventId room = venue.creation.id();
+    Body body = new Body.Message("Follow me");
+    Draft draft = new Draft(room, 1, room, 0, null, Citations.INHERITED, List.of(), body);
+    Event odd = venue.organiser.sign(draft.advancedBy(WireReader.VARLONG_MAX));
+    ana.publish(odd);
+    venue.meet(ana, ben);
+
+    talkApart(odd);
+  }
+
+  @Test
+  void aRoomsClockKeepsRunningWhileThePhoneIsOff() {
+    Event odd = fromTomorrow();
+    ben.switchOff();
+    venue.pass(600_000);
+    Event earlier = ana.post("Earlier");
+    ben.restart();
+    Event later = ben.post("Later");
+    venue.meet(ana, ben);
+
+    assertThat(ana.timeline()).containsExactly(odd, earlier, later);
+  }
+
+  @Test
+  void settingAClockRightMovesNobodysOrder() {
+    venue.meet(ana, ben, wrong);
+    wrong.skewMillis = -20 * 365 * DAY;
+    wrong.restart();
+    venue.pass(60_000);
+    wrong.publish(ana.post("Hello"));
+    wrong.skewMillis = 0;
+
+    RoomEvent after = wrong.post("My clock is right again");
+
+    assertThat(timeOf(after, wrong) - venue.wallMillis()).isLessThan(1_000);
+  }
+
+  @Test
+  void aRejectedEventMovesNobodysOrder() {
+    ana.timeline();
+    Peer stranger = venue.bystander("stranger");
+    Body body = new Body.Message("Not a member");
+    EventId room = venue.creation.id();
+    long tomorrow = venue.wallMillis() + DAY;
+    ana.publish(stranger.device.enrolment());
+    ana.publish(
+        stranger.device.sign(
+            new Draft(room, 0, null, tomorrow, null, Citations.INHERITED, List.of(), body)));
+
+    assertThat(ana.post("Hello").advance()).isZero();
+  }
+
+  @Test
+  void aWipedPhoneOutOfReachOfItsLastMessageStillComesAfterIt() {
+    Event odd = fromTomorrow();
+    Event bens = ben.post("Welcome");
+    venue.meet(ana, ben, wrong);
+    venue.pass(3_600_000);
+    Event forgotten = ana.post("Only the wrong phone hears this");
+    venue.meet(ana, wrong);
+
+    ana.restartWith(new MemoryStore());
+    venue.meet(ana, ben);
+    Event fork = ana.post("Anew");
+    venue.meet(ana, ben, wrong);
+
+    assertThat(ben.timeline()).containsExactly(odd, bens, forgotten, fork);
+  }
+
+  @Test
+  void aForkLosesNothingAndABanKeepsBothBranches() {
+    Event odd = fromTomorrow();
+    MemoryStore backup = ana.disk.copy();
+    venue.pass(3_600_000);
+    RoomEvent forgotten = ana.post("Forgotten");
+    venue.meet(ana, ben);
+    ana.restartWith(backup);
+    RoomEvent fork = ana.post("Anew");
+    assertThat(fork.sequence()).isEqualTo(forgotten.sequence());
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(ana, ben, moderator);
+
+    moderator.act(new Action.Ban(ana.device.user()));
+    venue.meet(ben, moderator);
+
+    assertThat(ben.timeline()).containsExactly(odd, forgotten, fork);
+  }
+
+  private Event fromTomorrow() {
+    wrong.skewMillis = DAY;
+    Event odd = wrong.post("From tomorrow");
+    venue.meet(ana, ben, wrong);
+    return odd;
+  }
+
+  /** Ana says three times as much as Ben, so counting messages would put all of his first. */
+  private List<RoomEvent> talkApart(Event odd) {
+    List<RoomEvent> said = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      venue.pass(20_000);
+      RoomEvent event = (i % 4 == 3 ? ben : ana).post("Message " + i);
+      assertThat(event.clock()).isEqualTo(venue.wallMillis());
+      said.add(event);
+    }
+    venue.meet(ana, ben);
+    assertThat(ben.timeline()).startsWith(odd).endsWith(said.toArray(Event[]::new)).hasSize(13);
+    return said;
+  }
+
+  private static long timeOf(Event event, Peer holder) {
+    return requireNonNull(holder.disk.events().placed(event.id())).time();
+  }
+}

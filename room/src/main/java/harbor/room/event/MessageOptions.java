@@ -1,0 +1,57 @@
+package harbor.room.event;
+
+import harbor.room.identity.UserId;
+import harbor.room.wire.Flaw;
+import harbor.room.wire.Limits;
+import harbor.room.wire.Malformed;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a message may say besides its text. No rule reads any of it, and a plain message spends no
+ * byte on it.
+ *
+ * @param thread the first message of its thread, which is not a need
+ * @param mentions ascending
+ */
+public record MessageOptions(
+    Type type, @Nullable EventId thread, List<UserId> mentions, boolean mentionsRoom) {
+  public static final int MENTIONS_MAX = 32;
+  public static final MessageOptions PLAIN = new MessageOptions(Type.TEXT, null, List.of(), false);
+
+  /** No UTF-8 text begins with this byte. */
+  private static final int MARKER = 0xff;
+
+  /** Matrix's message types, in the order of the wire format. */
+  public enum Type {
+    TEXT,
+    /** From a program. Other programs must not answer it. */
+    NOTICE,
+    EMOTE
+  }
+
+  public MessageOptions {
+    mentions = Limits.ascending(mentions, MENTIONS_MAX);
+  }
+
+  static MessageOptions read(WireReader in) {
+    if (in.peek() != MARKER) return PLAIN;
+    in.u8();
+    MessageOptions options =
+        new MessageOptions(
+            in.choice(Type.values()),
+            BodyCodec.optionalId(in),
+            in.list(MENTIONS_MAX, UserId::read),
+            in.bool());
+    Malformed.unless(!options.equals(PLAIN), Flaw.NOT_CANONICAL);
+    return options;
+  }
+
+  void write(WireWriter out) {
+    if (equals(PLAIN)) return;
+    BodyCodec.writeOptionalId(thread, out.u8(MARKER).u8(type.ordinal()));
+    out.list(mentions, UserId::write).bool(mentionsRoom);
+  }
+}
