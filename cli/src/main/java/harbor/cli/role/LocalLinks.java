@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import harbor.cli.bluez.BluezLinks;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.link.radio.EmulatedRadio;
 import harbor.node.link.radio.RadioSpec;
@@ -10,6 +11,7 @@ import java.net.NetworkInterface;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options for reaching the nodes nearby. */
@@ -20,7 +22,9 @@ final class LocalLinks {
       description = "Use only this network interface for the local network. May be repeated.")
   List<String> interfaces = new ArrayList<>();
 
-  @Option(names = "--no-lan", description = "Stay off the local network.")
+  @Option(
+      names = "--no-lan",
+      description = "Stay off the local network, and off Bluetooth unless --bluetooth is given.")
   boolean noLan;
 
   @Option(
@@ -36,6 +40,12 @@ final class LocalLinks {
       converter = Values.Ipv4Address.class,
       description = "A node to ask, where multicast and broadcast are blocked. May be repeated.")
   List<InetSocketAddress> peers = new ArrayList<>();
+
+  @Option(
+      names = "--bluetooth",
+      paramLabel = "ADAPTER",
+      description = "The Bluetooth adapter, such as hci1, or 'off'. Default: any that is on.")
+  @Nullable String adapter;
 
   @Option(
       names = "--radio",
@@ -55,18 +65,23 @@ final class LocalLinks {
   String mistake() {
     if (noLan && mentionsLan()) return "--no-lan rules out --lan, --lan-port and --peer";
     if (!radios.isEmpty() && station < 0) return "--radio needs a --station of 0 or more";
+    if (!radios.isEmpty() && adapter != null) return "--radio rules out --bluetooth";
     if (radios.stream().map(RadioSpec::medium).distinct().count() < radios.size()) {
       return "a node has one radio of each kind";
     }
     return "";
   }
 
-  void open(Assembly assembly, boolean lanByDefault, Consumer<String> mention) throws IOException {
+  void open(Assembly assembly, boolean byDefault, Consumer<String> mention) throws IOException {
     for (RadioSpec spec : radios) {
       EmulatedRadio radio = new EmulatedRadio(assembly.network(), assembly.inbox(), spec, station);
       assembly.add(List.of(radio), radio::start);
     }
-    if (noLan || !(lanByDefault || mentionsLan())) return;
+    if (adapter == null ? byDefault && !noLan && radios.isEmpty() : !adapter.equals("off")) {
+      BluezLinks bluetooth = new BluezLinks(assembly, adapter);
+      assembly.onClose(bluetooth::close);
+    }
+    if (noLan || !(byDefault || mentionsLan())) return;
     for (String name : interfaces) {
       if (NetworkInterface.getByName(name) == null) {
         throw new IOException("there is no network interface " + name + ", or it has no address");

@@ -45,6 +45,7 @@ public final class Assembly implements AutoCloseable {
   private final Network network;
   private final List<Runnable> starts = new ArrayList<>();
   private List<URI> otherHosts = List.of();
+  private final List<Runnable> closes = new ArrayList<>();
   private @Nullable MatrixServer api;
 
   /**
@@ -89,6 +90,11 @@ public final class Assembly implements AutoCloseable {
   public void add(List<Link> links, Runnable start) {
     for (Link link : links) replica.attach(monitor.meter(link));
     starts.add(start);
+  }
+
+  /** For a link that holds something outside the {@link #network}. */
+  public void onClose(Runnable close) {
+    closes.add(close);
   }
 
   public LocalNetwork joinLocalNetwork(LocalNetwork.Settings settings) throws IOException {
@@ -158,6 +164,7 @@ public final class Assembly implements AutoCloseable {
   public void close() {
     if (api != null) api.close();
     node.close();
+    closes.forEach(Runnable::run);
     network.close();
   }
 }

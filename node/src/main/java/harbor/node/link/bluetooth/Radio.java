@@ -9,8 +9,8 @@ package harbor.node.link.bluetooth;
  * nothing.
  */
 public interface Radio {
-  /** Leaves a legacy advertisement room for its flags, a header, and an L2CAP channel's number. */
-  int PRESENCE_MAX = 20;
+  /** What a legacy advertisement's 31 bytes have left in {@link AirFormat}. */
+  int PRESENCE_MAX = 15;
 
   /** A frame. With its header it fits in one command to the controller. */
   int BROADCAST_MAX = 244;
