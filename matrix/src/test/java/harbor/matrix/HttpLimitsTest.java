@@ -45,6 +45,10 @@ class HttpLimitsTest {
   }
 
   private InetSocketAddress serve(int connections, long patienceMillis) throws IOException {
+    return serve(new HttpLimits(100, connections, BACKLOG_BYTES, patienceMillis, 1_000, false));
+  }
+
+  private InetSocketAddress serve(HttpLimits limits) throws IOException {
     Routes routes = new Routes();
     routes.add(
         "PUT", "/echo", call -> completedFuture(Json.object().put("bytes", call.content().length)));
@@ -68,7 +72,7 @@ class HttpLimitsTest {
             loopback,
             null,
             routes,
-            new HttpLimits(100, connections, BACKLOG_BYTES, patienceMillis, 1_000),
+limits,
             loops);
     opened.add(server);
     return server.address();
@@ -115,6 +119,22 @@ class HttpLimitsTest {
     first.write("GET /echo HTTP/1.0\r\n\r\n");
     first.drain();
     assertThat(connect(address).exchange(request("PUT", "/echo", "")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void onLoopbackAnIdleConnectionMakesRoomButOneThatIsBeingServedDoesNot() throws Exception {
+    InetSocketAddress address = serve(new HttpLimits(100, 2, BACKLOG_BYTES, 60_000, 1_000, true));
+    RawHttp polling = connect(address);
+    polling.write(request("GET", "/late", ""));
+    waiting.get();
+    RawHttp idle = connect(address);
+    idle.exchange(request("PUT", "/echo", ""));
+
+    assertThat(connect(address).exchange(request("PUT", "/echo", "")).status()).isEqualTo(200);
+
+    assertThat(idle.drain()).isZero();
+    late.complete(Json.object());
+    assertThat(polling.exchange("").status()).isEqualTo(200);
   }
 
   @Test

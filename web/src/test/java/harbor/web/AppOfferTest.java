@@ -49,7 +49,7 @@ class AppOfferTest {
     new AppOffer(file).addTo(routes);
     Site.addTo(routes);
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    HttpLimits limits = new HttpLimits(100, 100, APP_BYTES / 4, 600_000, 100);
+    HttpLimits limits = new HttpLimits(100, 100, APP_BYTES / 4, 600_000, 100, false);
     try (HttpServer server = new HttpServer(loopback, null, routes, limits, loops)) {
       List<Socket> phones = new ArrayList<>();
       for (int i = 0; i < 20; i++) phones.add(beginDownload(server));

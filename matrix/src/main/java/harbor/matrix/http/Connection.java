@@ -34,6 +34,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final InetAddress peer;
   private final Routes routes;
   private final RateLimit requests;
+  private final IdleConnections idle;
   private final long maxWaitMillis;
   private @Nullable Future<?> deadline;
   // Set while a request is under way.
@@ -41,11 +42,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private CompletableFuture<?> work = completedFuture(true);
 
   Connection(
-      Channel channel, InetAddress peer, Routes routes, RateLimit requests, long maxWaitMillis) {
+      Channel channel, InetAddress peer, Routes routes, RateLimit requests, IdleConnections idle, long maxWaitMillis) {
     this.channel = channel;
     this.peer = peer;
     this.routes = routes;
     this.requests = requests;
+    this.idle = idle;
     this.maxWaitMillis = maxWaitMillis;
   }
 
@@ -163,11 +165,13 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void awaitClient() {
     stopWaiting();
     if (!channel.isActive()) return;
+    idle.add(channel);
     deadline =
         channel.eventLoop().schedule(() -> channel.close(), maxWaitMillis, TimeUnit.MILLISECONDS);
   }
 
   private void stopWaiting() {
+    idle.remove(channel);
     if (deadline != null) deadline.cancel(false);
   }
 

@@ -6,13 +6,16 @@ package harbor.matrix.http;
  * @param backlogBytes of unanswered requests and responses not yet taken, on all connections
  * @param maxWaitMillis how long a client has to send a whole request, or to take a whole response
  * @param requestBurst how far one address may run ahead of {@link #REQUEST_GAP_MILLIS}
+ * @param evictsIdle whether a connection too many takes the place of the one that has kept the
+ *     server waiting longest, instead of being turned away
  */
 public record HttpLimits(
     int connections,
     int connectionsPerAddress,
     long backlogBytes,
     long maxWaitMillis,
-    int requestBurst) {
+    int requestBurst,
+    boolean evictsIdle) {
   /** Each message ends the long polls of all 750 browsers that may be behind one address. */
   static final double REQUEST_GAP_MILLIS = 0.2;
 
@@ -29,6 +32,15 @@ public record HttpLimits(
   public static HttpLimits forHeap(long heapBytes) {
     int connections = (int) Math.min(16_384, heapBytes / HEAP_BYTES_PER_CONNECTION);
     int perAddress = Math.min(4_608, connections / 4 * 3);
-    return new HttpLimits(connections, perAddress, heapBytes / 4, 60_000, 20_000);
+    return new HttpLimits(connections, perAddress, heapBytes / 4, 60_000, 20_000, false);
+  }
+
+  /**
+   * For loopback, where every program on the machine has the same address. So one that holds idle
+   * connections, and needs no password for that, would use up the others' share.
+   */
+  public HttpLimits evictingIdle() {
+    return new HttpLimits(
+        connections, connectionsPerAddress, backlogBytes, maxWaitMillis, requestBurst, true);
   }
 }

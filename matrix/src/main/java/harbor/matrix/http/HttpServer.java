@@ -72,6 +72,7 @@ public final class HttpServer implements AutoCloseable {
     private final ConnectionCounter served;
     private final ConnectionCounter turnedAway =
         new ConnectionCounter(TURNED_AWAY_MAX, TURNED_AWAY_MAX / 2);
+    private final IdleConnections idle = new IdleConnections();
     private final Backlog backlog;
     private final RateLimit requests;
 
@@ -90,7 +91,7 @@ public final class HttpServer implements AutoCloseable {
     @Override
     protected void initChannel(SocketChannel channel) {
       InetAddress peer = channel.remoteAddress().getAddress();
-      boolean welcome = served.admit(peer);
+      boolean welcome = served.admit(peer) || (limits.evictsIdle() && idle.closeOldest() && served.admit(peer));
       if (!welcome && !turnedAway.admit(peer)) {
         channel.close();
         return;
@@ -109,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
 
     private ChannelHandler serve(Channel channel, InetAddress peer) {
       Connection connection =
-          new Connection(channel, peer, routes, requests, limits.maxWaitMillis());
+          new Connection(channel, peer, routes, requests, idle, limits.maxWaitMillis());
       connection.whenDone(() -> served.release(peer));
       return connection;
     }
