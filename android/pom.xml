@@ -11,7 +11,9 @@
   <description>The phone app: a thin shell over node, matrix and web.</description>
 
   <properties>
-    <!-- Android 14, API 34: what resources are linked against, and what Robolectric runs. -->
+    <!-- Android 15, API 35, is the newest that runs on Java 17. The app targets it, and Robolectric runs it. -->
+    <android.target>15-robolectric-14663667-2</android.target>
+    <!-- Resources are linked against Android 14, since Debian 12's aapt2 cannot read a later table. -->
     <android.platform>14-robolectric-10818077</android.platform>
     <android.tools>${project.build.directory}/tools</android.tools>
   </properties>
@@ -82,7 +84,7 @@
     <dependency>
       <groupId>org.robolectric</groupId>
       <artifactId>android-all</artifactId>
-      <version>15-robolectric-14663667-2</version>
+      <version>${android.target}</version>
       <scope>provided</scope>
     </dependency>
   </dependencies>
@@ -138,7 +140,7 @@
                 <artifactItem>
                   <groupId>org.robolectric</groupId>
                   <artifactId>android-all-instrumented</artifactId>
-                  <version>${android.platform}-i7</version>
+                  <version>${android.target}-i7</version>
                 </artifactItem>
                 <!-- Android 8, for tests with @Config(sdk = 26). -->
                 <artifactItem>

@@ -20,10 +20,10 @@ platform's documentation, its source, or bug reports against other libraries. No
 - **The GATT calls that Android 13 deprecated, on every version.** Robolectric runs only Android 14 here. With two paths, the one
   for older phones would never have run.
 - **Manufacturer's data under company 0xffff.** A 128-bit service UUID leaves 10 bytes of a legacy advertisement, and a presence
-  needs 14 with its channel. 0xffff is meant for tests: a product needs a number of its own.
+  needs 14 with its channel. A 32-bit one [was added later](bluez.md). 0xffff is meant for tests: a product needs a number of its own.
 - **A scan is renewed every 4 minutes.** We began with the well-known 30. Notes on recent AOSP source give 10 as the default.
-- **Each broadcast is shown for 120 ms**, by changing one set's data. Android's shortest interval is 100 ms. That is at most
-  16 kbit/s, and each frame is sent about once.
+- **Each broadcast is shown for 145 ms**, by changing one set's data. That is at most 13 kbit/s, and each frame is sent about once.
+  It was 120 ms at first, for Android's shortest interval of 100. But Android asks the controller for 100 to 131 ms, and the controller adds up to 10.
 
 ## Wrong guesses
 

@@ -1,16 +1,20 @@
 <?xml version="1.0" encoding="utf-8"?>
 <manifest xmlns:android="http://schemas.android.com/apk/res/android"
-    package="chat.harbor"
-    android:versionCode="1">
+    package="chat.harbor">
 
-  <uses-sdk android:minSdkVersion="26" android:targetSdkVersion="34" />
+  <uses-sdk android:minSdkVersion="26" android:targetSdkVersion="35" />
 
   <!-- The service. CHANGE_NETWORK_STATE lets it have its type even if Bluetooth is refused. -->
   <uses-permission android:name="android.permission.FOREGROUND_SERVICE" />
   <uses-permission android:name="android.permission.FOREGROUND_SERVICE_CONNECTED_DEVICE" />
   <uses-permission android:name="android.permission.RECEIVE_BOOT_COMPLETED" />
   <uses-permission android:name="android.permission.WAKE_LOCK" />
+  <uses-permission android:name="android.permission.REQUEST_IGNORE_BATTERY_OPTIMIZATIONS" />
   <uses-permission android:name="android.permission.POST_NOTIFICATIONS" />
+
+  <!-- Only this app may send the alarm that wakes it. -->
+  <permission android:name="chat.harbor.WAKE" android:protectionLevel="signature" />
+  <uses-permission android:name="chat.harbor.WAKE" />
 
   <uses-permission android:name="android.permission.INTERNET" />
   <uses-permission android:name="android.permission.ACCESS_NETWORK_STATE" />

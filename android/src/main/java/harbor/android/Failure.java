@@ -38,7 +38,8 @@ public enum Failure {
     return OTHER;
   }
 
+  /** A key that seems lost may be back: some Keystores say so while they are only busy. */
   boolean mayPass() {
-    return this != KEY_LOST && this != DAMAGED && this != TOO_OLD;
+    return this != DAMAGED && this != TOO_OLD;
   }
 }

@@ -2,7 +2,7 @@ package harbor.android;
 
 import android.app.Application;
 import android.content.Context;
-import harbor.room.identity.PrintedBadge;
+import harbor.node.link.BadgeLink;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -17,8 +17,9 @@ public final class HarborApp extends Application {
 
   private final List<Runnable> observers = new CopyOnWriteArrayList<>();
   private NodeState state = new NodeState.Stopped();
-  private @Nullable PrintedBadge offered;
+  private @Nullable BadgeLink offered;
   private boolean onScreen;
+  private boolean foregroundRefused;
 
   public static HarborApp of(Context context) {
     return (HarborApp) context.getApplicationContext();
@@ -43,11 +44,11 @@ public final class HarborApp extends Application {
   }
 
   /** A badge that waits for a yes. Its secret is nowhere else: in no intent, and on no disk. */
-  public @Nullable PrintedBadge offered() {
+  public @Nullable BadgeLink offered() {
     return offered;
   }
 
-  public void offer(@Nullable PrintedBadge badge) {
+  public void offer(@Nullable BadgeLink badge) {
     offered = badge;
     observers.forEach(Runnable::run);
   }
@@ -58,5 +59,14 @@ public final class HarborApp extends Application {
 
   public void setOnScreen(boolean onScreen) {
     this.onScreen = onScreen;
+  }
+
+  /** Whether Android has refused to let the service run on once the app has left the screen. */
+  boolean isForegroundRefused() {
+    return foregroundRefused;
+  }
+
+  void setForegroundRefused(boolean refused) {
+    foregroundRefused = refused;
   }
 }

@@ -13,13 +13,17 @@ import android.os.IBinder;
 import android.os.Looper;
 import harbor.android.notice.StatusNotice;
 import harbor.android.store.Vault;
-import harbor.room.identity.PrintedBadge;
+import harbor.node.link.BadgeLink;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the node running, in the foreground. It is not exported, and nothing can bind to it. */
 public final class NodeService extends Service {
   public static final String STOP = "stop";
   static final long RETRY_MILLIS = 15_000;
+  private static final Logger LOG = LoggerFactory.getLogger(NodeService.class);
+  private static final String RESTART = "restart";
   private static final String ENROL = "enrol";
   private static final String START_AFRESH = "start_afresh";
 
@@ -37,13 +41,23 @@ public final class NodeService extends Service {
     send(context, ENROL);
   }
 
+  /** Opens the node's links anew. */
+  public static void restart(Context context) {
+    send(context, RESTART);
+  }
+
   /** Sets a damaged store aside. */
   public static void startAfresh(Context context) {
     send(context, START_AFRESH);
   }
 
   private static void send(Context context, @Nullable String action) {
-    context.startForegroundService(new Intent(context, NodeService.class).setAction(action));
+    try {
+      context.startForegroundService(new Intent(context, NodeService.class).setAction(action));
+    } catch (IllegalStateException e) {
+      LOG.warn("Android does not let the service start from the background", e);
+      StatusNotice.askToBeOpened(context);
+    }
   }
 
   @Override
@@ -61,17 +75,19 @@ public final class NodeService extends Service {
       return START_NOT_STICKY;
     }
     goForeground(StatusNotice.of(this, app().state()));
-    PrintedBadge badge = app().offered();
+    BadgeLink badge = app().offered();
     if (ENROL.equals(action) && badge != null) {
       begin(
           vault -> {
-            vault.enrol(badge);
+            vault.enrol(badge.printed());
             new Preferences(this).belongTo(badge);
           });
       app().offer(null);
     } else if (START_AFRESH.equals(action)) {
       begin(Vault::setStoreAside);
-    } else if (shift != null) {
+    } else if (shift != null
+        && !RESTART.equals(action)
+        && !(app().state() instanceof NodeState.Failed)) {
       publish(app().state());
     } else {
       resume();
@@ -79,9 +95,17 @@ public final class NodeService extends Service {
     return START_STICKY;
   }
 
+  /** If that is refused, the node runs for as long as Android lets it, under a banner. */
   private void goForeground(Notification notice) {
-    if (Build.VERSION.SDK_INT >= 29) goForegroundWithTypes(notice);
-    else startForeground(StatusNotice.ID, notice);
+    StatusNotice.stopAskingToBeOpened(this);
+    try {
+      if (Build.VERSION.SDK_INT >= 29) goForegroundWithTypes(notice);
+      else startForeground(StatusNotice.ID, notice);
+      app().setForegroundRefused(false);
+    } catch (IllegalStateException | SecurityException e) {
+      LOG.warn("Android does not let the service run in the foreground", e);
+      app().setForegroundRefused(true);
+    }
   }
 
   /** On Android 10 and 11, only a service of the type "location" may scan from a pocket. */
@@ -100,14 +124,19 @@ public final class NodeService extends Service {
 
   private void begin(RunningNode.Preparation preparation) {
     end(new NodeState.Starting());
+    open(preparation);
+  }
+
+  private void open(RunningNode.Preparation preparation) {
     shift = new Shift(this, app().worker, preparation, this::reported);
   }
 
   private void reported(NodeState state) {
     if (state instanceof NodeState.Failed failed) {
       end(state);
+      // The failure stays on the screen meanwhile, since its owner may be mending it.
       if (failed.failure().mayPass() && Vault.isEnrolled(this))
-        main.postDelayed(this::resume, RETRY_MILLIS);
+        main.postDelayed(() -> open(vault -> {}), RETRY_MILLIS);
     } else {
       publish(state);
     }
@@ -126,7 +155,7 @@ public final class NodeService extends Service {
     if (state instanceof NodeState.Stopped) return;
     getSystemService(NotificationManager.class)
         .notify(StatusNotice.ID, StatusNotice.of(this, state));
-    if (shift != null && surroundings != null) shift.review(surroundings.isBatteryLow());
+    if (shift != null && surroundings != null) shift.review(surroundings.power());
   }
 
   @Override
@@ -134,6 +163,9 @@ public final class NodeService extends Service {
     if (surroundings != null) surroundings.close();
     end(new NodeState.Stopped());
     stopForeground(STOP_FOREGROUND_REMOVE);
+    getSystemService(NotificationManager.class).cancel(StatusNotice.ID);
+    if (app().isForegroundRefused() && !new Preferences(this).isSwitchedOff())
+      StatusNotice.askToBeOpened(this);
   }
 
   @Override

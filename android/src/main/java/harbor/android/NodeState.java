@@ -1,7 +1,9 @@
 package harbor.android;
 
+import harbor.android.link.WifiLink;
 import harbor.node.Replica;
 import harbor.node.Status;
+import org.jspecify.annotations.Nullable;
 
 /** Where the phone's node stands. */
 public sealed interface NodeState {
@@ -17,11 +19,22 @@ public sealed interface NodeState {
   /**
    * @param unsent messages that no other node is known to hold
    */
-  record Pulse(int unsent, int neighbours, boolean online, boolean storageFull) {
-    static Pulse of(Replica replica) {
+  record Pulse(
+      int unsent,
+      int neighbours,
+      boolean online,
+      boolean storageFull,
+      boolean wifiPortTaken,
+      boolean wifiLacksInternet) {
+    static Pulse of(Replica replica, @Nullable WifiLink wifi) {
       Status status = replica.status();
       return new Pulse(
-          replica.messagesOnlyHere(), status.neighbours(), status.online(), status.storageFull());
+          replica.messagesOnlyHere(),
+          status.neighbours(),
+          status.online(),
+          status.storageFull(),
+          wifi == null,
+          wifi != null && wifi.lacksInternet());
     }
   }
 }

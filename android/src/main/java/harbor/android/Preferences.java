@@ -2,6 +2,7 @@ package harbor.android;
 
 import android.content.Context;
 import android.content.SharedPreferences;
+import harbor.node.link.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import java.security.SecureRandom;
 import java.util.Base64;
@@ -13,6 +14,8 @@ public final class Preferences {
 
   private static final int PORT_COUNT = 10_000;
   private static final String PORT = "port";
+  private static final String HOME = "home";
+  private static final String GATEWAYS = "gateways";
   private static final String OWNER = "owner";
   private static final String SWITCHED_OFF = "switched_off";
   private static final String EXPLAINED = "permissions_explained";
@@ -24,24 +27,43 @@ public final class Preferences {
     kept = context.getSharedPreferences("shell", Context.MODE_PRIVATE);
   }
 
-  /** Drawn once. It is part of the web app's origin, under which that keeps its outbox. */
+  /**
+   * Drawn once for each person. It is part of the web app's origin, under which that keeps its
+   * outbox and drafts: nobody gets another's, and each finds theirs again with their badge.
+   */
   int port() {
-    if (!kept.contains(PORT)) {
-      kept.edit().putInt(PORT, PORT_MIN + new SecureRandom().nextInt(PORT_COUNT)).commit();
+    while (!kept.contains(portKey())) {
+      int port = PORT_MIN + new SecureRandom().nextInt(PORT_COUNT);
+      if (!kept.getAll().containsValue(port)) kept.edit().putInt(portKey(), port).commit();
     }
-    return kept.getInt(PORT, PORT_MIN);
+    return kept.getInt(portKey(), PORT_MIN);
   }
 
   public void forgetPort() {
-    kept.edit().remove(PORT).apply();
+    kept.edit().remove(portKey()).apply();
   }
 
-  /** Somebody else gets another origin, and so not the last owner's outbox and drafts. */
-  void belongTo(PrintedBadge printed) {
+  private String portKey() {
+    return PORT + " " + kept.getString(OWNER, "");
+  }
+
+  void belongTo(BadgeLink link) {
+    PrintedBadge printed = link.printed();
     String owner =
         Base64.getEncoder().encodeToString(printed.venue().key().bytes()) + printed.badge().user();
-    if (owner.equals(kept.getString(OWNER, ""))) return;
-    kept.edit().putString(OWNER, owner).remove(PORT).remove(INTEREST).commit();
+    SharedPreferences.Editor edit = kept.edit();
+    if (!owner.equals(kept.getString(OWNER, ""))) edit.putString(OWNER, owner).remove(INTEREST);
+    edit.putString(HOME, link.home()).putString(GATEWAYS, link.gateways()).commit();
+  }
+
+  /** As on the badge. */
+  String home() {
+    return kept.getString(HOME, "");
+  }
+
+  /** As on the badge. */
+  String gateways() {
+    return kept.getString(GATEWAYS, "");
   }
 
   public boolean isSwitchedOff() {

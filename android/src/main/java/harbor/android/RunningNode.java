@@ -1,15 +1,16 @@
 package harbor.android;
 
 import android.content.Context;
-import android.os.PowerManager;
 import harbor.android.bluetooth.BluetoothLinks;
 import harbor.android.link.HomeLink;
 import harbor.android.link.WifiLink;
 import harbor.android.notice.Mailbox;
 import harbor.android.notice.MessageNotices;
+import harbor.android.power.WakeLocks;
 import harbor.android.store.Vault;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.sync.link.Power;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -32,7 +33,7 @@ final class RunningNode implements AutoCloseable {
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Consumer<NodeState> reports;
-  private @Nullable BluetoothLinks bluetooth;
+  private Consumer<Power> onPower = power -> {};
   private @Nullable NodeState reported;
 
   private RunningNode(Consumer<NodeState> reports) {
@@ -60,16 +61,26 @@ final class RunningNode implements AutoCloseable {
 
   private void start(Context context, Assembly assembly, Consumer<Throwable> died)
       throws IOException {
-    Door door = Door.at(new Preferences(context).port());
+    Preferences preferences = new Preferences(context);
+    Door door = Door.at(preferences.port());
     assembly.serve(door.address(), null, door.token(), routes -> {});
-    WifiLink.join(context, assembly).ifPresent(this::keep);
-    bluetooth = keep(new BluetoothLinks(context, assembly));
-    HomeLink home = keep(new HomeLink(context, assembly));
-    stayAwake(context);
-
     Node node = assembly.node();
+    WakeLocks wakeLocks = keep(new WakeLocks(context));
+    node.onInput(wakeLocks::inputArrived);
+    WifiLink wifi = WifiLink.join(context, assembly, preferences.gateways());
+    if (wifi != null) keep(wifi);
+    BluetoothLinks bluetooth = keep(new BluetoothLinks(context, assembly, wakeLocks::inputArrived));
+    HomeLink home = keep(new HomeLink(context, assembly, preferences.home()));
+    onPower =
+        power -> {
+          wakeLocks.setScreenOn(Surroundings.isScreenOn(context));
+          if (wifi != null) wifi.setListening(power.listens());
+          bluetooth.review(power);
+          node.tell(replica -> replica.setPower(power));
+        };
+
     MessageNotices notices = new MessageNotices(context);
-    node.tell(replica -> replica.listen(new Mailbox(replica, new Preferences(context), notices)));
+    node.tell(replica -> replica.listen(new Mailbox(replica, preferences, notices)));
     var unused =
         node.stopped()
             .whenComplete(
@@ -77,7 +88,9 @@ final class RunningNode implements AutoCloseable {
                   if (cause != null) died.accept(cause);
                 });
     assembly.start();
-    assembly.network().every(LOOK_MILLIS, () -> ask(node, replica -> look(replica, door, home)));
+    assembly
+        .network()
+        .every(LOOK_MILLIS, () -> ask(node, replica -> look(replica, door, home, wifi)));
   }
 
   private static void ask(Node node, Function<Replica, NodeState> question) {
@@ -89,27 +102,17 @@ final class RunningNode implements AutoCloseable {
                 });
   }
 
-  private NodeState look(Replica replica, Door door, HomeLink home) {
+  private NodeState look(Replica replica, Door door, HomeLink home, @Nullable WifiLink wifi) {
     home.learnFrom(OwnRooms.open(replica), replica);
-    NodeState state = new NodeState.Running(door, NodeState.Pulse.of(replica));
+    NodeState state = new NodeState.Running(door, NodeState.Pulse.of(replica, wifi));
     if (!state.equals(reported)) reports.accept(state);
     reported = state;
     return state;
   }
 
-  /** With the screen off the processor sleeps, and the node's timers stop with it. */
-  private void stayAwake(Context context) {
-    PowerManager.WakeLock lock =
-        context
-            .getSystemService(PowerManager.class)
-            .newWakeLock(PowerManager.PARTIAL_WAKE_LOCK, "harbor:node");
-    lock.acquire();
-    parts.push(lock::release);
-  }
-
-  /** The battery or the permissions may have changed. */
-  void review(boolean batteryLow) {
-    if (bluetooth != null) bluetooth.review(batteryLow);
+  /** The power or the permissions may have changed. */
+  void review(Power power) {
+    onPower.accept(power);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

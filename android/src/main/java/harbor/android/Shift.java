@@ -3,6 +3,7 @@ package harbor.android;
 import android.content.Context;
 import android.os.Handler;
 import android.os.Looper;
+import harbor.sync.link.Power;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -52,10 +53,10 @@ final class Shift {
         });
   }
 
-  void review(boolean batteryLow) {
+  void review(Power power) {
     worker.execute(
         () -> {
-          if (node != null) node.review(batteryLow);
+          if (node != null) node.review(power);
         });
   }
 

@@ -6,7 +6,9 @@ import android.content.Context;
 import android.content.ContextWrapper;
 import android.content.Intent;
 import android.content.SharedPreferences;
+import android.os.PowerManager;
 import harbor.android.bluetooth.air.Chip;
+import harbor.node.link.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import java.io.File;
 import java.util.List;
@@ -38,8 +40,10 @@ final class AppInstance {
 
   /** As when its owner has scanned the badge. */
   void start() {
+    shadowOf(app.getSystemService(PowerManager.class))
+        .setIgnoringBatteryOptimizations(app.getPackageName(), true);
     service.create();
-    app.offer(badge);
+    app.offer(new BadgeLink(badge, "", ""));
     NodeService.enrol(app);
     deliverCommand();
   }

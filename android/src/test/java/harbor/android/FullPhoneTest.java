@@ -2,6 +2,7 @@ package harbor.android;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.link.BadgeLink;
 import org.junit.After;
 import org.junit.Rule;
 import org.junit.Test;
@@ -44,7 +45,7 @@ public class FullPhoneTest {
   @Test
   public void startsByItselfOnceThereIsRoomForAStore() {
     FullDisk.full = true;
-    phone.app.offer(phone.ana);
+    phone.app.offer(new BadgeLink(phone.ana, "", ""));
     NodeService.enrol(phone.app);
     assertThat(phone.awaitState(NodeState.Failed.class).failure()).isEqualTo(Failure.NO_ROOM);
     assertThat(phone.status()).startsWith("The phone’s storage is full");

@@ -11,8 +11,10 @@ import android.content.Intent;
 import android.net.ConnectivityManager;
 import android.net.LinkProperties;
 import android.os.Looper;
+import android.os.PowerManager;
 import harbor.android.notice.StatusNotice;
 import harbor.android.store.FakeKeystore;
+import harbor.node.link.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -46,6 +48,7 @@ public final class Handset extends ExternalResource {
   protected void before() {
     shadowOf(app).grantPermissions(Permissions.atFirstStart().toArray(new String[0]));
     shadowOf(bluetooth()).setEnabled(true);
+    exemptFromBatteryOptimisation(true);
   }
 
   @Override
@@ -61,11 +64,25 @@ public final class Handset extends ExternalResource {
     return app.getSystemService(BluetoothManager.class).getAdapter();
   }
 
+  public void exemptFromBatteryOptimisation(boolean exempt) {
+    shadowOf(app.getSystemService(PowerManager.class))
+        .setIgnoringBatteryOptimizations(app.getPackageName(), exempt);
+  }
+
+  public void turnScreenOn(boolean on) {
+    shadowOf(app.getSystemService(PowerManager.class)).turnScreenOn(on);
+    settle();
+  }
+
   public Door enrol() {
     return enrol(ana);
   }
 
   public Door enrol(PrintedBadge badge) {
+    return enrol(new BadgeLink(badge, "", ""));
+  }
+
+  public Door enrol(BadgeLink badge) {
     app.offer(badge);
     NodeService.enrol(app);
     settle();

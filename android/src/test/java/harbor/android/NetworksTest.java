@@ -5,6 +5,7 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.net.Network;
 import android.net.wifi.WifiManager;
+import harbor.node.link.BadgeLink;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.room.identity.Role;
 import java.util.List;
@@ -63,6 +64,33 @@ public class NetworksTest {
           () -> phone.status().equals("No messages are waiting | Connected to the event’s server"));
       assertThat(home.holds(news, said)).isTrue();
     }
+  }
+
+  @Test
+  public void aNewPhoneBeginsFromAHotelRoomWithOnlyItsBadge() throws Exception {
+    try (Peer peer = new Peer(phone.badge(1, Role.HOME, "Home"))) {
+      int port = peer.listenAsHome();
+      Caller home = peer.start();
+      String room = home.createRoom("Lobby");
+      Caller ana = new Caller(phone.enrol(new BadgeLink(phone.ana, "127.0.0.1:" + port, "")));
+
+      phone.connect(ShadowNetwork.newInstance(100), "gone0");
+
+      phone.await(() -> ana.call("POST", "v3/join/" + room, "{}").status() == 200);
+      String said = ana.say(room, "On my way");
+      phone.await(() -> home.holds(room, said));
+    }
+  }
+
+  @Test
+  public void multicastIsDroppedWhileTheScreenIsOff() {
+    phone.enrol();
+    phone.connect(ShadowNetwork.newInstance(100), "gone0");
+
+    phone.turnScreenOn(false);
+    phone.await(() -> multicastLocks() == 0);
+    phone.turnScreenOn(true);
+    phone.await(() -> multicastLocks() == 1);
   }
 
   private int multicastLocks() {

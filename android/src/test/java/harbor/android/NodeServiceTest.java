@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.robolectric.Shadows.shadowOf;
 
+import android.app.ForegroundServiceStartNotAllowedException;
 import android.app.Notification;
 import android.app.Service;
 import android.bluetooth.BluetoothAdapter;
@@ -15,6 +16,8 @@ import android.os.BatteryManager;
 import android.os.PowerManager;
 import harbor.android.notice.StatusNotice;
 import harbor.android.store.Vault;
+import harbor.room.identity.Role;
+import harbor.sync.link.Power;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -25,6 +28,7 @@ import java.util.List;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.runner.RunWith;
+import org.robolectric.Robolectric;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.shadows.ShadowPowerManager;
 
@@ -40,7 +44,7 @@ public class NodeServiceTest {
         .isEqualTo(StatusNotice.ID);
     assertThat(phone.service().getForegroundServiceType())
         .isEqualTo(ServiceInfo.FOREGROUND_SERVICE_TYPE_CONNECTED_DEVICE);
-    assertThat(ShadowPowerManager.getLatestWakeLock().isHeld()).isTrue();
+    assertThat(ShadowPowerManager.getLatestWakeLock().isHeld()).isFalse();
     assertThat(phone.status()).isEqualTo("No messages are waiting | Nobody is in reach");
 
     String room = ana.createRoom("Hall A");
@@ -85,6 +89,8 @@ public class NodeServiceTest {
   @Test
   public void stoppedByItsOwnerItLetsGoOfEverythingAndStaysOff() throws Exception {
     Door door = phone.enrol();
+    phone.turnScreenOn(false);
+    phone.await(() -> ShadowPowerManager.getLatestWakeLock().isHeld());
     Notification notice = shadowOf(phone.notifications()).getNotification(StatusNotice.ID);
 
     phone.command(shadowOf(notice.actions[0].actionIntent).getSavedIntent());
@@ -213,6 +219,57 @@ public class NodeServiceTest {
       shadowOf(phone.app.getSystemService(PowerManager.class)).setIsPowerSaveMode(true);
       assertThat(surroundings.isBatteryLow()).isTrue();
     }
+  }
+
+  @Test
+  public void thePowerFollowsTheScreenAndTheCharger() {
+    try (Surroundings surroundings = new Surroundings(phone.app, () -> {})) {
+      assertThat(surroundings.power()).isEqualTo(Power.SCREEN_ON);
+      battery(50, BatteryManager.BATTERY_PLUGGED_USB);
+      assertThat(surroundings.power()).isEqualTo(Power.MAINS);
+      phone.turnScreenOn(false);
+      assertThat(surroundings.power()).isEqualTo(Power.SCREEN_OFF);
+    }
+  }
+
+  @Test
+  public void refusedTheForegroundItRunsOnAndAsksToBeOpenedOnceAndroidEndsIt() {
+    phone.enrol();
+    phone.destroyService();
+    var service = Robolectric.buildService(NodeService.class).create();
+    shadowOf(service.get())
+        .setThrowInStartForeground(new ForegroundServiceStartNotAllowedException("restricted"));
+
+    service.get().onStartCommand(null, 0, 0);
+
+    new Caller(phone.running()).createRoom("Hall A");
+    assertThat(phone.status()).contains("Android will stop Harbor");
+    service.destroy();
+    assertThat(shadowOf(phone.notifications()).getAllNotifications())
+        .map(Handset::wordsOf)
+        .containsExactly("Harbor is off | Nothing is sent or received. Tap to mend it.");
+  }
+
+  @Test
+  public void aKeyThatSeemedLostIsUsedOnceItIsBack() {
+    phone.enrol();
+    phone.destroyService();
+    Runnable giveBack = phone.keystore.loseKeys();
+    NodeService.start(phone.app);
+    assertThat(phone.awaitState(NodeState.Failed.class).failure()).isEqualTo(Failure.KEY_LOST);
+
+    giveBack.run();
+    phone.pass(NodeService.RETRY_MILLIS);
+
+    phone.running();
+  }
+
+  @Test
+  public void eachPersonFindsTheirOwnOriginAgainAndSoTheirDrafts() {
+    String anas = phone.enrol().origin();
+
+    assertThat(phone.enrol(phone.badge(8, Role.ATTENDEE, "Ben")).origin()).isNotEqualTo(anas);
+    assertThat(phone.enrol().origin()).isEqualTo(anas);
   }
 
   private void battery(int percent, int plugged) {

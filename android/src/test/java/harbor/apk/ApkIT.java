@@ -17,7 +17,9 @@ class ApkIT {
     assertThat(Tool.output("apksigner", "verify", "-v", APK)).contains("Scheme v2): true");
     Tool.output("zipalign", "-c", 4, APK);
     assertThat(Tool.output("aapt2", "dump", "badging", APK))
-        .contains("name='chat.harbor'", "sdkVersion:'26'", "launchable-activity")
+        .contains(
+            "name='chat.harbor'", "sdkVersion:'26'", "targetSdkVersion:'35'", "launchable-activity")
+        .containsPattern("versionCode='\\d{8}'")
         .doesNotContain("debuggable");
     try (ZipFile apk = new ZipFile(APK)) {
       // Android 11 and later refuse an app whose resources are compressed.
@@ -44,7 +46,8 @@ class ApkIT {
   void itHoldsNothingThatOnlyServersNeed() throws Exception {
     assertThat(shipped())
         .contains("harbor/node/store/SqlStore.class")
-        .noneMatch(name -> name.matches("(?i).*(jdbc|postgres|picocli|org/sqlite).*"))
+        .noneMatch(
+            name -> name.matches("(?i).*(jdbc|postgres|picocli|org/sqlite|freedesktop|sun/jna).*"))
         .noneMatch(name -> name.matches("harbor/(lab|cli)/.*"));
   }
 

@@ -67,13 +67,7 @@ class HttpLimitsTest {
           return late;
         });
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    HttpServer server =
-        new HttpServer(
-            loopback,
-            null,
-            routes,
-limits,
-            loops);
+    HttpServer server = new HttpServer(loopback, null, routes, limits, loops);
     opened.add(server);
     return server.address();
   }

@@ -9,7 +9,7 @@ public interface Clock {
     return new Clock() {
       @Override
       public long steadyMillis() {
-        return System.nanoTime() / 1_000_000;
+        return System.nanoTime() / 1_000_000 + SuspendedTime.millis();
       }
 
       @Override

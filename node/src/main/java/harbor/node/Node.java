@@ -29,6 +29,7 @@ public final class Node implements AutoCloseable {
   private final List<LongSupplier> watchers = new CopyOnWriteArrayList<>();
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run, "harbor-node");
+  private volatile Runnable onInput = () -> {};
   private volatile boolean running = true;
 
   /** The replica must use {@link Clock#SYSTEM}, and is this node's alone from {@link #start} on. */
@@ -42,7 +43,13 @@ public final class Node implements AutoCloseable {
 
   /** Gives the replica an input. */
   public void tell(Consumer<Replica> input) {
+    onInput.run();
     tasks.add(new Task(false, input));
+  }
+
+  /** Runs before each input is queued, on its caller's thread. A phone stays awake for it. */
+  public void onInput(Runnable action) {
+    onInput = action;
   }
 
   /** Like {@link #tell}, but a node that is too busy drops the frame, as a radio would. */

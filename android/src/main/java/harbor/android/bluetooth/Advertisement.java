@@ -18,9 +18,10 @@ final class Advertisement {
 
   private final Lifetime lifetime;
   private final BluetoothLeAdvertiser advertiser;
-  private final AdvertisingSetParameters parameters;
   private final Runnable onShown;
   private final Reports reports = new Reports();
+  private AdvertisingSetParameters parameters;
+  private boolean parametersAreStale;
   private @Nullable AdvertisingSet set;
   private @Nullable AdvertiseData wanted;
   private boolean dataIsStale;
@@ -49,6 +50,13 @@ final class Advertisement {
     proceed();
   }
 
+  /** They take effect with the next data. */
+  void setParameters(AdvertisingSetParameters next) {
+    if (next.getInterval() == parameters.getInterval()) return;
+    parameters = next;
+    parametersAreStale = true;
+  }
+
   void hide() {
     wanted = null;
     proceed();
@@ -61,8 +69,16 @@ final class Advertisement {
     lifetime.after(RETRY_MILLIS, () -> giveUpOn(operation));
     if (set == null) {
       dataIsStale = false;
+      parametersAreStale = false;
       enabled = true;
       advertiser.startAdvertisingSet(parameters, wanted, null, null, null, reports);
+    } else if (wanted != null && parametersAreStale && enabled) {
+      // A controller takes new parameters only for a set that is off.
+      enabled = false;
+      set.enableAdvertising(false, 0, 0);
+    } else if (wanted != null && parametersAreStale) {
+      parametersAreStale = false;
+      set.setAdvertisingParameters(parameters);
     } else if (wanted != null && dataIsStale) {
       dataIsStale = false;
       // A connection stops a connectable set, and a full radio may fail to start it again.
@@ -105,6 +121,11 @@ final class Advertisement {
 
     @Override
     public void onAdvertisingDataSet(AdvertisingSet set, int status) {
+      lifetime.post(Advertisement.this::done);
+    }
+
+    @Override
+    public void onAdvertisingParametersUpdated(AdvertisingSet set, int txPower, int status) {
       lifetime.post(Advertisement.this::done);
     }
 

@@ -26,12 +26,14 @@ final class AndroidRadio implements Radio {
 
   private final Context context;
   private final Handler thread;
+  private final Runnable stayAwake;
   private final BroadcastReceiver adapterChanges = new AdapterChanges();
   private @Nullable Listener listener;
   private @Nullable On on;
   private boolean hasJustFailed;
 
-  AndroidRadio(Context context, Handler thread) {
+  AndroidRadio(Context context, Handler thread, Runnable stayAwake) {
+    this.stayAwake = stayAwake;
     this.context = context;
     this.thread = thread;
   }
@@ -61,7 +63,7 @@ final class AndroidRadio implements Radio {
 
   @Override
   public void advertise(byte[] presence, int intervalMillis) {
-    ifOn(radio -> radio.advertise(presence));
+    ifOn(radio -> radio.advertise(presence, intervalMillis));
   }
 
   @Override
@@ -77,7 +79,8 @@ final class AndroidRadio implements Radio {
   @Override
   public Connection dial(Address address) {
     if (on != null) return on.radio.dial((PoweredRadio.Advertiser) address);
-    return Line.dial(List.of(), new Lifetime(thread, () -> {}), Objects.requireNonNull(listener));
+    return Line.dial(
+        List.of(), new Lifetime(thread, stayAwake, () -> {}), Objects.requireNonNull(listener));
   }
 
   private void ifOn(Consumer<PoweredRadio> action) {
@@ -106,7 +109,7 @@ final class AndroidRadio implements Radio {
   }
 
   private void switchOn(Listener listener) {
-    Lifetime lifetime = new Lifetime(thread, this::failed);
+    Lifetime lifetime = new Lifetime(thread, stayAwake, this::failed);
     on = new On(lifetime, new PoweredRadio(context, lifetime, listener));
     ifOn(PoweredRadio::begin);
   }

@@ -20,10 +20,10 @@ public final class BluetoothLinks implements AutoCloseable {
   private final Bluetooth bluetooth;
 
   /** They start when the assembly does. */
-  public BluetoothLinks(Context context, Assembly assembly) {
+  public BluetoothLinks(Context context, Assembly assembly, Runnable stayAwake) {
     thread.start();
     handler = new Handler(thread.getLooper());
-    radio = new AndroidRadio(context, handler);
+    radio = new AndroidRadio(context, handler, stayAwake);
     bluetooth =
         new Bluetooth(
             radio,
@@ -35,11 +35,11 @@ public final class BluetoothLinks implements AutoCloseable {
     assembly.add(bluetooth.links(), () -> handler.post(this::start));
   }
 
-  /** The battery or the permissions may have changed. */
-  public void review(boolean batteryLow) {
+  /** The power or the permissions may have changed. */
+  public void review(Power power) {
     handler.post(
         () -> {
-          bluetooth.setPower(batteryLow ? Power.BATTERY_LOW : Power.SCREEN_ON);
+          bluetooth.setPower(power);
           radio.look();
         });
   }

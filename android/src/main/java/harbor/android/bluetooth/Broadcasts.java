@@ -4,12 +4,16 @@ import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothDevice;
 import android.bluetooth.le.AdvertisingSetParameters;
 import android.bluetooth.le.BluetoothLeAdvertiser;
+import harbor.node.link.bluetooth.AirFormat;
 import harbor.node.link.bluetooth.Radio;
 
 /** Shows each frame in an extended advertisement for one interval, and is silent in between. */
 final class Broadcasts {
-  /** Android's shortest interval, the 10 ms that a controller adds at random, and a margin. */
-  private static final long SHOWN_MILLIS = 120;
+  /**
+   * Android's shortest interval is 100 ms, but it lets the controller choose up to 131, to which
+   * the controller adds up to 10 at random. A frame that is shown for less may never be sent.
+   */
+  private static final long SHOWN_MILLIS = 145;
 
   private static final long GIVE_UP_MILLIS = 2_000;
 
@@ -38,12 +42,12 @@ final class Broadcasts {
   static boolean arePossible(BluetoothAdapter adapter) {
     return adapter.isLeExtendedAdvertisingSupported()
         && adapter.getLeMaximumAdvertisingDataLength()
-            >= Payload.OVERHEAD_BYTES + Radio.BROADCAST_MAX;
+            >= AirFormat.BROADCAST_OVERHEAD_BYTES + Radio.BROADCAST_MAX;
   }
 
   void send(byte[] frame) {
     begun++;
-    advertisement.show(Payload.BROADCAST.wrap(frame));
+    advertisement.show(Payload.broadcast(frame));
     finishAfter(GIVE_UP_MILLIS);
   }
 

@@ -3,6 +3,7 @@ package harbor.android.bluetooth;
 import android.bluetooth.BluetoothDevice;
 import android.bluetooth.BluetoothGattCharacteristic;
 import android.bluetooth.BluetoothGattServer;
+import harbor.node.link.bluetooth.AirFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link GattServer}'s end of one connection. */
@@ -36,7 +37,7 @@ final class GattCaller implements Pipe {
 
   @Override
   public int writeMax() {
-    return GattProfile.writeMax(mtu);
+    return AirFormat.gattWriteMax(mtu);
   }
 
   @Override

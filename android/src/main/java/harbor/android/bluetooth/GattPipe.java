@@ -11,6 +11,7 @@ import android.bluetooth.BluetoothGattService;
 import android.bluetooth.BluetoothProfile;
 import android.content.Context;
 import android.util.Log;
+import harbor.node.link.bluetooth.AirFormat;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class GattPipe implements Pipe {
   private @Nullable BluetoothGatt gatt;
   private @Nullable BluetoothGattCharacteristic outgoing;
   private Step step = Step.CONNECT;
-  private int mtu = GattProfile.MTU_MIN;
+  private int mtu = AirFormat.GATT_MTU_MIN;
 
   GattPipe(Context context, BluetoothDevice device, Lifetime lifetime) {
     this.context = context;
@@ -53,7 +54,7 @@ final class GattPipe implements Pipe {
 
   @Override
   public int writeMax() {
-    return GattProfile.writeMax(mtu);
+    return AirFormat.gattWriteMax(mtu);
   }
 
   @Override
@@ -78,10 +79,10 @@ final class GattPipe implements Pipe {
   }
 
   private boolean subscribe(BluetoothGatt gatt) {
-    BluetoothGattService service = gatt.getService(GattProfile.SERVICE);
+    BluetoothGattService service = gatt.getService(AirFormat.GATT_SERVICE);
     if (service == null) return false;
-    outgoing = service.getCharacteristic(GattProfile.FROM_CALLER);
-    BluetoothGattCharacteristic incoming = service.getCharacteristic(GattProfile.TO_CALLER);
+    outgoing = service.getCharacteristic(AirFormat.GATT_FROM_CALLER);
+    BluetoothGattCharacteristic incoming = service.getCharacteristic(AirFormat.GATT_TO_CALLER);
     if (outgoing == null || incoming == null) return false;
     outgoing.setWriteType(BluetoothGattCharacteristic.WRITE_TYPE_NO_RESPONSE);
     BluetoothGattDescriptor subscription = incoming.getDescriptor(GattProfile.SUBSCRIPTION);

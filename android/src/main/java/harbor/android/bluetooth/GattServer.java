@@ -11,6 +11,7 @@ import android.bluetooth.BluetoothManager;
 import android.bluetooth.BluetoothProfile;
 import android.content.Context;
 import android.util.Log;
+import harbor.node.link.bluetooth.AirFormat;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -102,9 +103,9 @@ final class GattServer extends BluetoothGattServerCallback {
     GattCaller caller =
         new GattCaller(
             server,
-            service.getCharacteristic(GattProfile.TO_CALLER),
+            service.getCharacteristic(AirFormat.GATT_TO_CALLER),
             device,
-            mtus.getOrDefault(device.getAddress(), GattProfile.MTU_MIN));
+            mtus.getOrDefault(device.getAddress(), AirFormat.GATT_MTU_MIN));
     callers.put(device.getAddress(), caller);
     onCaller.accept(caller);
   }

@@ -14,20 +14,24 @@ final class Lifetime {
   static final String TAG = "HarborBluetooth";
 
   private final Handler thread;
+  private final Runnable stayAwake;
   private final Runnable onFailure;
   private final List<AutoCloseable> held = new ArrayList<>();
   private boolean over;
 
   /**
+   * @param stayAwake keeps the processor awake for work that is to be done at once
    * @param onFailure is to end the lifetime
    */
-  Lifetime(Handler thread, Runnable onFailure) {
+  Lifetime(Handler thread, Runnable stayAwake, Runnable onFailure) {
+    this.stayAwake = stayAwake;
     this.thread = thread;
     this.onFailure = onFailure;
   }
 
   /** From any thread. */
   void post(Runnable work) {
+    stayAwake.run();
     after(0, work);
   }
 

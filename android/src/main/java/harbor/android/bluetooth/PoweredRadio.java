@@ -9,10 +9,9 @@ import android.bluetooth.le.BluetoothLeScanner;
 import android.bluetooth.le.ScanResult;
 import android.content.Context;
 import android.os.Build;
+import harbor.node.link.bluetooth.AirFormat;
 import harbor.node.link.bluetooth.Radio;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,9 @@ final class PoweredRadio {
    */
   record Advertiser(BluetoothDevice device, int channel) implements Radio.Address {}
 
+  /** The unit of an advertising interval. */
+  private static final int SLOT_MICROS = 625;
+
   private final Context context;
   private final Lifetime lifetime;
   private final Radio.Listener listener;
@@ -31,6 +33,7 @@ final class PoweredRadio {
   private @Nullable Advertisement advertisement;
   private @Nullable Broadcasts broadcasts;
   private byte @Nullable [] presence;
+  private int intervalMillis = 1_000;
   private int channel;
 
   PoweredRadio(Context context, Lifetime lifetime, Radio.Listener listener) {
@@ -49,7 +52,8 @@ final class PoweredRadio {
       GattServer.listen(lifetime, context, manager, this::accept);
       if (Build.VERSION.SDK_INT >= 29)
         L2capServer.listen(lifetime, adapter, this::listeningOn, this::accept);
-      advertisement = new Advertisement(lifetime, advertiser, connectable(), () -> {});
+      advertisement =
+          new Advertisement(lifetime, advertiser, connectable(intervalMillis), () -> {});
       if (Broadcasts.arePossible(adapter))
         broadcasts = new Broadcasts(lifetime, advertiser, listener);
     }
@@ -57,10 +61,12 @@ final class PoweredRadio {
     listener.switchedOn(broadcasts != null);
   }
 
-  void advertise(byte[] bytes) {
+  void advertise(byte[] bytes, int everyMillis) {
     presence = bytes;
-    byte[] body = ByteBuffer.allocate(1 + bytes.length).put((byte) channel).put(bytes).array();
-    if (advertisement != null) advertisement.show(Payload.PRESENCE.wrap(body));
+    intervalMillis = everyMillis;
+    if (advertisement == null) return;
+    advertisement.setParameters(connectable(everyMillis));
+    advertisement.show(Payload.presence(channel, bytes));
   }
 
   void scan(Radio.Duty duty) {
@@ -73,7 +79,7 @@ final class PoweredRadio {
 
   Radio.Connection dial(Advertiser other) {
     List<Pipe> pipes = new ArrayList<>();
-    if (Build.VERSION.SDK_INT >= 29 && other.channel != 0)
+    if (Build.VERSION.SDK_INT >= 29 && other.channel != AirFormat.NO_PSM)
       pipes.add(L2capPipe.to(other.device, other.channel, lifetime));
     // Twice, since a first try often ends in status 133 for no lasting reason.
     pipes.add(new GattPipe(context, other.device, lifetime));
@@ -87,27 +93,26 @@ final class PoweredRadio {
 
   private void listeningOn(int number) {
     channel = number;
-    if (presence != null) advertise(presence);
+    if (presence != null) advertise(presence, intervalMillis);
   }
 
   private void heard(ScanResult result) {
-    byte[] frame = Payload.BROADCAST.unwrap(result.getScanRecord());
+    byte[] data = Payload.manufacturerData(result.getScanRecord());
+    byte[] frame = AirFormat.decodeBroadcast(data);
     if (frame != null) listener.overheard(frame);
-    byte[] body = Payload.PRESENCE.unwrap(result.getScanRecord());
-    if (body == null) return;
+    AirFormat.Advertised other = AirFormat.decodePresence(data);
+    if (other == null) return;
     listener.sighted(
-        new Advertiser(result.getDevice(), body[0] & 0xff),
-        Arrays.copyOfRange(body, 1, body.length),
-        result.getRssi());
+        new Advertiser(result.getDevice(), other.psm()), other.presence(), result.getRssi());
   }
 
   /** A legacy advertisement, which every phone hears. Android wants such a one scannable too. */
-  private static AdvertisingSetParameters connectable() {
+  private static AdvertisingSetParameters connectable(int intervalMillis) {
     return new AdvertisingSetParameters.Builder()
         .setLegacyMode(true)
         .setConnectable(true)
         .setScannable(true)
-        .setInterval(AdvertisingSetParameters.INTERVAL_MEDIUM)
+        .setInterval(intervalMillis * 1_000 / SLOT_MICROS)
         .setTxPowerLevel(AdvertisingSetParameters.TX_POWER_HIGH)
         .build();
   }

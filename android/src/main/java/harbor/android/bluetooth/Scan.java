@@ -6,7 +6,9 @@ import android.bluetooth.le.ScanCallback;
 import android.bluetooth.le.ScanFilter;
 import android.bluetooth.le.ScanResult;
 import android.bluetooth.le.ScanSettings;
+import android.os.SystemClock;
 import android.util.Log;
+import harbor.node.link.bluetooth.AirFormat;
 import harbor.node.link.bluetooth.Radio.Duty;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,7 +27,7 @@ final class Scan {
   private final Consumer<ScanResult> onResult;
   private AutoCloseable running = () -> {};
   private Duty duty = Duty.LOW;
-  private boolean resting;
+  private long restsUntilMillis;
   private boolean startIsDue;
 
   Scan(
@@ -47,10 +49,15 @@ final class Scan {
 
   private void restart() {
     if (duty == Duty.OFF) return;
-    startIsDue = resting;
-    if (resting) return;
-    resting = true;
-    lifetime.after(BETWEEN_STARTS_MILLIS, this::rested);
+    // By a clock that runs while the phone sleeps, as the delay of a posted task does not.
+    long now = SystemClock.elapsedRealtime();
+    if (now < restsUntilMillis) {
+      if (!startIsDue) lifetime.after(restsUntilMillis - now, this::rested);
+      startIsDue = true;
+      return;
+    }
+    startIsDue = false;
+    restsUntilMillis = now + BETWEEN_STARTS_MILLIS;
     lifetime.release(running);
     Run run = new Run();
     running = run;
@@ -60,13 +67,15 @@ final class Scan {
   }
 
   private void rested() {
-    resting = false;
-    if (startIsDue) restart();
+    if (!startIsDue) return;
+    startIsDue = false;
+    restart();
   }
 
   private List<ScanFilter> filters() {
-    if (!extended) return List.of(Payload.PRESENCE.filter());
-    return List.of(Payload.PRESENCE.filter(), Payload.BROADCAST.filter());
+    if (!extended) return List.of(Payload.filter(AirFormat.Kind.PRESENCE));
+    return List.of(
+        Payload.filter(AirFormat.Kind.PRESENCE), Payload.filter(AirFormat.Kind.BROADCAST));
   }
 
   private ScanSettings settings() {

@@ -7,11 +7,12 @@ import android.net.Network;
 import android.net.NetworkCapabilities;
 import android.net.NetworkRequest;
 import android.net.wifi.WifiManager;
+import android.os.SystemClock;
+import harbor.node.link.BadgeLink;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,21 +27,32 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
   /** No names at all would stand for every interface, that of mobile data included. */
   private static final List<String> NO_INTERFACE = List.of("");
 
+  /** Android takes some seconds to find out whether a new network has internet. */
+  private static final long VALIDATION_MILLIS = 20_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final ConnectivityManager connectivity;
   private final LocalNetwork lan;
   private final WifiManager.@Nullable MulticastLock multicast;
   private @Nullable Network current;
+  private long withoutInternetSinceMillis = NEVER;
+  private boolean listening = true;
   private boolean closed;
 
-  /** Empty if another app holds the link's port. The node then does without it. */
-  public static Optional<WifiLink> join(Context context, Assembly assembly) {
+  /**
+   * Returns null if another app holds the link's port. The node then does without it.
+   *
+   * @param gateways the addresses on the badge
+   */
+  public static @Nullable WifiLink join(Context context, Assembly assembly, String gateways) {
     try {
-      LocalNetwork lan =
-          assembly.joinLocalNetwork(new LocalNetwork.Settings(NO_INTERFACE, 0, List.of()));
-      return Optional.of(new WifiLink(context, lan));
+      var settings =
+          new LocalNetwork.Settings(NO_INTERFACE, 0, BadgeLink.ipv4AddressesIn(gateways));
+      return new WifiLink(context, assembly.joinLocalNetwork(settings));
     } catch (IOException e) {
       LOG.warn("no local network: {}", e.getMessage());
-      return Optional.empty();
+      return null;
     }
   }
 
@@ -70,8 +82,37 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
       LOG.warn("cannot tie the local network to {}: {}", name, e.getMessage());
     }
     lan.useInterfaces(List.of(name));
-    // Without it, the Wi-Fi chip drops multicast and broadcast.
-    if (multicast != null && !multicast.isHeld()) multicast.acquire();
+    updateMulticastLock();
+  }
+
+  @Override
+  public synchronized void onCapabilitiesChanged(Network network, NetworkCapabilities found) {
+    if (found.hasCapability(NetworkCapabilities.NET_CAPABILITY_VALIDATED))
+      withoutInternetSinceMillis = NEVER;
+    else if (withoutInternetSinceMillis == NEVER)
+      withoutInternetSinceMillis = SystemClock.elapsedRealtime();
+  }
+
+  /**
+   * Whether the Wi-Fi has no internet, or had none when it was lost. Android does not join such a
+   * network again unless its user has chosen to stay connected.
+   */
+  public synchronized boolean lacksInternet() {
+    return SystemClock.elapsedRealtime() - VALIDATION_MILLIS >= withoutInternetSinceMillis;
+  }
+
+  /** A phone that does not listen to multicast can sleep, and is reached by unicast instead. */
+  public synchronized void setListening(boolean wanted) {
+    listening = wanted;
+    updateMulticastLock();
+  }
+
+  /** Without the lock, the Wi-Fi chip drops multicast and broadcast. */
+  private void updateMulticastLock() {
+    boolean wanted = listening && current != null;
+    if (multicast == null || multicast.isHeld() == wanted) return;
+    if (wanted) multicast.acquire();
+    else multicast.release();
   }
 
   @Override
@@ -82,7 +123,7 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
   private void leave() {
     current = null;
     lan.useInterfaces(NO_INTERFACE);
-    if (multicast != null && multicast.isHeld()) multicast.release();
+    updateMulticastLock();
   }
 
   @Override

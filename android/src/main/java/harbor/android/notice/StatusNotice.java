@@ -16,11 +16,26 @@ import java.util.List;
 /** The service's own notification: how many messages have not yet left, and who is in reach. */
 public final class StatusNotice {
   public static final int ID = 1;
+  private static final int OFF_ID = 0;
   private static final String CHANNEL = "status";
 
   private StatusNotice() {}
 
-  public static Notification of(Context context, NodeState state) {
+  /** For when Android will not run the service until the app is on the screen. */
+  public static void askToBeOpened(Context context) {
+    Notification notice =
+        begin(context)
+            .setContentTitle(context.getString(R.string.stopped))
+            .setContentText(context.getString(R.string.not_running))
+            .build();
+    context.getSystemService(NotificationManager.class).notify(OFF_ID, notice);
+  }
+
+  public static void stopAskingToBeOpened(Context context) {
+    context.getSystemService(NotificationManager.class).cancel(OFF_ID);
+  }
+
+  private static Notification.Builder begin(Context context) {
     NotificationChannel channel =
         new NotificationChannel(
             CHANNEL,
@@ -28,13 +43,14 @@ public final class StatusNotice {
             NotificationManager.IMPORTANCE_LOW);
     channel.setShowBadge(false);
     context.getSystemService(NotificationManager.class).createNotificationChannel(channel);
-    Notification.Builder notice =
-        new Notification.Builder(context, CHANNEL)
-            .setSmallIcon(R.drawable.anchor)
-            .setOngoing(true)
-            .setOnlyAlertOnce(true)
-            .setContentIntent(MainActivity.opening(context, ""))
-            .addAction(stop(context));
+    return new Notification.Builder(context, CHANNEL)
+        .setSmallIcon(R.drawable.anchor)
+        .setOnlyAlertOnce(true)
+        .setContentIntent(MainActivity.opening(context, ""));
+  }
+
+  public static Notification of(Context context, NodeState state) {
+    Notification.Builder notice = begin(context).setOngoing(true).addAction(stop(context));
     if (state instanceof NodeState.Running running) {
       notice.setContentTitle(unsent(context, running.pulse().unsent()));
       notice.setContentText(reach(context, running.pulse()));
@@ -55,6 +71,7 @@ public final class StatusNotice {
 
   private static String reach(Context context, NodeState.Pulse pulse) {
     List<Trouble> troubles = Trouble.find(context, pulse);
+    troubles.removeIf(Trouble::isAdvice);
     if (!troubles.isEmpty()) return context.getString(troubles.get(0).text);
     if (pulse.online()) return context.getString(R.string.online);
     int count = pulse.neighbours();

@@ -9,6 +9,7 @@ import android.content.Intent;
 import android.net.Uri;
 import android.provider.Settings;
 import android.webkit.ValueCallback;
+import harbor.android.NodeService;
 import harbor.android.Permissions;
 import harbor.android.R;
 import harbor.android.Trouble;
@@ -70,6 +71,10 @@ final class Asking {
               R.string.go_on,
               () -> request(Permissions.forBluetooth(), BLUETOOTH),
               () -> {});
+      case BACKGROUND_REFUSED, BATTERY_OPTIMISED ->
+          open(new Intent(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS, thisApp()));
+      case WIFI_PORT_TAKEN -> NodeService.restart(activity);
+      case WIFI_WITHOUT_INTERNET -> open(new Intent(Settings.ACTION_WIFI_SETTINGS));
       case BLUETOOTH_OFF -> open(new Intent(BluetoothAdapter.ACTION_REQUEST_ENABLE));
       case LOCATION_OFF -> open(new Intent(Settings.ACTION_LOCATION_SOURCE_SETTINGS));
       case NOTIFICATIONS_OFF ->
@@ -86,11 +91,10 @@ final class Asking {
       return;
     // After two refusals Android no longer shows the question, and only its settings can say yes.
     if (activity.shouldShowRequestPermissionRationale(Permissions.forBluetooth().get(0))) return;
-    Uri app = Uri.fromParts("package", activity.getPackageName(), null);
     explain(
         R.string.only_in_settings,
         R.string.open_settings,
-        () -> open(new Intent(Settings.ACTION_APPLICATION_DETAILS_SETTINGS, app)),
+        () -> open(new Intent(Settings.ACTION_APPLICATION_DETAILS_SETTINGS, thisApp())),
         () -> {});
   }
 
@@ -109,6 +113,16 @@ final class Asking {
     } catch (ActivityNotFoundException e) {
       new AlertDialog.Builder(activity).setMessage(R.string.no_app_for_that).show();
     }
+  }
+
+  void toUpdateWebView() {
+    open(
+        new Intent(
+            Intent.ACTION_VIEW, Uri.parse("market://details?id=com.google.android.webview")));
+  }
+
+  private Uri thisApp() {
+    return Uri.fromParts("package", activity.getPackageName(), null);
   }
 
   private void explain(int reason, int verb, Runnable yes, Runnable no) {

@@ -18,6 +18,7 @@ import harbor.android.Trouble;
 import harbor.android.notice.MessageNotices;
 import harbor.android.screen.Stage.Choice;
 import harbor.android.store.Vault;
+import harbor.node.link.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import java.util.EnumSet;
 import java.util.List;
@@ -99,15 +100,19 @@ public final class MainActivity extends Activity {
 
   private void draw() {
     NodeState state = app.state();
-    PrintedBadge offered = app.offered();
+    BadgeLink offered = app.offered();
+    if (state instanceof NodeState.Running) rescanning = false;
     if (offered != null) {
-      confirm(offered);
+      confirm(offered.printed());
     } else if (state instanceof NodeState.Starting) {
       rescanning = false;
       stage.showCard(getString(R.string.starting), "", null, null);
     } else if (state instanceof NodeState.Failed failed && !rescanning) {
       Failure failure = failed.failure();
       card(failure.title, getString(failure.text), new Choice(failure.mend, () -> mend(failure)));
+    } else if (!WebPage.canBeShown(this)) {
+      Choice update = new Choice(R.string.update, asking::toUpdateWebView);
+      card(R.string.no_webview, getString(R.string.no_webview_text), update);
     } else if (rescanning || !Vault.isEnrolled(this)) {
       stage.showPage(ScanSite.ORIGIN, ScanSite.PAGE);
     } else if (!(state instanceof NodeState.Running running)) {
@@ -165,15 +170,19 @@ public final class MainActivity extends Activity {
   }
 
   private void warn(Trouble trouble) {
+    Runnable dismiss =
+        () -> {
+          dismissed.add(trouble);
+          draw();
+        };
+    Runnable mend =
+        () -> {
+          asking.toMend(trouble);
+          // Android does not tell an app whether its user chose to stay connected.
+          if (trouble == Trouble.WIFI_WITHOUT_INTERNET) dismiss.run();
+        };
     stage.showBanner(
-        trouble.text,
-        new Choice(trouble.mend, () -> asking.toMend(trouble)),
-        new Choice(
-            R.string.not_now,
-            () -> {
-              dismissed.add(trouble);
-              draw();
-            }));
+        trouble.text, new Choice(trouble.mend, mend), new Choice(R.string.not_now, dismiss));
   }
 
   private void mend(Failure failure) {

@@ -15,11 +15,18 @@ import android.webkit.WebViewClient;
 import harbor.android.R;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A WebView that never leaves one origin. So only our own pages get the bridge and the camera. */
 final class WebPage {
   private static final List<String> SCHEMES_FOR_OTHERS = List.of("http", "https", "mailto");
+
+  private static final Pattern CHROME = Pattern.compile("Chrome/(\\d{1,4})");
+
+  /** As the target in web/build.js. An older one would show a blank page. */
+  private static final int CHROME_MIN = 80;
 
   final String address;
   final WebView view;
@@ -45,6 +52,16 @@ final class WebPage {
     view.setWebChromeClient(new Requests());
     view.addJavascriptInterface(new Bridge(context), Bridge.NAME);
     view.loadUrl(address);
+  }
+
+  /** False if the system's WebView is missing, switched off, being updated, or too old. */
+  static boolean canBeShown(Context context) {
+    try {
+      Matcher chrome = CHROME.matcher(WebSettings.getDefaultUserAgent(context));
+      return !chrome.find() || Integer.parseInt(chrome.group(1)) >= CHROME_MIN;
+    } catch (RuntimeException missing) {
+      return false;
+    }
   }
 
   /** It waits for the page, which first has to take its token out of the address. */

@@ -20,6 +20,17 @@ public class AdvertisingTest extends TwoRadios {
   }
 
   @Test
+  public void itSlowsDownWithoutANewSet() {
+    start();
+    ana.radio.advertise(noise(5), 2_000);
+    air.pass(1_000);
+    ben.presences.clear();
+    air.pass(20_000);
+    assertThat(ben.presences).hasSizeBetween(9, 10).containsOnly(noise(5));
+    assertThat(ana.chip.setsStarted()).isEqualTo(1);
+  }
+
+  @Test
   public void aSetThatWasSilencedComesBackWithTheNextPresence() {
     start();
     ana.chip.silenceAdvertising();
@@ -60,7 +71,7 @@ public class AdvertisingTest extends TwoRadios {
             if (!waiting.isEmpty()) ana.radio.broadcast(waiting.remove());
           };
       ana.onBroadcastDone.run();
-      air.pass(3_000);
+      air.pass(3_500);
       assertThat(ana.chip.held()).contains("silent advertisement");
     }
     assertThat(ben.overheard).containsAll(frames);

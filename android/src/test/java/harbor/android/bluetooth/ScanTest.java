@@ -30,6 +30,14 @@ public class ScanTest extends TwoRadios {
   }
 
   @Test
+  public void aScanThatIsOffIsNotRenewed() {
+    start();
+    ana.radio.scan(Duty.OFF);
+    air.pass(5 * 60_000);
+    assertThat(ana.chip.held()).doesNotContain("scan");
+  }
+
+  @Test
   public void failuresAreTriedAgainWithinTheQuotaOfStarts() {
     ana.chip.scansToFail = 8;
     start();

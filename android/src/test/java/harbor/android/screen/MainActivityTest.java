@@ -6,9 +6,13 @@ import static org.robolectric.Shadows.shadowOf;
 import android.Manifest;
 import android.app.Activity;
 import android.bluetooth.BluetoothAdapter;
+import android.content.Context;
 import android.content.Intent;
+import android.net.NetworkCapabilities;
 import android.net.Uri;
 import android.provider.Settings;
+import android.util.AndroidRuntimeException;
+import android.webkit.WebSettings;
 import android.webkit.WebView;
 import harbor.android.Caller;
 import harbor.android.Door;
@@ -33,6 +37,10 @@ import org.robolectric.Robolectric;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.annotation.Config;
 import org.robolectric.annotation.GraphicsMode;
+import org.robolectric.annotation.Implementation;
+import org.robolectric.annotation.Implements;
+import org.robolectric.shadows.ShadowNetwork;
+import org.robolectric.shadows.ShadowWebSettings;
 
 @RunWith(RobolectricTestRunner.class)
 @GraphicsMode(GraphicsMode.Mode.NATIVE)
@@ -239,6 +247,66 @@ public class MainActivityTest {
     deliver(screen, room + "/../#token=x");
 
     assertThat(screen.address()).isEqualTo(phone.running().origin() + "/#/room/" + room);
+  }
+
+  @Test
+  public void itAsksToBeExemptFromBatteryOptimisation() throws Exception {
+    phone.exemptFromBatteryOptimisation(false);
+    Screen screen = chat();
+    screen.photograph("battery");
+
+    screen.press(R.id.mend, "Allow");
+
+    Intent asked = shadowOf(screen.activity).getNextStartedActivity();
+    assertThat(asked.getAction()).isEqualTo(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS);
+    assertThat(asked.getDataString()).isEqualTo("package:" + phone.app.getPackageName());
+    assertThat(phone.status()).endsWith("Nobody is in reach");
+  }
+
+  @Test
+  public void wifiWithoutInternetLeadsToTheSettings() throws Exception {
+    Screen screen = chat();
+    NetworkCapabilities unvalidated = new NetworkCapabilities();
+    phone
+        .callbacks()
+        .forEach(each -> each.onCapabilitiesChanged(ShadowNetwork.newInstance(100), unvalidated));
+
+    phone.pass(20_000);
+    phone.await(() -> screen.text(R.id.trouble).contains("stay connected"));
+    screen.photograph("wifi-without-internet");
+    screen.press(R.id.mend, "Wi-Fi settings");
+
+    assertThat(shadowOf(screen.activity).getNextStartedActivity().getAction())
+        .isEqualTo(Settings.ACTION_WIFI_SETTINGS);
+    assertThat(screen.text(R.id.trouble)).isEmpty();
+  }
+
+  @Test
+  public void aWebViewThatIsTooOldIsExplained() throws Exception {
+    ShadowWebSettings.setDefaultUserAgent("Mozilla/5.0 (Linux; Android 8) Chrome/79.0.3945 Mobile");
+
+    Screen screen = new Screen(phone, null);
+
+    assertThat(screen.hasPage()).isFalse();
+    assertThat(screen.text(R.id.title)).contains("WebView needs an update");
+    screen.photograph("old-webview");
+  }
+
+  @Test
+  @Config(shadows = MissingWebView.class)
+  public void withoutAWebViewTheNodeStillRuns() {
+    Screen screen = chat();
+
+    assertThat(screen.text(R.id.title)).contains("WebView needs an update");
+    phone.running();
+  }
+
+  @Implements(WebSettings.class)
+  public static class MissingWebView {
+    @Implementation
+    protected static String getDefaultUserAgent(Context context) {
+      throw new AndroidRuntimeException("No WebView installed");
+    }
   }
 
   private void deliver(Screen screen, String room) {

@@ -23,7 +23,7 @@ import org.robolectric.annotation.Config;
 
 /** Where Android's SQLite differs from the desktop's. */
 @RunWith(RobolectricTestRunner.class)
-@Config(sdk = {26, 34})
+@Config(sdk = {26, 35})
 public class AndroidSqliteTest {
   private static final Path IO_COUNTS = Path.of("/proc/self/io");
 

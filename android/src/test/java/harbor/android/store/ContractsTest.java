@@ -26,7 +26,7 @@ import org.robolectric.annotation.Config;
  * runner is JUnit 4's, so each set is launched from within one test.
  */
 @RunWith(RobolectricTestRunner.class)
-@Config(sdk = {26, 34})
+@Config(sdk = {26, 35})
 public class ContractsTest {
   @Test
   public void itIsAStore() {

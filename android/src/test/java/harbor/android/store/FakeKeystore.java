@@ -40,8 +40,11 @@ public final class FakeKeystore {
     return keystore;
   }
 
-  public void loseKeys() {
+  /** Returns what brings them back. */
+  public Runnable loseKeys() {
+    Map<String, SecretKey> lost = Map.copyOf(keys);
     keys.clear();
+    return () -> keys.putAll(lost);
   }
 
   public void setBusy(boolean busy) {

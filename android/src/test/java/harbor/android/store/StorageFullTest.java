@@ -28,7 +28,7 @@ import org.robolectric.RobolectricTestRunner;
 import org.robolectric.annotation.Config;
 
 @RunWith(RobolectricTestRunner.class)
-@Config(sdk = {26, 34})
+@Config(sdk = {26, 35})
 public class StorageFullTest {
   private static final int KIB = 1024;
   private static final String DISK = "harbor.disk";
@@ -92,7 +92,7 @@ public class StorageFullTest {
 
   /** Runs where the disk is mounted. */
   @RunWith(RobolectricTestRunner.class)
-  @Config(sdk = {26, 34})
+  @Config(sdk = {26, 35})
   public static class OnSmallDisk {
     /** More than the disk has. Its log is short, so that checkpoints meet the full disk too. */
     private static final long QUOTA_BYTES = 8192L * KIB;

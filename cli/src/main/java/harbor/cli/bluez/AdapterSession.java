@@ -45,7 +45,8 @@ final class AdapterSession implements AutoCloseable {
         new Scanner(
             bluez,
             path,
-            seen -> report.accept(to -> to.sighted(seen, seen.advertised().presence(), seen.dbm())));
+            seen ->
+                report.accept(to -> to.sighted(seen, seen.advertised().presence(), seen.dbm())));
     connections = new Connections(workers, report);
     server = L2capSocket.listen(address);
     workers.execute(this::acceptAll);

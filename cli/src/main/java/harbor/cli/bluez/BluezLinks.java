@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /** A node's {@link Bluetooth} link, over the machine's adapter and on a thread of its own. */
 public final class BluezLinks implements AutoCloseable {
   private final ScheduledExecutorService thread =
-      new ScheduledThreadPoolExecutor(1, BluezRadio::daemon, new ThreadPoolExecutor.DiscardPolicy());
+      new ScheduledThreadPoolExecutor(
+          1, BluezRadio::daemon, new ThreadPoolExecutor.DiscardPolicy());
   private final BluezRadio radio;
   private final Bluetooth bluetooth;
 

@@ -33,7 +33,9 @@ final class BluezRadio implements Radio, AutoCloseable {
   private volatile boolean scanning;
   private volatile boolean closed;
 
-  /** Belongs to the radio's thread. It is kept when it has ended, so that a late dial just fails. */
+  /**
+   * Belongs to the radio's thread. It is kept when it has ended, so that a late dial just fails.
+   */
   private @Nullable AdapterSession latest;
 
   /** Belongs to the supervisor. */

@@ -1,6 +1,5 @@
 package harbor.cli.bluez;
 
-import org.freedesktop.dbus.exceptions.DBusExecutionException;
 import harbor.node.link.bluetooth.AirFormat;
 import harbor.node.link.bluetooth.Radio;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.freedesktop.dbus.exceptions.DBusException;
+import org.freedesktop.dbus.exceptions.DBusExecutionException;
 import org.freedesktop.dbus.types.UInt16;
 import org.freedesktop.dbus.types.Variant;
 

@@ -57,7 +57,8 @@ class BluezIT {
             line ->
                 assertThat(line)
                     .matches("hci0 advertises \\p{XDigit}{62}")
-                    .contains(vector.get("serviceField").asText(), vector.get("dataField").asText()));
+                    .contains(
+                        vector.get("serviceField").asText(), vector.get("dataField").asText()));
     assertThat(guest.lines("probe.log"))
         .containsExactly(
             "sighted " + vector.get("presence").asText() + " at -60 dBm",

@@ -20,7 +20,8 @@ record QemuGuest(Path folder) {
 
   void run(String script, String... arguments) throws Exception {
     assumeTrue(
-        System.getProperty("os.arch").equals("amd64") && Files.exists(Path.of("/etc/debian_version")),
+        System.getProperty("os.arch").equals("amd64")
+            && Files.exists(Path.of("/etc/debian_version")),
         "the guest runs this machine's programs under Debian's kernel for x86-64");
     // The first start of a node writes the JVM's options, which the guest cannot.
     new Shell(folder).runHarbor("gateway --help");

@@ -42,7 +42,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private CompletableFuture<?> work = completedFuture(true);
 
   Connection(
-      Channel channel, InetAddress peer, Routes routes, RateLimit requests, IdleConnections idle, long maxWaitMillis) {
+      Channel channel,
+      InetAddress peer,
+      Routes routes,
+      RateLimit requests,
+      IdleConnections idle,
+      long maxWaitMillis) {
     this.channel = channel;
     this.peer = peer;
     this.routes = routes;

@@ -91,7 +91,8 @@ public final class HttpServer implements AutoCloseable {
     @Override
     protected void initChannel(SocketChannel channel) {
       InetAddress peer = channel.remoteAddress().getAddress();
-      boolean welcome = served.admit(peer) || (limits.evictsIdle() && idle.closeOldest() && served.admit(peer));
+      boolean welcome =
+          served.admit(peer) || (limits.evictsIdle() && idle.closeOldest() && served.admit(peer));
       if (!welcome && !turnedAway.admit(peer)) {
         channel.close();
         return;

@@ -1,11 +1,13 @@
 package harbor.android.bluetooth.air;
 
+import android.bluetooth.BluetoothUuid;
 import android.bluetooth.le.AdvertiseData;
 import android.bluetooth.le.AdvertisingSet;
 import android.bluetooth.le.AdvertisingSetCallback;
 import android.bluetooth.le.AdvertisingSetParameters;
 import android.bluetooth.le.ScanRecord;
 import android.bluetooth.le.ScanResult;
+import android.os.ParcelUuid;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -21,7 +23,7 @@ public class AirAdvertisingSet extends Part {
   boolean enabled;
 
   @RealObject private AdvertisingSet real;
-  private byte[] packet;
+  byte[] packet;
   private boolean busy;
 
   void start(
@@ -54,6 +56,16 @@ public class AirAdvertisingSet extends Part {
         });
   }
 
+  @Implementation
+  protected void setAdvertisingParameters(AdvertisingSetParameters next) {
+    if (enabled) air().broken("new parameters for a set that is on");
+    operate(
+        () -> {
+          parameters = next;
+          callback.onAdvertisingParametersUpdated(real, 0, 0);
+        });
+  }
+
   private void operate(Runnable outcome) {
     synchronized (air()) {
       owner.checkPermission();
@@ -71,8 +83,8 @@ public class AirAdvertisingSet extends Part {
 
   private void transmit() {
     if (!owner.sets.contains(this)) return;
-    // With the longest delay that a controller may add.
-    air().after(parameters.getInterval() * 625L / 1000 + 10, this::transmit);
+    // Android lets the controller choose up to 50 slots more, and it may add 10 ms at random.
+    air().after((parameters.getInterval() + 50) * 625L / 1000 + 10, this::transmit);
     if (!enabled) return;
     for (Chip other : air().chips) {
       if (other == owner || !(parameters.isLegacy() || other.extendedAdvertising)) continue;
@@ -87,6 +99,11 @@ public class AirAdvertisingSet extends Part {
   private byte[] encode(AdvertiseData data) {
     ByteBuffer out = ByteBuffer.allocate(2_000).order(ByteOrder.LITTLE_ENDIAN);
     if (parameters.isConnectable()) out.put(new byte[] {2, 1, 2});
+    for (ParcelUuid service : data.getServiceUuids()) {
+      byte[] uuid = BluetoothUuid.uuidToBytes(service);
+      int type = uuid.length == 2 ? 3 : uuid.length == 4 ? 5 : 7;
+      out.put((byte) (1 + uuid.length)).put((byte) type).put(uuid);
+    }
     byte[] bytes = data.getManufacturerSpecificData().valueAt(0);
     out.put((byte) (3 + bytes.length)).put((byte) 0xff);
     out.putShort((short) data.getManufacturerSpecificData().keyAt(0)).put(bytes);

@@ -124,6 +124,12 @@ public final class Chip {
     }
   }
 
+  public List<byte[]> advertisements() {
+    synchronized (air) {
+      return sets.stream().map(each -> each.packet).toList();
+    }
+  }
+
   public int scansStarted() {
     return scanStartMillis.size();
   }
