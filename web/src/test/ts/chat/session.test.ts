@@ -125,3 +125,22 @@ test("a delivery never moves back, and a sync afresh forgets the rooms that it l
   await sync(undefined, { "chat.harbor.afresh": true });
   assert.deepEqual(session.rooms.value, []);
 });
+
+test("a block holds at once, follows the user to a new host, and its end has the history read again", async () => {
+  const { session, sync, room, paths } = await open([eventAt(10)]);
+  const uploads = () => paths.filter((path) => path.endsWith("m.ignored_user_list")).length;
+  const told = (content: unknown) => ({
+    account_data: { events: [{ type: "m.ignored_user_list", content }] },
+  });
+  session.blocked.block(BEN, "Ben");
+  assert.deepEqual([room.messages.value.length, uploads()], [0, 1]);
+
+  await sync(whole([eventAt(10)]), { "chat.harbor.afresh": true });
+  assert.deepEqual([room.messages.value.length, uploads()], [0, 2]);
+
+  const later = Date.now() + 60_000;
+  await sync(undefined, told({ ignored_users: { [BEN]: {} }, "chat.harbor.changed_at": later }));
+  await sync(undefined, told({ ignored_users: {}, "chat.harbor.changed_at": later + 1 }));
+  assert.deepEqual([room.messages.value.length, uploads()], [1, 2]);
+  assert.doesNotMatch(paths.filter((path) => path.startsWith("/sync")).at(-1)!, /since=/);
+});

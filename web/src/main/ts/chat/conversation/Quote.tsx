@@ -25,12 +25,13 @@ export function Quote({ room, id }: { room: Room; id: string }) {
     <span class={`quote ${message ? tintOf(message.sender) : ""}`}>
       <span class="unseen">In reply to </span>
       <bdi>{message ? room.state.nameOf(message.sender) : "An earlier message"}</bdi>
-      <span dir="auto">{message ? gistOf(message) : fetched ? "Not available" : "…"}</span>
+      <span dir="auto">{message ? gistOf(message, room) : fetched ? "Not available" : "…"}</span>
     </span>
   );
 }
 
-function gistOf({ text, deletion, withdrawn }: Message): string {
+function gistOf({ text, deletion, withdrawn, sender }: Message, room: Room): string {
+  if (room.session.blocked.has(sender)) return "Blocked";
   if (withdrawn) return `Withdrawn: ${whyWithdrawn(withdrawn, "its sender")}`;
   return deletion ? "Deleted" : text.slice(0, QUOTED_MAX);
 }

@@ -5,7 +5,7 @@ import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
-import { deedsUpon, titleOf, type Deed } from "./deeds";
+import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
 import { StaffMark } from "./StaffMark";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
@@ -34,6 +34,11 @@ export function MemberCard({ room, member, onClose }: Props) {
       </FormDialog>
     );
   }
+  const { session } = room;
+  const blocking =
+    member.user === session.user || member.staff
+      ? []
+      : [blockingOf(session, member.user, member.name)];
   return (
     <Dialog title={member.name} onClose={onClose}>
       <p class="member-standing quiet">
@@ -41,7 +46,7 @@ export function MemberCard({ room, member, onClose }: Props) {
         Badge {badgeOf(member.user)} · {standingOf(room, member) ?? "Member"}
         {member.staff && <StaffMark />}
       </p>
-      {deedsUpon(room, member).map((deed) => (
+      {[...deedsUpon(room, member), ...blocking].map((deed) => (
         <button
           key={deed.label}
           type="button"

@@ -2,6 +2,7 @@ import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Member } from "../model/Roll";
 import type { Levels } from "../model/RoomState";
+import type { Session } from "../model/Session";
 import type { IconName } from "../ui/Icon";
 
 const MODERATOR = 50;
@@ -27,6 +28,29 @@ export function titleOf(level: number): string | undefined {
 
 const UNSEEN =
   "that this device has not received yet is withdrawn everywhere, even if others have seen it";
+
+/** What anyone may do about anyone else, for themselves alone. */
+export function blockingOf({ blocked }: Session, user: string, name: string): Deed {
+  return blocked.has(user)
+    ? {
+        label: "Unblock",
+        icon: "check",
+        question: `Unblock ${name}?`,
+        verb: "Unblock",
+        consequence: "You will see their messages and invitations again, the earlier ones too.",
+        perform: async () => blocked.unblock(user),
+      }
+    : {
+        label: "Block",
+        icon: "ban",
+        question: `Block ${name}?`,
+        verb: "Block",
+        danger: true,
+        consequence:
+          "You will not see their messages or invitations, in any room. They are not told, and can still read what you write. You can undo this in Settings.",
+        perform: async () => blocked.block(user, name),
+      };
+}
 
 /** Only what the level rule of docs/protocol.md would accept. */
 export function deedsUpon(room: Room, member: Member): Deed[] {

@@ -31,7 +31,9 @@ export class Room {
   readonly reading: Reading;
   readonly draft: Draft;
   /** The messages that are loaded, in the one true order. */
-  readonly messages = computed<readonly Message[]>(() => messagesIn(this.timeline.events.value));
+  readonly messages = computed<readonly Message[]>(() =>
+    messagesIn(this.timeline.events.value.filter((event) => !this.hides(event))),
+  );
   readonly latest = computed(() => [...this.messages.value].reverse().find(isReadable));
   readonly outgoing = computed(() =>
     this.session.outbox.entries.value.filter((entry) => entry.room === this.id),
@@ -44,6 +46,11 @@ export class Room {
   );
   /** The message that the conversation is to go to. It clears this when it has. */
   readonly wanted = signal<string | undefined>(undefined);
+  /** Whether it is an invitation from someone who is blocked. */
+  readonly unwanted = computed(
+    () => this.membership.value === "invite" && this.session.blocked.has(this.inviter.value),
+  );
+  private readonly inviter = signal("");
   private arrivals: RoomEvent[] = [];
 
   constructor(
@@ -70,7 +77,7 @@ export class Room {
       {
         user: session.user,
         messages: this.messages,
-        event: (id) => this.timeline.get(id),
+        event: (id) => [this.timeline.get(id)].find((event) => event && !this.hides(event)),
         mentionsUser: (message) => this.mentionsUser(message),
       },
       shelf,
@@ -100,6 +107,7 @@ export class Room {
 
   invite(state: StateEvent[]) {
     this.state.apply(state, true);
+    this.inviter.value = state.find((event) => event.state_key === this.session.user)?.sender ?? "";
     this.membership.value = "invite";
   }
 
@@ -138,6 +146,11 @@ export class Room {
         this.watched().filter(([each]) => each !== id),
       );
     }
+  }
+
+  /** A blocked moderator's deletions still count. */
+  private hides(event: RoomEvent): boolean {
+    return !event.redacts && this.session.blocked.has(event.sender);
   }
 
   // The history leaves withdrawn events out, and the node explains one only if asked by its id. So

@@ -2,6 +2,7 @@ import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
+import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
 import type { Status, Sync } from "./events";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
@@ -33,6 +34,7 @@ export class Session {
   readonly hosted = signal(false);
   /** With any membership: a room stays after a leave or a ban. */
   readonly rooms = signal<readonly Room[]>([]);
+  readonly blocked: BlockList;
   readonly deliveries: Deliveries;
   /** Why the login no longer holds. */
   refusal: Refusal | undefined;
@@ -52,6 +54,7 @@ export class Session {
   ) {
     this.deliveries = hosts?.signer.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
+    this.blocked = new BlockList(user, request, this.shelf);
     this.outbox = new Outbox(this.shelf.within("outbox"), request, (id) =>
       hosts?.signer.nameOf(id),
     );
@@ -77,11 +80,12 @@ export class Session {
         const settleOutbox = this.outbox.accounted();
         const sync = await this.request<Sync>("GET", this.syncPath(since));
         if (this.stopped) return;
+        const unblocked = this.blocked.apply(sync);
         batch(() => {
           this.apply(sync);
           settleOutbox();
         });
-        [since, failures] = [sync.next_batch, 0];
+        [since, failures] = [unblocked ? undefined : sync.next_batch, 0];
       } catch (failure) {
         const refused = failure instanceof Refusal && failure.status === 401;
         if (refused) this.refusal = failure;
@@ -116,6 +120,7 @@ export class Session {
 
   /** Another tab has changed the storage. */
   reload() {
+    this.blocked.reload();
     this.outbox.reload();
     for (const room of this.rooms.value) {
       room.reading.reload();
@@ -159,7 +164,8 @@ export class Session {
     for (const [id, part] of Object.entries({ ...join, ...leave })) {
       const room = this.open(id);
       for (const event of room.apply(part)) {
-        if (!isMessage(event) || event.sender === this.user) continue;
+        if (!isMessage(event) || event.sender === this.user || this.blocked.has(event.sender))
+          continue;
         const message = loneMessage(event);
         if (isReadable(message)) this.listeners.forEach((listener) => listener(room, message));
       }

@@ -61,6 +61,7 @@ export interface Sync {
   "chat.harbor.afresh": boolean;
   "chat.harbor.status": Status;
   "chat.harbor.delivery": Record<string, Delivery>;
+  account_data?: { events: { type: string; content: unknown }[] };
   rooms: {
     join: Record<string, RoomSync>;
     leave: Record<string, RoomSync>;

@@ -7,7 +7,9 @@ export const isAnnouncements = (room: Room) =>
 
 /** Invitations, the announcements, and then the other rooms by their latest message. */
 export function listedRooms(session: Session): { present: Room[]; past: Room[] } {
-  const rooms = [...session.rooms.value].sort((a, b) => (rankOf(a) < rankOf(b) ? 1 : -1));
+  const rooms = session.rooms.value
+    .filter((room) => !room.unwanted.value)
+    .sort((a, b) => (rankOf(a) < rankOf(b) ? 1 : -1));
   return { present: rooms.filter((room) => !isPast(room)), past: rooms.filter(isPast) };
 }
 

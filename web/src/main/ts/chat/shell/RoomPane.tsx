@@ -101,6 +101,16 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
         )}
         {invited?.topic.value && <p>{invited.topic.value}</p>}
         <div class="sheet-buttons">
+          {host && !host.staff && (
+            <ActionButton
+              act={async () => {
+                session.blocked.block(host.user, host.name);
+                replaceRoute(hrefOf());
+              }}
+            >
+              Block
+            </ActionButton>
+          )}
           {invited && (
             <ActionButton act={() => ask("leave").then(() => replaceRoute(hrefOf()))}>
               Decline

@@ -9,6 +9,7 @@ import { Avatar } from "../ui/Avatar";
 import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { counted } from "../ui/words";
+import { Blocked } from "./Blocked";
 import { SHORTCUTS } from "./keys";
 import { interestOf, setInterest, systemPermission, type Interest } from "./notifications";
 import { Bar } from "../ui/Pane";
@@ -30,6 +31,7 @@ export function Settings({ session, signOut }: { session: Session; signOut(): vo
         <div class="column">
           <Profile session={session} />
           <Notifications session={session} />
+          <Blocked session={session} />
           <Keys />
           {!android && <StockPassword session={session} />}
           {!android && <SignOut session={session} signOut={signOut} />}

@@ -69,9 +69,9 @@ function tell(room: Room, message: Message) {
 
 function titleOf(session: Session): string {
   let count = 0;
-  for (const { membership, reading } of session.rooms.value) {
+  for (const { membership, reading, unwanted } of session.rooms.value) {
     if (membership.value === "join") count += reading.unread.value;
-    if (membership.value === "invite") count++;
+    if (membership.value === "invite" && !unwanted.value) count++;
   }
   const open = session.room(openRoomId() ?? "")?.state.name.value;
   return `${count > 0 ? `(${count}) ` : ""}${open ? `${open} · ` : ""}Harbor`;

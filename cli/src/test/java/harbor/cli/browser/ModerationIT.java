@@ -9,6 +9,8 @@ import static harbor.cli.role.SmallVenue.BEN;
 import static harbor.cli.role.SmallVenue.CY;
 
 import com.microsoft.playwright.Locator;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,36 @@ class ModerationIT extends BrowserTest {
     ana.choose(ana.message("Good morning"), "Delete");
     ana.tab().button("^Delete$").click();
     assertThat(ben.message("deleted by a moderator")).isVisible();
+  }
+
+  @Test
+  void aBlockHidesMessagesAndInvitationsUntilItIsUndone() throws Exception {
+    actOnBen("Block");
+    assertThat(ana.row("Good morning")).hasCount(0);
+    bensPhone.call(
+        "POST", "createRoom", Map.of("name", "Just us", "invite", List.of("@u3:harbor")));
+    ben.send("Talk to me");
+    assertThat(ben.message("Talk to me")).isVisible();
+    ana.send("Carrying on");
+    assertThat(ben.message("Carrying on")).isVisible();
+    ana.page().reload();
+    assertThat(ana.message("Carrying on")).isVisible();
+    assertThat(ana.page().locator("body"))
+        .not()
+        .containsText(Pattern.compile("Talk to me|Just us|Good morning"));
+
+    ana.page().evaluate("location.hash = '#/settings'");
+    assertThat(ana.tab().button("Unblock Ben")).isVisible();
+    ana.tab().audit("blocked");
+    ana.tab().button("Unblock Ben").click();
+    Chat.open(ana.tab(), room);
+    assertThat(ana.message("Good morning")).isVisible();
+    assertThat(ana.message("Talk to me")).isVisible();
+
+    ana.page().evaluate("location.hash = '#/'");
+    ana.tab().find(LINK, "Just us.*invited").click();
+    ana.tab().button("^Block$").click();
+    assertThat(ana.tab().find(LINK, "Just us")).hasCount(0);
   }
 
   private void actOnBen(String deed) {
