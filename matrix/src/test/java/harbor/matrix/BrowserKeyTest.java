@@ -54,6 +54,15 @@ class BrowserKeyTest {
   }
 
   @Test
+  void aDraftThatIsNeverSignedHoldsNothingUp() {
+    Client client = logIn(east, ana);
+    String leave = "/rooms/" + createRoom(client) + "/leave";
+    assertThat(client.call("POST", leave, "{}").error()).isEqualTo(SIGN);
+
+    confirm(client, client.call("POST", leave, "{}").json(), ana).ok();
+  }
+
+  @Test
   void anEventWhoseNeedsAreMissingWaits() {
     Client atEast = logIn(east, ana);
     JsonNode draft = draft(atEast, createRoom(atEast), "early", 0);

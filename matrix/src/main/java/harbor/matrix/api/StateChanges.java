@@ -47,7 +47,8 @@ final class StateChanges {
                     earlier == null
                         ? exchange.submit(room, action).thenApply(Exchange::receipt)
                         : completedFuture(receipt(earlier)));
-    lastChanges.put(user, change);
+    // A browser may never sign the draft that it is given, so nothing waits for its changes.
+    if (!exchange.session().keyInBrowser()) lastChanges.put(user, change);
     return change;
   }
 
