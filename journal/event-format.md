@@ -1,5 +1,7 @@
 # The event format
 
+The first sections describe version 1. [Version 2](#version-2) replaced its commitment and its clock.
+
 **The problem.** The median chat line is 42 bytes, and the slow link carries 12,500 a second. The envelope may average 120 bytes, of which
 the signature takes 64. The other 56 must say who, where and when, and bind five things by hash: the room, the device's previous event, a reply's
 target, the power levels and the sender's membership. A relay with no history must still be able to check the signature.
@@ -82,3 +84,26 @@ fuzzer's own. The decoder now makes one list in place of several, 0.45 MB agains
 
 To see that the fuzzer can fail we planted two bugs: a list sized by its declared count, and padding allowed in varints of three bytes or more. The short run
 in the test suite caught both. A throwaway decoder in Python, written to the protocol's text (by the same author), agreed with all 110 vectors.
+
+## Version 2
+
+Nothing was released, so the format changed once, for everything that was known to need it. [Time](time.md) has a page of its own.
+
+| Change | Bytes | Why |
+| --- | --- | --- |
+| The previous event and the target in full; no commitment | −4; a reply +12 | Placing is a lookup by id, and no longer a search through candidates |
+| The id ends in its author's number | 0 | A node can tell whose event is cited without holding it. Two events with one id now cost their author 2⁷² hashes, not 2⁸⁰ |
+| A salt, and the signature over the text's hash | +8 | The text can be erased and the graph still verifies |
+| An advance | 0, or about 3 in a room whose order clock is ahead | The order apart from the time shown |
+| Options and reasons | 0 unless used | Threads, notices and mentions, as Matrix clients send them |
+| An X25519 key in an enrolment | +32, once for a device | Encrypted rooms |
+
+**Considered, and not built.**
+- A salt of 6 bytes. Confirming a guess at an erased text would take 2⁴⁸ hashes, which is hours on a graphics card.
+- A flag for an encrypted body. Every reader of a message's text would have had a second case. A kind of its own is, to this version, simply an unknown kind.
+- Accepting events without their text now. One id would stand for two byte strings, which coded repair cannot bear, and a relay could strip texts.
+
+**A weakness.** The salt is derived from the device's seed, so whoever has that seed can confirm a guess at an erased text.
+
+**What it showed about the tests.** Six simulations of sync that had passed now failed. `BasinTest`, on seeds 1 to 4, fails 5 of 12 cases with version 1 and 8 of 12 with version 2, and one still
+failed with events of the old size. Our first guess was the 4 bytes. It is mostly that new ids draw new luck, and those tests had been passing on one seed.

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.node.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
+import harbor.room.Refused;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a host may sign for its guests. Nobody recalls their events, as they do its own. */
 class HostedTest {
@@ -94,6 +98,45 @@ class HostedTest {
     assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
 
     assertContinuesAfter(last);
+  }
+
+  @Test
+  void aSendThatTheDiskRefusedDoesNotEndAGuestsWait() {
+    Peer absent = venue.member("absent");
+    venue.meet(gateway, absent);
+    RoomEvent last = restoreAndJamTheLastPost();
+    venue.meet(gateway, absent);
+    gateway.disk.setFull(true);
+    assertThat(askAs(guest, NEXT).refusal()).isEqualTo(Refused.Reason.STORAGE_FULL);
+    gateway.disk.setFull(false);
+    venue.air.hall(gateway, ben);
+    venue.pass(20_000);
+    assertThat(askAs(guest, NEXT).refusals).containsExactly(CATCHING_UP);
+
+    assertContinuesAfter(last);
+  }
+
+  /** A host that is restored alone, and a standby that is told that its store is sound. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestWhoIsForkedKeepsBothMessagesInOrderWhereTheRoomsClockIsAhead(boolean byStandby) {
+    gateway.timeline();
+    ben.skewMillis = 86_400_000;
+    Event odd = ben.post("From tomorrow");
+    venue.meet(gateway, ben);
+    MemoryStore backup = gateway.disk.copy();
+    venue.pass(600_000);
+    RoomEvent forgotten = askAs(guest, new Action.Post("Forgotten", null)).event();
+    venue.meet(gateway, ben);
+
+    gateway.restartWith(backup);
+    if (byStandby) gateway.takeOver(true);
+    else venue.pass(600_000);
+    RoomEvent fork = askAs(guest, NEXT).event();
+    venue.meet(gateway, ben);
+
+    assertThat(fork.sequence()).isEqualTo(forgotten.sequence());
+    assertThat(ben.timeline()).containsExactly(odd, forgotten, fork);
   }
 
   @Test
