@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { piecesOf } from "../../../main/ts/chat/conversation/pieces";
+import { spansOf } from "../../../main/ts/chat/conversation/spans";
 import { clockOf, dayOf } from "../../../main/ts/chat/conversation/words";
 import { mentionBegun, mentionPattern } from "../../../main/ts/chat/model/mentions";
 import { ANA } from "./fakes";
@@ -43,4 +44,25 @@ test("a mention is the whole name, whatever is in it", () => {
 
 test("a time beyond any calendar breaks nothing", () => {
   assert.ok(clockOf(2 ** 62) && dayOf(2 ** 62));
+});
+
+const styled = (text: string) => spansOf(text).map(({ style, text }) => `${style}:${text}`);
+
+test("code, bold and italics lose their marks, and nothing is marked inside code", () => {
+  assert.deepEqual(styled("**a** _b_ *c* `*d*`"), [
+    "bold:a",
+    "plain: ",
+    "italic:b",
+    "plain: ",
+    "italic:c",
+    "plain: ",
+    "code:*d*",
+  ]);
+  assert.deepEqual(styled("```java\nint _a_;\n  `b`\n```"), ["block:int _a_;\n  `b`"]);
+});
+
+test("names, sums and addresses keep their underscores and stars", () => {
+  for (const text of ["snake_case_name", "2 * 3 * 4", "http://a.test/_b_/*c*", "**", "a `b"]) {
+    assert.deepEqual(styled(text), [`plain:${text}`]);
+  }
 });

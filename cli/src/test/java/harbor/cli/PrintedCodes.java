@@ -17,7 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Paints the drawings of a sheet of badges, and reads them as QR codes. */
-final class PrintedCodes {
+public final class PrintedCodes {
   private static final Pattern DRAWING =
       Pattern.compile("viewBox=\"-(\\d+) -\\d+ (\\d+) \\d+\"><path d=\"([^\"]+)\"");
   private static final Pattern STEP = Pattern.compile("M0 (\\d+)\\.5|m(\\d+) 0h(\\d+)");
@@ -30,13 +30,17 @@ final class PrintedCodes {
     for (Matcher drawing = DRAWING.matcher(Files.readString(sheet)); drawing.find(); ) {
       int side = SCALE * number(drawing, 2);
       int[] pixels = paint(drawing.group(3), number(drawing, 1), side);
-      BinaryBitmap image =
-          new BinaryBitmap(new HybridBinarizer(new RGBLuminanceSource(side, side, pixels)));
-      // The general detector loses a dense code now and then, and each run has a new key.
-      texts.add(
-          new QRCodeReader().decode(image, Map.of(DecodeHintType.PURE_BARCODE, true)).getText());
+      texts.add(read(side, pixels));
     }
     return texts;
+  }
+
+  /** Reads a square picture that holds nothing but a code, with whole pixels for each module. */
+  public static String read(int side, int[] pixels) throws ReaderException {
+    BinaryBitmap image =
+        new BinaryBitmap(new HybridBinarizer(new RGBLuminanceSource(side, side, pixels)));
+    // The general detector loses a dense code now and then, and each run has a new key.
+    return new QRCodeReader().decode(image, Map.of(DecodeHintType.PURE_BARCODE, true)).getText();
   }
 
   private static int[] paint(String path, int margin, int side) {

@@ -7,7 +7,7 @@ export interface Piece {
 // another. A link always shows its own address.
 const LINK = /\bhttps?:\/\/[^\s<>"\p{C}]+/giu;
 
-/** Cuts a message's text into what is shown differently. It is never read as markup. */
+/** Cuts prose into links, mentions and the rest. */
 export function piecesOf(text: string, mention: RegExp): Piece[] {
   const pieces: Piece[] = [];
   const addProse = (prose: string) =>

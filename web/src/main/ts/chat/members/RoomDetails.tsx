@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
+import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Bar } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
@@ -45,6 +46,7 @@ export function RoomDetails({ room }: { room: Room }) {
           <div class="offers">
             {state.may(session.user, "invite") && offer(Invite, "invite", "Invite")}
             {state.may(session.user, "state_default") && offer(Edit, "edit", "Edit room")}
+            {linkTo(room) && offer(DoorSign, "code", "QR code")}
             {offer(Leave, "leave", "Leave")}
           </div>
           <MemberList room={room} />

@@ -10,6 +10,7 @@ import { Icon } from "../ui/Icon";
 import { SearchBox } from "../ui/SearchBox";
 import { counted } from "../ui/words";
 import { NewRoom } from "./NewRoom";
+import { venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
 
 interface Listing {
@@ -27,6 +28,7 @@ interface Listings {
 
 /** No sync tells of a room that the user is not in, and they keep coming during a catch-up. */
 const REFRESH_MILLIS = 5_000;
+const SUGGESTED_MAX = 3;
 
 /** The rooms that anyone may join. */
 export function Directory({ session }: { session: Session }) {
@@ -62,7 +64,38 @@ export function Directory({ session }: { session: Session }) {
   );
 }
 
-function useListings(session: Session, term: string): Listings | undefined {
+/** Leads someone who is only in the announcements to the rooms where people talk. */
+export function Welcome({ session }: { session: Session }) {
+  const others = (found: Listings | undefined) =>
+    (found?.chunk ?? []).filter(
+      (each) =>
+        each["chat.harbor.official"] && session.room(each.room_id)?.membership.value !== "join",
+    );
+  // Someone may stay here for days, so the list is not refreshed once it has anything.
+  const found = useListings(session, "", (listings) => others(listings).length > 0);
+  return (
+    <section class="welcome" aria-label="Welcome">
+      <h2 dir="auto">Welcome to {venueSetting(session, "event") ?? "Harbor"}</h2>
+      <p class="quiet">
+        This room is for the organisers’ news. To talk, join another.{" "}
+        <a href={hrefOf("browse")}>See all rooms</a>
+      </p>
+      <ul class="rows">
+        {others(found)
+          .slice(0, SUGGESTED_MAX)
+          .map((listing) => (
+            <Row key={listing.room_id} session={session} listing={listing} />
+          ))}
+      </ul>
+    </section>
+  );
+}
+
+function useListings(
+  session: Session,
+  term: string,
+  isEnough = (_: Listings) => false,
+): Listings | undefined {
   const found = useSignal<Listings | undefined>(undefined);
   useEffect(() => {
     let wanted = true;
@@ -75,7 +108,10 @@ function useListings(session: Session, term: string): Listings | undefined {
           () => {},
         );
     void load();
-    const timer = setInterval(load, REFRESH_MILLIS);
+    const timer = setInterval(
+      () => (found.value && isEnough(found.value)) || load(),
+      REFRESH_MILLIS,
+    );
     return () => {
       wanted = false;
       clearInterval(timer);

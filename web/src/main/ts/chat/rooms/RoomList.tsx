@@ -5,7 +5,7 @@ import { hrefOf, openRoomId } from "../ui/route";
 import { Icon } from "../ui/Icon";
 import { briefTime, counted } from "../ui/words";
 import { UNREAD_SHOWN_MAX, unsentIn } from "./counts";
-import { listedRooms } from "./order";
+import { listedRooms, venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
 
 const PREVIEW_MAX = 120;
@@ -15,7 +15,7 @@ export function RoomList({ session }: { session: Session }) {
   return (
     <nav class="pane room-list" aria-label="Rooms">
       <div class="bar">
-        <h1>Harbor</h1>
+        <h1 dir="auto">{venueSetting(session, "event") ?? "Harbor"}</h1>
         <IconLink icon="search" label="Search" href={hrefOf("search")} />
         <IconLink icon="person" label="Settings" href={hrefOf("settings")} />
       </div>

@@ -5,6 +5,10 @@ import type { Session } from "../model/Session";
 export const isAnnouncements = (room: Room) =>
   room.official.value && room.state.setting("announcements") === "true";
 
+/** What `venue make` has written into the announcements: the event's name, or the app's address. */
+export const venueSetting = (session: Session, key: "event" | "address") =>
+  session.rooms.value.find(isAnnouncements)?.state.setting(key) || undefined;
+
 /** Invitations, the announcements, and then the other rooms by their latest message. */
 export function listedRooms(session: Session): { present: Room[]; past: Room[] } {
   const rooms = session.rooms.value

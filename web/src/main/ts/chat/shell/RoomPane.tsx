@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import { useEffect, useState } from "preact/hooks";
 import { Conversation } from "../conversation/Conversation";
 import { RoomDetails } from "../members/RoomDetails";
 import { roomPath } from "../model/requests";
@@ -8,6 +9,9 @@ import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
 import { counted } from "../ui/words";
+import { Welcome } from "../rooms/Directory";
+import { isAnnouncements, listedRooms } from "../rooms/order";
+import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
@@ -23,19 +27,23 @@ interface Props {
   rest: string[];
 }
 
-/** A room's conversation, with its members or its search beside it if the screen allows. */
+/** A room's conversation, with its members, its votes or its search beside it if the screen allows. */
 export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
   const room = session.room(id);
   if (!room || room.membership.value === "invite") return <Doorstep session={session} id={id} />;
   const aside =
     room.membership.value === "join" &&
     ((part === "members" && <RoomDetails room={room} />) ||
+      (part === "votes" && <Votes room={room} />) ||
       (part === "search" && <Search session={session} room={room} />));
   return (
     <>
       {(!aside || wide.value) && (
         <section class="pane">
           <Heading room={room} />
+          {isAnnouncements(room) && listedRooms(session).present.length === 1 && (
+            <Welcome session={session} />
+          )}
           <Conversation room={room} focus={part === "event" ? eventId : undefined} />
         </section>
       )}
@@ -66,6 +74,9 @@ function Heading({ room }: { room: Room }) {
           Join
         </ActionButton>
       )}
+      {joined && !isAnnouncements(room) && (
+        <IconLink icon="votes" label="By votes" href={hrefOf("room", room.id, "votes")} />
+      )}
       {joined && (
         <IconLink icon="search" label="Search this room" href={hrefOf("room", room.id, "search")} />
       )}
@@ -83,11 +94,20 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
   const host = [...(invited?.members.value.values() ?? [])].find(
     ({ user }) => user !== session.user,
   );
+  // Anyone may read the name of a public room, as one from a sign on a door is.
+  const [name, setName] = useState<string>();
+  useEffect(() => {
+    if (invited) return;
+    session.request<{ name?: string }>("GET", roomPath(id, "state", "m.room.name")).then(
+      (content) => setName(content.name),
+      () => {},
+    );
+  }, [id]);
   const ask = (deed: string) => session.request("POST", roomPath(id, deed), {});
   return (
     <section class="pane">
       <Bar>
-        <h1 dir="auto">{invited?.name.value ?? "Room"}</h1>
+        <h1 dir="auto">{invited?.name.value ?? name ?? "Room"}</h1>
       </Bar>
       <Blank
         icon={invited ? "invite" : "compass"}

@@ -40,6 +40,8 @@ const PATHS = {
   shield: "M12 3l8 3v6c0 4-3 7.5-8 9-5-1.5-8-5-8-9V6z",
   ban: ring(12, 12, 9) + "M5.6 5.6l12.8 12.8",
   leave: "M10 4H4v16h6M15 7l5 5-5 5M20 12H9",
+  votes: "M4 6h16M4 12h11M4 18h6",
+  code: "M4 4h6v6H4zM14 4h6v6h-6zM4 14h6v6H4zM14 14h3v3h3v3M14 20v.01M20 14v.01",
   camera: "M3 8h4l2-3h6l2 3h4v12H3z" + ring(12, 13.5, 3.5),
 };
 

@@ -28,8 +28,7 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
         unlisted.remove(room);
         if (room == null) room = create(plan);
         update(room, plan);
-        if (plan.isAnnouncements())
-          set(room, Setting.HOME, Objects.requireNonNullElse(whole.home(), ""));
+        if (plan.isAnnouncements()) describeVenue(room, whole);
       } catch (Refused | Malformed e) {
         throw plan.place().mistake("this room cannot be made: " + e.getMessage());
       }
@@ -38,6 +37,13 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
       notes.accept("The room '" + room.setting(Setting.NAME) + "' is not listed, but it stays.");
     }
     return venue.rooms().size() - before;
+  }
+
+  /** Everyone is in the announcements, so that is where the apps learn of the venue. */
+  private void describeVenue(Room announcements, Plan plan) throws Refused {
+    set(announcements, Setting.HOME, Objects.requireNonNullElse(plan.home(), ""));
+    set(announcements, "event", plan.name());
+    set(announcements, "address", Objects.toString(plan.address(), ""));
   }
 
   private static boolean is(Room room, RoomPlan plan) {

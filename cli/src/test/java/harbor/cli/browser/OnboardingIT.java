@@ -1,5 +1,13 @@
 package harbor.cli.browser;
 
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import javax.imageio.ImageIO;
+import static com.microsoft.playwright.options.AriaRole.IMG;
+import static com.microsoft.playwright.options.AriaRole.LIST;
+import static com.microsoft.playwright.options.AriaRole.LISTITEM;
+import static com.microsoft.playwright.options.AriaRole.BUTTON;
+import harbor.cli.PrintedCodes;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.ARTICLE;
@@ -220,6 +228,43 @@ class OnboardingIT extends BrowserTest {
     assertThat(ana.message("Only once")).hasCount(1);
   }
 
+  @Test
+  void aNewcomerIsLedToARoomAnotherComesByItsDoorAndQuestionsAreRanked() throws Exception {
+    Host gateway = startKnowingNothing(GATEWAY + ROOMS);
+    Tab tab = browsers.open(gateway.publicAddress() + "/#badge=" + codeOf(ANA));
+    arriveAs(tab, ANA);
+    assertThat(tab.find(HEADING, "^Welcome to Harbor Days 2027$")).isVisible();
+    assertThat(tab.button("Join Keynotes")).isVisible();
+    tab.audit("welcome");
+    tab.button("Join Keynotes").click();
+    assertThat(tab.find(HEADING, "^Keynotes$")).isVisible();
+    Chat ana = new Chat(tab);
+    ana.send("Is `rm -rf` **really** _safe_?");
+    assertThat(ana.message("really").locator(".text > *"))
+        .hasText(new String[] {"rm -rf", "really", "safe"});
+    ana.send("Why this?\n```\nint a;\n```");
+    assertThat(ana.message("Why this?").locator("code")).hasText("int a;");
+    tab.audit("styled-text");
+    tab.find(LINK, "^Members$").click();
+    tab.button("QR code").click();
+    tab.audit("door-sign");
+    String link = textOf(tab.find(IMG, "QR code for this room"));
+    assertThat(link).startsWith("http://192.168.1.2:8008/#/room/!");
+
+    Tab ben = browsers.open(gateway.publicAddress() + link.substring(link.indexOf("/#")));
+    ben.button("Paste the code").click();
+    paste(ben, codeOf("Ben Okafor"));
+    ben.button("Start chatting").click();
+    assertThat(ben.find(HEADING, "^Keynotes$")).isVisible();
+    ben.button("^Join$").click();
+    ben.find(LINK, "By votes").click();
+    Locator questions = ben.find(LIST, "Questions").getByRole(LISTITEM);
+    assertThat(questions).containsText(new String[] {"Why this?", "really"});
+    questions.last().getByRole(BUTTON).click();
+    assertThat(questions.first()).containsText("1Is rm -rf really safe?");
+    ben.audit("votes");
+  }
+
   /** A script stands for the Android app's bridge. This is desktop Chromium, and no WebView. */
   @Test
   void insideTheAndroidAppABadgeGoesToTheAppAndItsTokenLeadsToTheAnnouncements() throws Exception {
@@ -279,6 +324,26 @@ class OnboardingIT extends BrowserTest {
             .setType(ScreenshotType.JPEG)
             .setQuality(70)
             .setPath(Path.of("target/screens/badge-photo.jpg")));
+  }
+
+  private static String textOf(Locator code) throws Exception {
+    String paint =
+        """
+        async image => {
+          await image.decode();
+          const side = 4 * /viewBox="0 0 (\\d+)/.exec(decodeURIComponent(image.src))[1];
+          const canvas = Object.assign(document.createElement("canvas"), { width: side, height: side });
+          const view = canvas.getContext("2d");
+          view.fillStyle = "white";
+          view.fillRect(0, 0, side, side);
+          view.drawImage(image, 0, 0, side, side);
+          return canvas.toDataURL().split(",")[1];
+        }
+        """;
+    byte[] png = Base64.getDecoder().decode(String.valueOf(code.evaluate(paint)));
+    BufferedImage picture = ImageIO.read(new ByteArrayInputStream(png));
+    int side = picture.getWidth();
+    return PrintedCodes.read(side, picture.getRGB(0, 0, side, side, null, 0, side));
   }
 
   private static void showPhoto(Tab tab, byte[] photo) {
