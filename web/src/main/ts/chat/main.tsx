@@ -8,6 +8,7 @@ import { Session } from "./model/Session";
 import { keepAppOffline } from "./roaming/offline";
 import { followRoaming, hostsFor } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
+import { holdPressedControls } from "./ui/presses";
 
 function sessionOf(login: Login): Session {
   const hosts = login.device && hostsFor(login, login.device);
@@ -49,4 +50,5 @@ render(
   <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>,
   document.body,
 );
+holdPressedControls();
 keepAppOffline();

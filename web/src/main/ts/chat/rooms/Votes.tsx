@@ -5,7 +5,7 @@ import type { Room } from "../model/Room";
 import { ActionButton } from "../ui/ActionButton";
 import { Bar, Blank } from "../ui/Pane";
 import { hrefOf } from "../ui/route";
-import { briefTime, counted } from "../ui/words";
+import { briefTime } from "../ui/words";
 import { byVotes, VOTE } from "./ranking";
 
 const SHOWN_MAX = 100;
@@ -43,7 +43,7 @@ export function Votes({ room }: { room: Room }) {
                 <button
                   type="button"
                   class={voters.has(session.user) ? "pill primary" : "pill"}
-                  aria-label={`Vote (${counted(voters.size, "vote")})`}
+                  title="Vote"
                   aria-pressed={voters.has(session.user)}
                   disabled={!room.mayPost.value}
                   onClick={() => toggleReaction(room, message, VOTE)}

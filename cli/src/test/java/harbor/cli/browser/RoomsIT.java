@@ -75,6 +75,20 @@ class RoomsIT extends BrowserTest {
   }
 
   @Test
+  void aClickCountsThoughNewsMovesTheControlWhileItIsPressed() throws Exception {
+    Host ana = start(SmallVenue.ANA);
+    Tab tab = signIn(ana);
+    assertThat(tab.find(HEADING, "No rooms yet")).isVisible();
+    tab.find(LINK, "Browse rooms").hover();
+    tab.page().mouse().down();
+    ana.node().join(venue.room);
+    assertThat(tab.find(LINK, "^Hall")).isVisible();
+    tab.page().mouse().up();
+
+    assertThat(tab.find(HEADING, "Browse rooms")).isVisible();
+  }
+
+  @Test
   void aLateMessageCountsAsUnreadAndTheCountsSurviveAReload() throws Exception {
     Host ana = member(SmallVenue.ANA);
     Host ben = member(SmallVenue.BEN);
