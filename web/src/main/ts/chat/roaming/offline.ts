@@ -5,10 +5,13 @@ export function keepAppOffline() {
     // Otherwise a browser that is short of space may delete the key and the outbox.
     navigator.storage?.persist?.().catch(() => {});
   }
-  // The host lets the browser cache these for days, so nothing else would renew them.
-  for (const file of ["/", "/chat.js", "/chat.css"]) {
-    fetch(file, { cache: "no-cache" })
-      .then((response) => response.blob())
-      .catch(() => {});
+  renewCache().catch(() => {});
+}
+
+/** The host lets the browser cache the app for days, so nothing else would renew it. */
+async function renewCache() {
+  // The first shows that the host answers: a request to a silent one would lock the cached copy.
+  for (const file of ["/_matrix/client/versions", "/", "/chat.js", "/chat.css"]) {
+    await (await fetch(file, { cache: "no-cache" })).blob();
   }
 }

@@ -1,28 +1,28 @@
 package harbor.cli.browser;
 
-import java.awt.image.BufferedImage;
-import java.io.ByteArrayInputStream;
-import javax.imageio.ImageIO;
-import static com.microsoft.playwright.options.AriaRole.IMG;
-import static com.microsoft.playwright.options.AriaRole.LIST;
-import static com.microsoft.playwright.options.AriaRole.LISTITEM;
-import static com.microsoft.playwright.options.AriaRole.BUTTON;
-import harbor.cli.PrintedCodes;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.ARTICLE;
+import static com.microsoft.playwright.options.AriaRole.BUTTON;
 import static com.microsoft.playwright.options.AriaRole.HEADING;
+import static com.microsoft.playwright.options.AriaRole.IMG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
+import static com.microsoft.playwright.options.AriaRole.LIST;
+import static com.microsoft.playwright.options.AriaRole.LISTITEM;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.options.FilePayload;
 import com.microsoft.playwright.options.ScreenshotType;
+import harbor.cli.PrintedCodes;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -197,7 +197,7 @@ class OnboardingIT extends BrowserTest {
 
     tab.page().navigate(gateway.publicAddress() + "/#token=" + gateway.node().password());
 
-    assertThat(tab.page().getByText("That link is for someone else")).isVisible();
+    tab.awaitNotice("That link is for someone else");
     assertThat(tab.page().evaluate(token)).isEqualTo(hers);
   }
 

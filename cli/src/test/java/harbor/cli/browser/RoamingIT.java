@@ -5,7 +5,6 @@ import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.COMPLEMENTARY;
 import static com.microsoft.playwright.options.AriaRole.IMG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
-import static com.microsoft.playwright.options.AriaRole.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -30,15 +29,6 @@ class RoamingIT extends BrowserTest {
 
   private static final String DRAFT = "/send/";
 
-  /** A notice is gone in seconds, and a busy machine might not look in time. */
-  private static final String RECORD_NOTICES =
-      """
-      log => {
-        window.notices = "";
-        new MutationObserver(() => (notices += log.textContent)).observe(log, { childList: true });
-      }
-      """;
-
   @Test
   void aGatewayLosesPowerInMidSendAndAnotherBeforeItsAnswer() throws Exception {
     List<Host> gateways = startGateways();
@@ -46,8 +36,8 @@ class RoamingIT extends BrowserTest {
     Host west = gateways.get(1);
     // So the other gateway has nothing of hers but what her browser brings.
     east.leaveHall();
+    String badgeLink = linkOf(east, "u3");
     Chat ana = arrive(east, "u3");
-    ana.tab().find(LOG, "Notices").evaluate(RECORD_NOTICES);
     ana.send("One");
     ana.awaitDelivery("One", "only_on_this_device", "Only on this gateway");
 
@@ -56,9 +46,15 @@ class RoamingIT extends BrowserTest {
     ana.page().waitForCondition(east.toBrowsers()::isSilent);
     east.crash();
     ana.send("Three");
-    ana.tab().awaitTrue("notices.includes('Now connected through West.')");
+    ana.tab().awaitNotice("Now connected through West.");
     ana.tab().audit("roaming-moved");
     west.node().awaitTexts(venue.room, "One", "Two", "Three");
+
+    // Her badge's link leads to the dead gateway.
+    ana.page().navigate("about:blank");
+    ana.page().navigate(badgeLink);
+    ana.tab().find(LINK, "^Hall").click();
+    assertThat(ana.message("Three")).isVisible();
 
     east.restart();
     ana.awaitDelivery("Three", "only_on_this_device", "Only on this gateway");

@@ -105,7 +105,7 @@ class RoomsIT extends BrowserTest {
     tab.button("Back").click();
 
     ben.enterHall();
-    assertThat(tab.find(LOG, "Notices")).containsText("Ben in Hall: Said in the lift, @Ana");
+    tab.awaitNotice("Ben in Hall: Said in the lift, @Ana");
     ben.node().say(venue.room, "Back again");
     assertThat(tab.find(IMG, "^2 unread")).isVisible();
     assertThat(tab.find(IMG, "not passed on yet")).isHidden();
@@ -192,7 +192,7 @@ class RoomsIT extends BrowserTest {
     }
 
     ben.node().say(venue.room, "@Ana " + "the projector in the main hall has died. ".repeat(5));
-    assertThat(tab.find(LOG, "Notices")).containsText("Ben in Hall");
+    tab.awaitNotice("Ben in Hall");
     BoundingBox back = requireNonNull(tab.button("Back").boundingBox());
     BoundingBox notice = requireNonNull(tab.find(LOG, "Notices").boundingBox());
     Assertions.assertThat(notice.y).isGreaterThanOrEqualTo(back.y + back.height);

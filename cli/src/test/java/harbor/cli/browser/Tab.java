@@ -43,6 +43,13 @@ final class Tab {
       }
       """;
 
+  private static final String RECORD_NOTICES =
+      """
+      window.notices = new Set();
+      new MutationObserver(() => notices.add(document.querySelector(".toasts")?.textContent))
+        .observe(document, { subtree: true, childList: true, characterData: true });
+      """;
+
   private final Page page;
   private final List<Request> requests = new ArrayList<>();
   private final List<String> misdeeds = new ArrayList<>();
@@ -51,6 +58,7 @@ final class Tab {
   Tab(Page page, Set<String> allowedOrigins) {
     this.allowedOrigins = allowedOrigins;
     this.page = page;
+    page.addInitScript(RECORD_NOTICES);
     page.onRequest(this::watch);
     page.onConsoleMessage(this::watch);
     page.onPageError(error -> misdeeds.add("threw " + error));
@@ -84,6 +92,12 @@ final class Tab {
   /** Playwright's waitForFunction breaks the security policy, but only if it has to wait. */
   void awaitTrue(String expression) {
     page.waitForCondition(() -> Boolean.TRUE.equals(page.evaluate(expression)));
+  }
+
+  /** A notice is gone in seconds, and a busy machine might not look in time. This remembers. */
+  void awaitNotice(String text) {
+    String shown = "text => [...notices].some(each => each?.includes(text))";
+    page.waitForCondition(() -> Boolean.TRUE.equals(page.evaluate(shown, text)));
   }
 
   List<Request> requests() {
