@@ -62,8 +62,38 @@ await obey({
     await client.setAccountData("org.example.theme", { dark: true });
   },
   remove: (text) => client.redactEvent(roomId, find(text).getId()),
-  kick: (user) => client.kick(roomId, user),
+  kick: (user, reason) => client.kick(roomId, user, reason),
   ban: (user) => client.ban(roomId, user),
   unban: (user) => client.unban(roomId, user),
+  /** Asks for what Element's "New room" does. */
+  async createRoom(name, encrypted) {
+    const state = [{ type: "m.room.guest_access", state_key: "", content: { guest_access: "can_join" } }];
+    if (encrypted) state.push({ type: "m.room.encryption", state_key: "", content: { algorithm: "m.megolm.v1.aes-sha2" } });
+    const events = { "m.room.name": 50, "m.room.power_levels": 100, "m.room.tombstone": 100, "org.matrix.msc3401.call.member": 0 };
+    const request = { name, preset: "private_chat", visibility: "private", initial_state: state, power_level_content_override: { events } };
+    return client.createRoom(request).then(
+      () => [],
+      (failure) => [failure.data.error],
+    );
+  },
+  unread: () => ["total", "highlight"].map((kind) => room().getUnreadNotificationCount(kind)),
+  highlighted: () => messages().filter((each) => client.getPushActionsForEvent(each, true)?.tweaks.highlight).map(describe),
+  mute: () => client.setRoomMutePushRule("global", roomId, true).then(() => []),
+  ignore: (user) => client.setIgnoredUsers([user]),
+  /** What Element words its line for each change of membership from. */
+  memberships: (user) =>
+    room()
+      .getLiveTimeline()
+      .getEvents()
+      .filter((each) => each.getStateKey() === user)
+      .map((each) => [each.getPrevContent().membership, each.getContent().membership, each.getContent().reason].join("/")),
+  sendInThread: (root, text) => client.sendTextMessage(roomId, find(root).getId(), text),
+  threads: () =>
+    room()
+      .getThreads()
+      .flatMap((thread) => thread.events.filter((each) => each.getType() === "m.room.message"))
+      .map((each) => each.getContent().body),
+  topic: () => [room().currentState.getStateEvents("m.room.topic", "")?.getContent().topic ?? "(none)"],
+  removeTopic: () => client.redactEvent(roomId, room().currentState.getStateEvents("m.room.topic", "").getId()),
 });
 process.exit(0);

@@ -60,7 +60,7 @@ final class MatrixSpec {
   }
 
   static Operation operationOf(String method, String path) {
-    String local = path.replaceFirst("/_matrix/client(/v3|/r0)?", "");
+    String local = path.replaceFirst("/_matrix/client(/v3|/r0|/v1)?", "");
     return OPERATIONS.stream()
         .filter(each -> each.method().equals(method) && each.path().matcher(local).matches())
         .findFirst()

@@ -177,6 +177,42 @@ class MembershipTest {
     assertThat(summary.path("m.invited_member_count").asInt()).isEqualTo(1);
   }
 
+  @Test
+  void reasonsAreKept() {
+    String room = ana.createRoom();
+    for (String verb : List.of("invite", "kick", "ban", "unban")) {
+      ana.post(
+          "/rooms/" + room + "/" + verb, "{'user_id': '@u2:harbor', 'reason': '" + verb + "'}");
+    }
+    String message = ana.say(room, "oops");
+    ana.put("/rooms/" + room + "/redact/" + message + "/1", "{'reason': 'redact'}");
+    for (String verb : List.of("leave", "join"))
+      ana.post("/rooms/" + room + "/" + verb, "{'reason': '" + verb + "'}");
+
+    assertThat(ana.history(room, "f", 100))
+        .extracting(event -> event.at("/content/reason").asText())
+        .containsExactly("", "invite", "kick", "ban", "unban", "", "redact", "leave", "join");
+    assertThat(ana.event(room, message).at("/unsigned/redacted_because/content/reason").asText())
+        .isEqualTo("redact");
+  }
+
+  @Test
+  void aRedactedTopicIsGoneFromEveryAnswer() {
+    String room = ana.createRoom();
+    String path = "/rooms/" + room + "/state/m.room.topic";
+    String topic = ana.put(path, "{'topic': 'rude'}").path("event_id").asText();
+    Follower app = new Follower(ana, 10);
+    app.sync();
+    ana.put("/rooms/" + room + "/redact/" + topic + "/1", "{}");
+
+    app.sync();
+    assertThat(app.state(room)).containsEntry("m.room.topic/", json("{}"));
+    assertThat(ana.get(path)).isEmpty();
+    assertThat(ana.get("/publicRooms").toString()).doesNotContain("rude");
+    ana.put(path, "{'topic': 'kind'}");
+    assertThat(ana.get("/sync").toString()).contains("kind").doesNotContain("rude");
+  }
+
   private Client.Reply moderate(String room, String verb) {
     return ana.call("POST", "/rooms/" + room + "/" + verb, "{'user_id': '" + ben.id() + "'}");
   }

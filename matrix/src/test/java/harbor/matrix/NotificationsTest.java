@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,6 +104,52 @@ class NotificationsTest {
         .isEqualTo(400);
     assertThat(ana.call("DELETE", RULES + "override/.m.rule.master", "").status()).isEqualTo(400);
     assertThat(ana.call("GET", RULES + "override/e", "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aListOfMentionsCountsInsteadOfTheTextAndNoticesAreSilent() {
+    ben.hears(phone, room);
+    post(
+        "Over to you",
+        new MessageOptions(MessageOptions.Type.TEXT, null, List.of(phone.user()), false));
+    post(
+        "Cy, do not tell Ana",
+        new MessageOptions(MessageOptions.Type.TEXT, null, List.of(cy.user()), false));
+    post("Ana has mail", new MessageOptions(MessageOptions.Type.NOTICE, null, List.of(), false));
+
+    assertThat(unread()).isEqualTo("2/1");
+  }
+
+  @Test
+  void eachThreadIsReadByItself() {
+    String root = say(ben, "Lunch?");
+    String reply =
+        post(
+            "Ana?",
+            new MessageOptions(MessageOptions.Type.TEXT, Ids.parseEvent(root), List.of(), false));
+    String last = say(ben, "Next talk");
+    assertThat(unread()).isEqualTo("3/1");
+
+    ana.post("/rooms/" + room + "/receipt/m.read/" + last, "{'thread_id': 'main'}");
+    assertThat(unread()).isEqualTo("1/1");
+    JsonNode byThread =
+        joined(
+            ana.get(
+                "/sync?filter="
+                    + Client.encode(
+                        "{'room': {'timeline': {'unread_thread_notifications': true}}}")),
+            room);
+    assertThat(byThread.at("/unread_notifications/notification_count").asInt()).isZero();
+    assertThat(byThread.at("/unread_thread_notifications/" + root + "/highlight_count").asInt())
+        .isEqualTo(1);
+    ana.post("/rooms/" + room + "/receipt/m.read/" + reply, "{'thread_id': '" + root + "'}");
+    assertThat(unread()).isEqualTo("0/0");
+  }
+
+  private String post(String text, MessageOptions options) {
+    String id = ben.does(room, new Action.Post(text, null, options));
+    ben.tells(phone);
+    return id;
   }
 
   private String say(Attendee person, String text) {

@@ -50,6 +50,12 @@ final class Requests {
       'm.relates_to': {'rel_type': 'm.replace', 'event_id': 'EVENT'}}
       PUT /rooms/ROOM/send/m.reaction/3 {'m.relates_to': {'rel_type': 'm.annotation', 'event_id': 'EVENT', 'key': '+'}}
       GET /rooms/ROOM/event/EVENT
+      PUT /rooms/ROOM/send/m.room.message/6 {'msgtype': 'm.notice', 'body': 'so', 'm.mentions': {'user_ids': ['@u3:harbor'], 'room': true}, \
+      'm.relates_to': {'rel_type': 'm.thread', 'event_id': 'EVENT'}}
+      GET /_matrix/client/v1/rooms/ROOM/threads?include=participated&limit=1
+      GET /_matrix/client/v1/rooms/ROOM/relations/EVENT?limit=1&recurse=true
+      GET /_matrix/client/v1/rooms/ROOM/relations/EVENT/m.thread?dir=f&from=t0FAR
+      GET /_matrix/client/v1/rooms/ROOM/relations/EVENT/m.annotation/m.reaction
       POST /search?next_batch=t7FAR {'search_categories': {'room_events': {'search_term': 'ho', \
       'filter': {'rooms': ['ROOM'], 'limit': 1}}}}
       GET /rooms/ROOM/context/EVENT?limit=3

@@ -2,6 +2,7 @@ package harbor.room;
 
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.identity.UserId;
 import java.util.List;
@@ -14,17 +15,41 @@ public sealed interface Action {
   /** In {@link EventId#VENUE}. The new room's id is the event's. */
   record Create(JoinRule rule, PowerLevels levels) implements Action {}
 
-  record Join() implements Action {}
+  record Join(String reason) implements Action {
+    public Join() {
+      this("");
+    }
+  }
 
-  record Leave() implements Action {}
+  record Leave(String reason) implements Action {
+    public Leave() {
+      this("");
+    }
+  }
 
-  record Invite(UserId user) implements Action {}
+  record Invite(UserId user, String reason) implements Action {
+    public Invite(UserId user) {
+      this(user, "");
+    }
+  }
 
-  record Kick(UserId user) implements Action {}
+  record Kick(UserId user, String reason) implements Action {
+    public Kick(UserId user) {
+      this(user, "");
+    }
+  }
 
-  record Ban(UserId user) implements Action {}
+  record Ban(UserId user, String reason) implements Action {
+    public Ban(UserId user) {
+      this(user, "");
+    }
+  }
 
-  record Unban(UserId user) implements Action {}
+  record Unban(UserId user, String reason) implements Action {
+    public Unban(UserId user) {
+      this(user, "");
+    }
+  }
 
   record SetPower(PowerLevels levels) implements Action {}
 
@@ -32,13 +57,21 @@ public sealed interface Action {
 
   record Configure(String key, String value) implements Action {}
 
-  record Post(String text, @Nullable EventId replyTo) implements Action {}
+  record Post(String text, @Nullable EventId replyTo, MessageOptions options) implements Action {
+    public Post(String text, @Nullable EventId replyTo) {
+      this(text, replyTo, MessageOptions.PLAIN);
+    }
+  }
 
   record Edit(EventId target, String text) implements Action {}
 
   record React(EventId target, String key) implements Action {}
 
-  record Redact(EventId target) implements Action {}
+  record Redact(EventId target, String reason) implements Action {
+    public Redact(EventId target) {
+      this(target, "");
+    }
+  }
 
   /** In {@link EventId#VENUE}. */
   record Rename(String name) implements Action {}

@@ -27,20 +27,23 @@ final class Bodies {
 
   /** {@code room} is null for the venue's own room. */
   Body of(Action action, @Nullable RoomState room) throws Refused {
-    if (action instanceof Action.Post post) return new Body.Message(post.text());
+    if (action instanceof Action.Post post) return new Body.Message(post.text(), post.options());
     if (action instanceof Action.Edit edit) return new Body.Edit(edit.text());
     if (action instanceof Action.React react) return new Body.Reaction(react.key());
-    if (action instanceof Action.Redact) return new Body.Redaction();
-    if (action instanceof Action.Leave) return new Body.Leave();
+    if (action instanceof Action.Redact redact) return new Body.Redaction(redact.reason());
+    if (action instanceof Action.Leave leave) return new Body.Leave(leave.reason());
     if (action instanceof Action.Configure set) return new Body.Setting(set.key(), set.value());
     if (action instanceof Action.Rename rename) return new Body.Profile(rename.name());
     if (action instanceof Action.Acknowledge receipt) return receiptFor(receipt.events());
     if (room == null) throw new Refused(Verdict.WRONG_ROOM);
-    if (action instanceof Action.Join) return new Body.Join(currentRule(room));
-    if (action instanceof Action.Invite invite) return grant(Kind.INVITE, invite.user(), room);
-    if (action instanceof Action.Unban unban) return grant(Kind.UNBAN, unban.user(), room);
-    if (action instanceof Action.Kick kick) return removal(Kind.KICK, kick.user(), room);
-    if (action instanceof Action.Ban ban) return removal(Kind.BAN, ban.user(), room);
+    if (action instanceof Action.Join join) return new Body.Join(currentRule(room), join.reason());
+    if (action instanceof Action.Invite invite)
+      return grant(Kind.INVITE, invite.user(), invite.reason(), room);
+    if (action instanceof Action.Unban unban)
+      return grant(Kind.UNBAN, unban.user(), unban.reason(), room);
+    if (action instanceof Action.Kick kick)
+      return removal(Kind.KICK, kick.user(), kick.reason(), room);
+    if (action instanceof Action.Ban ban) return removal(Kind.BAN, ban.user(), ban.reason(), room);
     if (action instanceof Action.SetPower set) {
       return new Body.SetPower(set.levels(), cutOf(room.demotedBy(set.levels()), room));
     }
@@ -74,13 +77,14 @@ final class Bodies {
         : new Body.SetJoinRule(rule, currentRule(room), List.of(), Cut.KEEPS_NOTHING);
   }
 
-  private static Body grant(Kind kind, UserId user, RoomState room) {
-    return new Body.SetMembership(kind, user, currentMembership(user, room), Cut.KEEPS_NOTHING);
+  private static Body grant(Kind kind, UserId user, String reason, RoomState room) {
+    return new Body.SetMembership(
+        kind, user, currentMembership(user, room), Cut.KEEPS_NOTHING, reason);
   }
 
-  private Body removal(Kind kind, UserId user, RoomState room) {
+  private Body removal(Kind kind, UserId user, String reason, RoomState room) {
     return new Body.SetMembership(
-        kind, user, currentMembership(user, room), cutOf(Set.of(user), room));
+        kind, user, currentMembership(user, room), cutOf(Set.of(user), room), reason);
   }
 
   private Cut cutOf(Set<UserId> users, RoomState room) {

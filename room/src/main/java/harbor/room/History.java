@@ -243,6 +243,16 @@ public final class History {
     return store.placed(id);
   }
 
+  /** A room's messages that are in threads, whatever their verdict. */
+  public List<Placed> threadReplies(EventId room) {
+    return store.threadReplies(room);
+  }
+
+  /** The edits, reactions and redactions of an event, whatever their room or verdict. */
+  public List<Placed> annotationsOf(EventId target) {
+    return store.annotationsOf(target);
+  }
+
   /** All of a room's state events, whatever their verdict, in order. */
   public List<Placed> stateEvents(EventId room) {
     return store.stateEvents(room);

@@ -103,7 +103,9 @@ final class LiveRoom implements Room {
   @Override
   public @Nullable String setting(String key) {
     Placed winner = state.settings().get(key);
-    return winner == null ? null : ((Body.Setting) winner.roomEvent().body()).value();
+    return winner == null || entry(winner).redaction() != null
+        ? null
+        : ((Body.Setting) winner.roomEvent().body()).value();
   }
 
   @Override
@@ -160,7 +162,7 @@ final class LiveRoom implements Room {
   }
 
   private List<Placed> annotationsOf(Placed placed) {
-    return placed.kind().isRedactable() ? store.annotationsOf(placed.id()) : List.of();
+    return placed.isRedactable() ? store.annotationsOf(placed.id()) : List.of();
   }
 
   private @Nullable Placed lastEdit(List<Placed> annotations) {

@@ -30,6 +30,7 @@ public interface Room {
   /** The winning event for each setting's key, by key. */
   SortedMap<String, Placed> settings();
 
+  /** Null also if the winning event is redacted. */
   @Nullable String setting(String key);
 
   Membership membership(UserId user);

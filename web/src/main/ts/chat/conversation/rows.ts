@@ -25,7 +25,12 @@ export function rowsOf(
   outgoing: readonly Outgoing[],
 ): Row[] {
   const rows: Row[] = [{ kind: "start", key: "-", time: NaN }];
-  const notices = events.filter(isNotable).reverse();
+  const redacted = new Set(
+    events.filter((event) => !verdictOf(event)).map((event) => event.redacts),
+  );
+  const notices = events
+    .filter((event) => isNotable(event) && !redacted.has(event.event_id))
+    .reverse();
   const addNoticesBefore = (key: string) => {
     while (notices.length > 0 && orderOf(notices[notices.length - 1]!) < key) {
       const event = notices.pop()!;

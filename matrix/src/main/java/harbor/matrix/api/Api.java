@@ -62,6 +62,7 @@ public final class Api {
     StateChanges changes = new StateChanges();
     new MembershipApi(changes).addTo(api);
     TimelineApi.addTo(api, syncs);
+    new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new SearchApi().addTo(api);
     return api.routes;
@@ -74,6 +75,11 @@ public final class Api {
   void addOpen(String method, String path, Routes.Handler handler) {
     for (String version : VERSIONS)
       routes.add(method, CLIENT + version + path, translated(handler));
+  }
+
+  /** For the endpoints that came after Matrix began to give each its own version. */
+  void addV1(String method, String path, Endpoint endpoint) {
+    routes.add(method, CLIENT + "/v1" + path, translated(authenticated(endpoint)));
   }
 
   /** What Matrix does not have. */

@@ -3,11 +3,12 @@ package harbor.matrix.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.json.Actions;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.identity.UserId;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Coming and going, and moderation. */
 final class MembershipApi {
@@ -20,7 +21,10 @@ final class MembershipApi {
   void addTo(Api api) {
     api.add("POST", "/join/:room", this::join);
     api.add("POST", "/rooms/:room/join", this::join);
-    api.add("POST", "/rooms/:room/leave", exchange -> act(exchange, new Action.Leave()));
+    api.add(
+        "POST",
+        "/rooms/:room/leave",
+        exchange -> act(exchange, new Action.Leave(reason(exchange))));
     api.add("POST", "/rooms/:room/invite", upon(Action.Invite::new));
     api.add("POST", "/rooms/:room/kick", upon(Action.Kick::new));
     api.add("POST", "/rooms/:room/ban", upon(Action.Ban::new));
@@ -31,16 +35,22 @@ final class MembershipApi {
     if (exchange.call().body().has("third_party_signed"))
       throw MatrixError.unsupported("Harbor has no third-party invitations.");
     return changes
-        .submit(exchange, new Action.Join())
+        .submit(exchange, new Action.Join(reason(exchange)))
         .thenApply(event -> Json.object().put("room_id", Ids.room(exchange.roomId())));
   }
 
-  private Api.Endpoint upon(Function<UserId, Action> action) {
+  private Api.Endpoint upon(BiFunction<UserId, String, Action> action) {
     return exchange ->
-        act(exchange, action.apply(Ids.parseUser(exchange.call().body().text("user_id"))));
+        act(
+            exchange,
+            action.apply(Ids.parseUser(exchange.call().body().text("user_id")), reason(exchange)));
   }
 
   private CompletableFuture<JsonNode> act(Exchange exchange, Action action) {
     return changes.submit(exchange, action).thenApply(event -> Json.object());
+  }
+
+  private static String reason(Exchange exchange) {
+    return Actions.reason(exchange.call().body());
   }
 }

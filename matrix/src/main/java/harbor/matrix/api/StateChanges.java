@@ -92,14 +92,17 @@ final class StateChanges {
   private static @Nullable ClientEvent equivalent(Action action, RoomView view, UserId user) {
     Room room = view.room();
     StateKey key = null;
+    String reason = "";
     if (action instanceof Action.Join) {
       key = StateKey.member(user);
     } else if (action instanceof Action.Invite invite
         && room.membership(invite.user()) == Membership.INVITED) {
       key = StateKey.member(invite.user());
+      reason = invite.reason();
     } else if (action instanceof Action.Ban ban
         && room.membership(ban.user()) == Membership.BANNED) {
       key = StateKey.member(ban.user());
+      reason = ban.reason();
     } else if (action instanceof Action.SetPower set && set.levels().equals(room.levels())) {
       key = StateKey.sole(StateKey.LEVELS);
     } else if (action instanceof Action.SetJoinRule set && set.rule() == room.joinRule()) {
@@ -108,6 +111,11 @@ final class StateChanges {
         && set.value().equals(room.setting(set.key()))) {
       key = StateKey.setting(set.key());
     }
-    return key == null ? null : view.current(key);
+    ClientEvent current = key == null ? null : view.current(key);
+    return current == null
+            || reason.isEmpty()
+            || reason.equals(current.placed().roomEvent().body().reason())
+        ? current
+        : null;
   }
 }

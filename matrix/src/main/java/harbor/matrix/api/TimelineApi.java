@@ -15,6 +15,7 @@ import harbor.matrix.view.EventFilter;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.Relations;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Action;
@@ -54,12 +55,30 @@ final class TimelineApi {
     if (delayMillis > DELAY_MILLIS_MAX && role == Role.ATTENDEE)
       throw MatrixError.overloaded().retryAfter(delayMillis);
     String type = exchange.call().path("type");
-    return submitOnce(exchange, type, Actions.ofTalk(type, exchange.call().body()));
+    Action action = Actions.ofTalk(type, exchange.call().body());
+    EventId root = action instanceof Action.Post post ? post.options().thread() : null;
+    if (root == null) return submitOnce(exchange, type, action);
+    return exchange
+        .node()
+        .ask(replica -> requireRoot(root, exchange, replica))
+        .thenCompose(found -> submitOnce(exchange, type, action));
+  }
+
+  private static Placed requireRoot(EventId id, Exchange exchange, Replica replica) {
+    Placed root = replica.history().placed(id);
+    if (root == null || !root.room().equals(exchange.roomId()))
+      throw Exchange.missing(replica, Refusals.unknownEvent());
+    if (Relations.typeOf(root) == null) return root;
+    throw new MatrixError(
+        400, "M_UNKNOWN", "A thread cannot start at an event that relates to another.");
   }
 
   private static CompletableFuture<JsonNode> redact(Exchange exchange) {
     EventId target = Ids.parseEvent(exchange.call().path("event"));
-    return submitOnce(exchange, target.toString(), new Action.Redact(target));
+    return submitOnce(
+        exchange,
+        target.toString(),
+        new Action.Redact(target, Actions.reason(exchange.call().body())));
   }
 
   /** As in Matrix, a request is a repeat if the same client sends it to the same path. */
@@ -94,13 +113,7 @@ final class TimelineApi {
     return exchange.read(
         replica -> {
           RoomView view = exchange.readable(replica).filtered(filter);
-          Page.Query query =
-              new Page.Query(
-                  backwards,
-                  from == null ? null : syncs.place(from, view, backwards),
-                  to == null ? null : syncs.place(to, view, !backwards),
-                  limit,
-                  Page.BYTES_MAX);
+          Page.Query query = syncs.pageQuery(view, backwards, from, to, limit);
           Page page = withEnd(Page.read(view, query), query);
           return new Reading(
               page,

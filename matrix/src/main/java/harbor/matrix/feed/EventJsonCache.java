@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class EventJsonCache {
   private static final int BYTES_KEPT = 4 << 20;
 
-  /** All that a line's JSON depends on, unless it is the reader's own. So no copy goes stale. */
+  /**
+   * All that a line's JSON depends on, unless it is the reader's own or a thread's root. So no copy
+   * goes stale.
+   */
   private record Key(
       EventId id,
       Verdict verdict,
@@ -39,7 +42,10 @@ final class EventJsonCache {
   synchronized ArrayNode print(List<ClientEvent> lines, Session reader) {
     ArrayNode events = Json.array();
     for (ClientEvent line : lines) {
-      events.add(line.own() == null ? copyOf(line, reader) : EventJson.of(line, reader));
+      events.add(
+          line.own() == null && line.thread() == null
+              ? copyOf(line, reader)
+              : EventJson.of(line, reader));
     }
     return events;
   }

@@ -62,6 +62,12 @@ final class RoomReader {
     Placed placed = entry.placed();
     Verdict verdict = entry.verdict();
     if (placed.subject() != null) people.add(placed.subject());
+    if (placed.kind() == Kind.REDACTION
+        && (verdict.isAccepted() || news.before() == Verdict.ACCEPTED)) {
+      // A redacted name or topic is a change of state.
+      StateKey emptied = StateKey.of(view.entry(requireNonNull(placed.target())).placed());
+      if (emptied != null && view.mayRead()) slots.add(emptied);
+    }
     boolean wasShown = news.before() == Verdict.ACCEPTED;
     if (!verdict.isAccepted()) {
       if (wasShown) withdrawn.put(placed.id(), verdict);

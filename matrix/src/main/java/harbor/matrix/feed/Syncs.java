@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.AccountData;
+import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
@@ -94,6 +95,17 @@ public final class Syncs {
    */
   public boolean hasExpired(String token) {
     return Feed.isToken(token) && !notifier.join().knows(token);
+  }
+
+  /** A reading between two tokens of either kind. On the node's thread. */
+  public Page.Query pageQuery(
+      RoomView view, boolean backwards, @Nullable String from, @Nullable String to, int limit) {
+    return new Page.Query(
+        backwards,
+        from == null ? null : place(from, view, backwards),
+        to == null ? null : place(to, view, !backwards),
+        limit,
+        Page.BYTES_MAX);
   }
 
   /**

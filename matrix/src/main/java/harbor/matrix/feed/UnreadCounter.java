@@ -14,6 +14,7 @@ import harbor.matrix.json.LevelsJson;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.ReadCache;
+import harbor.matrix.view.Relations;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Entry;
@@ -23,6 +24,8 @@ import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,10 +117,29 @@ final class UnreadCounter {
         if (receipt.thread() == null) readEverywhere = later(readEverywhere, read.key());
         else readInThread.merge(receipt.thread(), read.key(), UnreadCounter::later);
       }
-      recount(view);
+      recountMain(view);
+      recountThreads(view);
     }
 
-    private void recount(RoomView view) {
+    private void recountThreads(RoomView view) {
+      Relations relations = view.relations();
+      List<OrderKey> unread = new ArrayList<>();
+      for (EventId root : relations.roots()) {
+        String thread = Ids.event(root);
+        for (OrderKey reply : relations.replies(root))
+          if (!isRead(reply, thread)) unread.add(reply);
+      }
+      unread.sort(Comparator.reverseOrder());
+      int bytes = 0;
+      for (OrderKey reply : unread.subList(0, Math.min(unread.size(), EVENTS_MAX))) {
+        Entry entry = view.entry(reply.id());
+        bytes += entry.placed().event().bytes().length;
+        if (bytes > BYTES_MAX) return;
+        add(entry, view);
+      }
+    }
+
+    private void recountMain(RoomView view) {
       OrderKey at = null;
       int bytes = 0;
       for (int scanned = 0; scanned < EVENTS_MAX; scanned += STEP) {
@@ -126,7 +148,7 @@ final class UnreadCounter {
           at = entry.placed().key();
           bytes += entry.placed().event().bytes().length;
           if (bytes > BYTES_MAX || isRead(at, Receipts.MAIN)) return;
-          add(entry, view);
+          if (entry.placed().threadRoot() == null) add(entry, view);
         }
         if (page.size() < STEP) return;
       }
@@ -155,7 +177,8 @@ final class UnreadCounter {
 
     private void add(Entry entry, RoomView view) {
       Placed placed = entry.placed();
-      String thread = Receipts.MAIN;
+      EventId root = placed.threadRoot();
+      String thread = root == null ? Receipts.MAIN : Ids.event(root);
       if (!entry.verdict().isAccepted() || isRead(placed.key(), thread)) return;
       if (isOwn(placed)) {
         // Whoever speaks has read what came before.

@@ -3,18 +3,21 @@ package harbor.matrix.json;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.Relations;
 import harbor.matrix.view.StateKey;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Limits;
+import java.util.ArrayList;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** What a client means by an event's type and content. */
 public final class Actions {
-  private static final Set<String> TEXT_TYPES = Set.of("m.text", "m.notice", "m.emote");
 
   private Actions() {}
 
@@ -23,7 +26,8 @@ public final class Actions {
     return switch (type) {
       case "m.room.message" -> ofMessage(content, relation);
       case "m.reaction" -> ofReaction(relation);
-      case "m.room.redaction" -> new Action.Redact(Ids.parseEvent(content.text("redacts")));
+      case "m.room.redaction" ->
+          new Action.Redact(Ids.parseEvent(content.text("redacts")), reason(content));
       case "m.room.encrypted" -> throw noEncryption();
       default ->
           throw MatrixError.unsupported("Harbor carries only text, reactions and redactions.");
@@ -42,12 +46,37 @@ public final class Actions {
   }
 
   private static Action ofMessage(Fields content, Fields relation) {
-    if (relation.text("rel_type", "").equals("m.replace")) {
+    String way = relation.text("rel_type", "");
+    if (way.equals(Relations.EDIT))
       return new Action.Edit(target(relation), text(content.object("m.new_content")));
+    if (!way.isEmpty() && !way.equals(Relations.THREAD))
+      throw MatrixError.unsupported("Harbor has no such relation.");
+    EventId root = way.isEmpty() ? null : target(relation);
+    Fields mentions = content.object("m.mentions");
+    Set<UserId> mentioned = new TreeSet<>();
+    for (String user : mentions.texts("user_ids")) mentioned.add(Ids.parseUser(user));
+    MessageOptions options =
+        new MessageOptions(type(content), root, new ArrayList<>(mentioned), mentions.flag("room"));
+    // A message in a thread that answers nothing else answers the root, so that no node shows it
+    // first.
+    if (!relation.has("m.in_reply_to") || (root != null && relation.flag("is_falling_back")))
+      return new Action.Post(text(content), root, options);
+    return new Action.Post(
+        withoutQuote(text(content)), target(relation.object("m.in_reply_to")), options);
+  }
+
+  /** Empty if none is given. */
+  public static String reason(Fields content) {
+    String reason = content.text("reason", "");
+    Limits.text(reason, Body.REASON_BYTES_MAX);
+    return reason;
+  }
+
+  private static MessageOptions.Type type(Fields content) {
+    for (MessageOptions.Type type : MessageOptions.Type.values()) {
+      if (content.text("msgtype").equals("m." + Ids.word(type))) return type;
     }
-    if (relation.has("rel_type")) throw MatrixError.unsupported("Harbor has no such relation.");
-    if (!relation.has("m.in_reply_to")) return new Action.Post(text(content), null);
-    return new Action.Post(withoutQuote(text(content)), target(relation.object("m.in_reply_to")));
+    throw MatrixError.unsupported("Harbor carries only text.");
   }
 
   /**
@@ -60,9 +89,7 @@ public final class Actions {
   }
 
   private static String text(Fields content) {
-    if (!TEXT_TYPES.contains(content.text("msgtype"))) {
-      throw MatrixError.unsupported("Harbor carries only text.");
-    }
+    type(content);
     String text = content.text("body");
     Limits.text(text, Body.TEXT_BYTES_MAX);
     return text;

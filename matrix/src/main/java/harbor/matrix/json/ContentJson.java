@@ -7,12 +7,16 @@ import harbor.matrix.http.Json;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Person;
+import harbor.matrix.view.Relations;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.Body;
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 
 /** The {@code content} of Matrix events. */
@@ -26,24 +30,17 @@ public final class ContentJson {
   public static ObjectNode of(ClientEvent line) {
     Entry entry = line.entry();
     if (entry.redaction() != null || !entry.verdict().isAccepted()) return Json.object();
-    return line.slot() == null ? ofTalk(line.placed()) : ofState(line, line.slot());
+    return line.slot() == null
+        ? ofTalk(line.placed(), line.messageType())
+        : ofState(line, line.slot());
   }
 
-  static ObjectNode ofTalk(Placed placed) {
+  static ObjectNode ofTalk(Placed placed, MessageOptions.Type type) {
     Body body = placed.roomEvent().body();
-    if (body instanceof Body.Message message) {
-      ObjectNode content = text(message.text());
-      if (placed.target() != null) {
-        content
-            .putObject("m.relates_to")
-            .putObject("m.in_reply_to")
-            .put("event_id", target(placed));
-      }
-      return content;
-    }
+    if (body instanceof Body.Message message) return ofMessage(message, placed);
     if (body instanceof Body.Edit edit) {
-      ObjectNode content = text("* " + edit.text());
-      content.set("m.new_content", text(edit.text()));
+      ObjectNode content = text(type, "* " + edit.text());
+      content.set("m.new_content", text(type, edit.text()));
       relate(content, "m.replace", placed);
       return content;
     }
@@ -52,11 +49,37 @@ public final class ContentJson {
       relate(content, "m.annotation", placed).put("key", reaction.key());
       return content;
     }
-    return content.put("redacts", target(placed));
+    return withReason(content.put("redacts", target(placed)), placed);
   }
 
-  private static ObjectNode text(String text) {
-    return Json.object().put("msgtype", "m.text").put("body", text);
+  private static ObjectNode ofMessage(Body.Message message, Placed placed) {
+    MessageOptions options = message.options();
+    ObjectNode content = text(options.type(), message.text());
+    EventId root = options.thread();
+    EventId answered = placed.target() != null ? placed.target() : root;
+    if (answered != null) {
+      ObjectNode relation = content.putObject("m.relates_to");
+      relation.putObject("m.in_reply_to").put("event_id", Ids.event(answered));
+      // A client that knows no threads shows the message as a reply to the root.
+      if (root != null)
+        relation
+            .put("rel_type", Relations.THREAD)
+            .put("event_id", Ids.event(root))
+            .put("is_falling_back", answered.equals(root));
+    }
+    for (UserId user : options.mentions())
+      content.withObjectProperty("m.mentions").withArrayProperty("user_ids").add(Ids.user(user));
+    if (options.mentionsRoom()) content.withObjectProperty("m.mentions").put("room", true);
+    return content;
+  }
+
+  private static ObjectNode withReason(ObjectNode content, Placed placed) {
+    String reason = placed.roomEvent().body().reason();
+    return reason.isEmpty() ? content : content.put("reason", reason);
+  }
+
+  private static ObjectNode text(MessageOptions.Type type, String text) {
+    return Json.object().put("msgtype", "m." + Ids.word(type)).put("body", text);
   }
 
   private static ObjectNode relate(ObjectNode content, String relation, Placed placed) {
@@ -77,7 +100,7 @@ public final class ContentJson {
       case StateKey.CREATE ->
           content.put("creator", Ids.user(line.creator())).put("room_version", ROOM_VERSION);
       case StateKey.HISTORY -> content.put("history_visibility", HISTORY_VISIBILITY);
-      case StateKey.MEMBER -> ofMember(requireNonNull(line.subject()));
+      case StateKey.MEMBER -> withReason(ofMember(requireNonNull(line.subject())), line.placed());
       case StateKey.LEVELS -> LevelsJson.write(levelsIn(body), line.creator());
       case StateKey.JOIN_RULE -> content.put("join_rule", Ids.word(ruleIn(body)));
       default -> content.put(settingField(slot), ((Body.Setting) body).value());

@@ -8,6 +8,7 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Context;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.Relations;
 import harbor.matrix.view.StateKey;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
@@ -35,6 +36,14 @@ public final class EventJson {
       unsigned.put("replaces_state", line.previous().matrixId());
       unsigned.set("prev_content", ContentJson.of(line.previous()));
     }
+    if (line.thread() != null) {
+      unsigned
+          .withObjectProperty("m.relations")
+          .putObject(Relations.THREAD)
+          .put("count", line.thread().count())
+          .put("current_user_participated", line.thread().readerParticipated())
+          .set("latest_event", of(line.thread().latest(), reader));
+    }
     // Without its content, an edit could not be told from a message.
     if (line.placed().kind() == Kind.EDIT) {
       unsigned.put("chat.harbor.edits", ContentJson.target(line.placed()));
@@ -43,10 +52,10 @@ public final class EventJson {
       unsigned.put("chat.harbor.withdrawn", Ids.word(entry.verdict()));
       event.remove("redacts");
     } else if (entry.redaction() != null) {
-      unsigned.set("redacted_because", bundled(entry.redaction()));
+      unsigned.set("redacted_because", bundled(entry.redaction(), line));
     } else {
       if (entry.edit() != null) {
-        unsigned.putObject("m.relations").set("m.replace", bundled(entry.edit()));
+        unsigned.withObjectProperty("m.relations").set("m.replace", bundled(entry.edit(), line));
       }
       if (line.answered() != null && !line.answered().isAccepted()) {
         unsigned.put("chat.harbor.reply_to_withdrawn", Ids.word(line.answered()));
@@ -80,8 +89,8 @@ public final class EventJson {
     if (id != null) unsigned.put("transaction_id", id);
   }
 
-  private static ObjectNode bundled(Placed placed) {
-    return envelope(placed, null).set("content", ContentJson.ofTalk(placed));
+  private static ObjectNode bundled(Placed placed, ClientEvent target) {
+    return envelope(placed, null).set("content", ContentJson.ofTalk(placed, target.messageType()));
   }
 
   private static ObjectNode envelope(Placed placed, @Nullable StateKey slot) {

@@ -6,6 +6,7 @@ import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.MessageOptions;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param own set if it was made on this node, by the reader
  * @param answered for a reply, the verdict on what it answers
  * @param previous for state, the event that it replaced
+ * @param thread set if it is the root of a thread
  */
 public record ClientEvent(
     Entry entry,
@@ -31,13 +33,17 @@ public record ClientEvent(
     @Nullable Subject subject,
     @Nullable OwnEvent own,
     @Nullable Verdict answered,
-    @Nullable ClientEvent previous) {
+    @Nullable ClientEvent previous,
+    MessageOptions.Type messageType,
+    @Nullable ThreadSummary thread) {
   static final int ENVELOPE_BYTES = 400;
 
   /**
    * @param direct it is an invitation to a direct chat
    */
   public record Subject(Membership membership, @Nullable Person person, boolean direct) {}
+
+  public record ThreadSummary(ClientEvent latest, int count, boolean readerParticipated) {}
 
   /** Those who sent the lines, and those whom they are about. */
   public static Set<UserId> peopleIn(List<ClientEvent> lines) {
@@ -79,7 +85,9 @@ public record ClientEvent(
 
   /** Roughly its size as JSON. */
   public int weightBytes() {
-    return weightBytes(entry) + (previous == null ? 0 : previous.weightBytes());
+    return weightBytes(entry)
+        + (previous == null ? 0 : previous.weightBytes())
+        + (thread == null ? 0 : thread.latest().weightBytes());
   }
 
   static int weightBytes(Entry entry) {

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class ReadCache implements Listener {
   private final Map<UserId, Set<String>> ignoreLists = new HashMap<>();
   final StateHistory stateHistory = new StateHistory();
   private @Nullable Names names;
+  private final Map<EventId, ThreadIndex> threadsByRoom = new HashMap<>();
   private int keptBytes;
 
   private final BiFunction<Replica, UserId, Set<String>> ignoreListOf;
@@ -77,6 +79,8 @@ public final class ReadCache implements Listener {
   public void changed(Change change) {
     Placed placed = change.placed();
     pagesByRoom.remove(placed.room());
+    ThreadIndex threads = threadsByRoom.get(placed.room());
+    if (threads != null) threads.note(placed);
     if (placed.kind() == Kind.SETTING) stateHistory.note(placed);
     if (placed.kind().isState() || placed.kind() == Kind.REVOCATION) invitedByRoom.clear();
     // Only these change how an earlier event reads.
@@ -135,6 +139,12 @@ public final class ReadCache implements Listener {
 
   Set<String> ignoredBy(Replica replica, UserId user) {
     return ignoreLists.computeIfAbsent(user, same -> ignoreListOf.apply(replica, user));
+  }
+
+  Map<EventId, NavigableMap<OrderKey, UserId>> threads(History history, Room room) {
+    return threadsByRoom
+        .computeIfAbsent(room.id(), id -> new ThreadIndex(history, id))
+        .byRoot(history, room);
   }
 
   int invitedCount(Room room) {

@@ -11,6 +11,7 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.MessageOptions;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
@@ -152,8 +153,20 @@ public final class RoomView {
   }
 
   public boolean ignoresSenderOf(Placed placed) {
+    return ignores(placed.roomEvent().sender());
+  }
+
+  boolean ignores(UserId user) {
     Set<String> ignored = cache.ignoredBy(replica, reader);
-    return !ignored.isEmpty() && ignored.contains(Ids.user(placed.roomEvent().sender()));
+    return !ignored.isEmpty() && ignored.contains(Ids.user(user));
+  }
+
+  UserId reader() {
+    return reader;
+  }
+
+  public Relations relations() {
+    return new Relations(this, replica.history(), cache.threads(replica.history(), room));
   }
 
   public int invitedCount() {
@@ -220,7 +233,16 @@ public final class RoomView {
     UserId creator = room.creation().roomEvent().sender();
     boolean isMember = slot != null && slot.type().equals(StateKey.MEMBER);
     ClientEvent.Subject subject = isMember ? subject(placed, requireNonNull(membership)) : null;
-    return new ClientEvent(entry, creator, slot, subject, own, answered(placed), previous);
+    return new ClientEvent(
+        entry,
+        creator,
+        slot,
+        subject,
+        own,
+        answered(placed),
+        previous,
+        messageType(placed),
+        relations().summaryOf(placed));
   }
 
   /** The accepted state event that this one replaced. */
@@ -239,6 +261,17 @@ public final class RoomView {
     if (earlier.kind() != Kind.CREATE)
       return Objects.equals(StateKey.of(placed), StateKey.of(earlier));
     return placed.subject() == null || placed.subject().equals(earlier.subject());
+  }
+
+  /** An edit has the type of the message that it edits. */
+  private MessageOptions.Type messageType(Placed placed) {
+    Placed message =
+        placed.kind() == Kind.EDIT
+            ? replica.history().placed(requireNonNull(placed.target()))
+            : placed;
+    return message != null && message.kind() == Kind.MESSAGE
+        ? ((Body.Message) message.roomEvent().body()).options().type()
+        : MessageOptions.Type.TEXT;
   }
 
   private @Nullable Verdict answered(Placed placed) {

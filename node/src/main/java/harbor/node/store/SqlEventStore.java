@@ -58,6 +58,8 @@ final class SqlEventStore implements EventStore {
     DeviceId device = event instanceof RoomEvent signed ? signed.device() : null;
     UserId subject = placed.subject();
     EventId annotated = kind == Kind.MESSAGE ? null : placed.target();
+    // Replies in threads are filed as if they annotated their room, which saves an index.
+    if (placed.threadRoot() != null) annotated = placed.room();
     group.update(
         """
         INSERT INTO events (id, clock, bytes, room, time, links, sender, device_tag,
@@ -188,7 +190,14 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<Placed> annotationsOf(EventId target) {
     List<Placed> found = select(PLACED + "annotated_hint = ?" + FORWARD, target.hint());
-    found.removeIf(placed -> !target.equals(placed.target()));
+    found.removeIf(placed -> placed.kind() == Kind.MESSAGE || !target.equals(placed.target()));
+    return found;
+  }
+
+  @Override
+  public List<Placed> threadReplies(EventId room) {
+    List<Placed> found = select(PLACED + "annotated_hint = ?" + FORWARD, room.hint());
+    found.removeIf(placed -> placed.threadRoot() == null || !room.equals(placed.room()));
     return found;
   }
 

@@ -38,6 +38,7 @@ class QueryPlanTest {
       assertPlan("(state_room_hint=?)", () -> events.stateEvents(HALL));
       assertPlan("(subject=?)", () -> events.about(ANA.user()));
       assertPlan("(annotated_hint=?)", () -> events.annotationsOf(HALL));
+      assertPlan("(annotated_hint=?)", () -> events.threadReplies(HALL));
       assertPlan("(listing=?)", events::creations);
       assertPlan("own_underway", store::ownUnderway);
       assertPlan("(request=?)", () -> store.ownByTransaction("t1"));

@@ -18,6 +18,7 @@ import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.MessageOptions;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
@@ -178,6 +179,18 @@ public abstract class StoreContract {
     put(event(BEN, HALL, 7, lookalike(target), new Body.Reaction("+1")));
 
     assertThat(events.annotationsOf(target)).containsExactly(edit, redaction);
+  }
+
+  @Test
+  void repliesInThreadsAreFoundByTheirRoom() {
+    EventId root = put(message(1)).id();
+    MessageOptions inThread = new MessageOptions(MessageOptions.Type.TEXT, root, List.of(), false);
+    Placed reply = put(event(BEN, HALL, 5, root, new Body.Message("in it", inThread)));
+    put(event(BEN, HALL, 6, root, new Body.Message("beside it")));
+    put(event(BEN, HALL, 7, HALL, new Body.Reaction("+1")));
+
+    assertThat(events.threadReplies(HALL)).containsExactly(reply);
+    assertThat(events.annotationsOf(root)).isEmpty();
   }
 
   @Test

@@ -22,6 +22,11 @@ public sealed interface Body {
     return List.of();
   }
 
+  /** Why its author did it, for people to read. Empty if none is given, or the kind has none. */
+  default String reason() {
+    return "";
+  }
+
   /** Founds a room, and counts as its creator's join. */
   record Create(JoinRule rule, PowerLevels levels) implements Body {
     @Override

@@ -41,7 +41,7 @@ public enum Kind {
     return compareTo(CREATE) >= 0 && compareTo(SETTING) <= 0;
   }
 
-  public boolean isRedactable() {
+  public boolean isPost() {
     return this == MESSAGE || this == EDIT || this == REACTION;
   }
 

@@ -78,6 +78,9 @@ public interface EventStore {
   /** The edits, reactions and redactions of an event, in order. Replies are not among them. */
   List<Placed> annotationsOf(EventId target);
 
+  /** A room's messages that have a {@link Placed#threadRoot}, in order. */
+  List<Placed> threadReplies(EventId room);
+
   /** Every room's first event. */
   List<Placed> creations();
 

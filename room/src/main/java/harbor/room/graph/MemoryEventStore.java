@@ -241,6 +241,13 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
+  public List<Placed> threadReplies(EventId room) {
+    List<Placed> found = new ArrayList<>(pageAfter(room, null, Integer.MAX_VALUE));
+    found.removeIf(each -> each.threadRoot() == null);
+    return found;
+  }
+
+  @Override
   public List<Placed> creations() {
     return landmarks.all(Kind.CREATE);
   }

@@ -65,4 +65,16 @@ public record Placed(
       default -> null;
     };
   }
+
+  /** The first event of the thread that this message is in, if it is in one. */
+  public @Nullable EventId threadRoot() {
+    return kind() == Kind.MESSAGE ? ((Body.Message) roomEvent().body()).options().thread() : null;
+  }
+
+  /** Posts are, and a room's name and topic. No verdict depends on any of their texts. */
+  public boolean isRedactable() {
+    if (kind() != Kind.SETTING) return kind().isPost();
+    String key = ((Body.Setting) roomEvent().body()).key();
+    return key.equals(Body.Setting.NAME) || key.equals(Body.Setting.TOPIC);
+  }
 }

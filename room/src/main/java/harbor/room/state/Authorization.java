@@ -139,7 +139,7 @@ final class Authorization {
   }
 
   private boolean isLicensed(Placed placed) {
-    boolean isPost = placed.kind().isRedactable();
+    boolean isPost = placed.kind().isPost();
     Placed power = graph.powerOf(placed);
     Levels cited = graph.levelsSetBy(power);
     return isPost
@@ -188,7 +188,7 @@ final class Authorization {
   private static boolean suits(Placed target, Placed placed) {
     return switch (placed.kind()) {
       case EDIT -> target.kind() == Kind.MESSAGE && shareSender(placed, target);
-      case REDACTION -> target.kind().isRedactable();
+      case REDACTION -> target.isRedactable();
       default -> true;
     };
   }

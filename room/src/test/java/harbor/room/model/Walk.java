@@ -41,6 +41,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Verdict;
@@ -211,9 +212,17 @@ final class Walk {
   private boolean hasBadTarget(Placed event) {
     return switch (event.kind()) {
       case EDIT -> !is(room.target(event), MESSAGE) || !room.targetsOwn(event);
-      case REDACTION -> !is(room.target(event), MESSAGE, EDIT, REACTION);
+      case REDACTION ->
+          !is(room.target(event), MESSAGE, EDIT, REACTION) && !isNameOrTopic(room.target(event));
       default -> false;
     };
+  }
+
+  private static boolean isNameOrTopic(@Nullable Placed event) {
+    return event != null
+        && event.event() instanceof RoomEvent signed
+        && signed.body() instanceof Body.Setting setting
+        && List.of("name", "topic").contains(setting.key());
   }
 
   /** The last standing event of a kind before a position, or else the creation. */
