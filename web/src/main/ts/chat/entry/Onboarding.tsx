@@ -4,7 +4,7 @@ import { Badge } from "./Badge";
 import type { Login } from "./login";
 import { NameStep } from "./NameStep";
 import { ScanStep } from "./ScanStep";
-import { advice, nameOn, signIn } from "./signIn";
+import { advice, type Holder, holderOf, signIn } from "./signIn";
 
 interface Props {
   /** From a link. Nothing is signed until the person has seen whose badge it is. */
@@ -15,7 +15,7 @@ interface Props {
 
 /** From a badge to a login. The badge lives in this component's state, and nowhere else. */
 export function Onboarding({ code, problem: earlier, onLogin }: Props) {
-  const [holder, setHolder] = useState<{ badge: Badge; name: string }>();
+  const [holder, setHolder] = useState<Holder>();
   const [busy, setBusy] = useState(false);
   const [problem, setProblem] = useState(earlier);
 
@@ -29,8 +29,7 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
 
   const read = (text: string | Promise<string>) =>
     attempt(async () => {
-      const badge = Badge.parse(await text);
-      setHolder({ badge, name: await nameOn(badge) });
+      setHolder(await holderOf(Badge.parse(await text)));
     });
 
   useEffect(() => {
@@ -48,7 +47,7 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
           onName={(name) =>
             attempt(async () => {
               const arriving = name === holder.name ? {} : { name };
-              onLogin({ ...(await signIn(holder.badge)), arriving });
+              onLogin({ ...(await signIn(holder)), arriving });
             })
           }
           onBack={() => {

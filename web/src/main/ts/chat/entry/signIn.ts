@@ -19,17 +19,23 @@ interface Invitation {
   owner: boolean;
 }
 
+export interface Holder {
+  badge: Badge;
+  name: string;
+  owner: boolean;
+}
+
 const invite = (badge: Badge) =>
   call<Invitation>("POST", `${HARBOR}/badge/challenge`, { body: { badge: badge.publicPart() } });
 
 /** Fails if this node would refuse the badge. Nothing is signed yet. */
-export async function nameOn(badge: Badge): Promise<string> {
-  return (await patiently(() => invite(badge))).displayname;
+export async function holderOf(badge: Badge): Promise<Holder> {
+  const { displayname, owner } = await patiently(() => invite(badge));
+  return { badge, name: displayname, owner };
 }
 
 /** The browser becomes a device of its own, unless it is on its owner's node or can keep nothing. */
-export async function signIn(badge: Badge): Promise<Login> {
-  const { owner } = await patiently(() => invite(badge));
+export async function signIn({ badge, owner }: Holder): Promise<Login> {
   if (owner || !(await canKeepEvents())) return signInToHostedDevice(badge);
   const device = badge.enrolBrowser();
   const grant = await patiently(() => logIn(device, requestWithin({})));

@@ -94,6 +94,7 @@ export class Hosts {
     try {
       return await requestWithin({ ...to, abort })<T>(method, path, body);
     } catch (failure) {
+      if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
       if (to === this.last && !abort.signal.aborted) this.search();
       throw new Error("The host is gone.");
@@ -126,7 +127,7 @@ export class Hosts {
   }
 
   /** Until every host has failed once, requests wait. After that they fail at once. */
-  private search() {
+  private search({ askedLast }: { askedLast?: string } = {}) {
     if (this.searching) return;
     this.searching = true;
     const addresses = [ORIGIN, ...(this.options.shelf.get<string[]>("hosts") ?? [])];
@@ -141,6 +142,7 @@ export class Hosts {
         this.connection = result;
       };
       const tryHost = async (address: string) => {
+        if (address === askedLast && addresses.length > 1) await pause(PROBE_PATIENCE_MILLIS);
         if (address !== preferred) await pause(HEAD_START_MILLIS);
         for (let failures = 0; !over && !this.stopped; failures++) {
           try {
@@ -191,7 +193,7 @@ export class Hosts {
     const connection = { address, token };
     // A host with a full disk can still be read from.
     await this.signer.uploadAll(joining(connection)).catch((failure) => {
-      if (!(failure instanceof Refusal && failure.status === 507)) throw failure;
+      if (!isDiskFull(failure)) throw failure;
     });
     this.current.value = await this.probe(address, token, JOIN_PATIENCE_MILLIS);
     if (token !== this.last?.token) this.abort(() => true);
@@ -206,6 +208,8 @@ export class Hosts {
 
 const joining = (host: { address: string; token?: string }) =>
   requestWithin({ ...host, millis: JOIN_PATIENCE_MILLIS });
+
+const isDiskFull = (failure: unknown) => failure instanceof Refusal && failure.status === 507;
 
 /** No answer; or that of a machine that does not know the token, or is not in charge. */
 const isHostsFailure = (failure: unknown) =>
