@@ -139,3 +139,9 @@ The frame fuzzer's shares and sketches were random bytes, which never decode. Ha
 
 See [SECURITY.md](../SECURITY.md). `keynote-narrow` is too erratic to tell whether the defences cost it anything: its airtime was 2.3 to 4.8 times
 without them and 2.4 to 4.5 with them, over the seeds and versions tried.
+
+## False names made a node give up on a real event
+
+With a flood of made-up names (`splice`), a node doubts its lane and gives up any request after one try. It did so too for a long event of which it held 12 pieces of 13, and
+then waited for reconciliation. `StrangerTest` had passed on its one seed, and failed once event ids changed. Now each piece held buys one try, since a piece costs its sender more than a request costs us.
+Over 16 seeds, runs that ended with a message missing fell from 4 to none, and the longest wait from 78 s to 57. That is still slow: without the attack it is 10 s.

@@ -281,7 +281,7 @@ public final class Fetcher {
       if (need.ripeAt <= now && credit.defers(need)) need.ripeAt = now + roundTrip / 4;
       if (need.ripeAt > now) {
         review.within(Math.max(need.ripeAt - now, roundTrip / 10));
-      } else if (!need.paying && need.isGivenUp(source.lane.doubt)) {
+      } else if (!need.paying && need.isGivenUp(source.lane.doubt, piecesHeld(need))) {
         got(need.hint); // Reconciliation will bring it up again, if it is real.
       } else {
         need.moveOn();
@@ -291,6 +291,10 @@ public final class Fetcher {
     }
     turns.keySet().retainAll(ripe.keySet());
     ripe.forEach(this::askInTurn);
+  }
+
+  private int piecesHeld(Need need) {
+    return need.count == 0 ? 0 : need.count - assembler.missing(need.hint, need.count).size();
   }
 
   /** Whether catch-up is flowing that may yet bring it. */

@@ -110,10 +110,14 @@ final class Need {
     ripeAt = retryAt;
   }
 
-  /** Where there is doubt, the tries of others count too. The lane hears of a futile need once. */
-  boolean isGivenUp(Doubt doubt) {
+  /**
+   * Where there is doubt, the tries of others count too. The lane hears of a futile need once.
+   *
+   * @param piecesHeld a name is cheap to make up, but each piece cost its sender more than a try
+   */
+  boolean isGivenUp(Doubt doubt, int piecesHeld) {
     int attempts = failures + (queued ? 1 : 0);
-    int allowed = doubt.tries(triesMax);
+    int allowed = Math.max(doubt.tries(triesMax), piecesHeld);
     boolean hopeless = tries >= triesMax || (allowed < triesMax && attempts >= allowed);
     if (!futile && (hopeless || attempts >= Doubt.TRIES_BEFORE_FUTILE)) {
       futile = true;
