@@ -98,12 +98,15 @@ Nothing was released, so the format changed once, for everything that was known 
 | Options and reasons | 0 unless used | Threads, notices and mentions, as Matrix clients send them |
 | An X25519 key in an enrolment | +32, once for a device | Encrypted rooms |
 
+The mean envelope in `./harbor bench rooms` went from 111.2 bytes to 119.1. Its limit is now 128.
+
 **Considered, and not built.**
 - A salt of 6 bytes. Confirming a guess at an erased text would take 2⁴⁸ hashes, which is hours on a graphics card.
 - A flag for an encrypted body. Every reader of a message's text would have had a second case. A kind of its own is, to this version, simply an unknown kind.
 - Accepting events without their text now. One id would stand for two byte strings, which coded repair cannot bear, and a relay could strip texts.
 
-**A weakness.** The salt is derived from the device's seed, so whoever has that seed can confirm a guess at an erased text.
+**Left for erasure.** The salt is derived from the device's seed, so whoever has that seed can confirm a guess at an erased text. The signed content does not give the text's length, so an erased
+event's weight cannot be checked: either that length is added to it, or nodes could differ on whether a badge is overdrawn.
 
 **What it showed about the tests.** Six simulations of sync that had passed now failed. `BasinTest`, on seeds 1 to 4, fails 5 of 12 cases with version 1 and 8 of 12 with version 2, and one still
 failed with events of the old size. Our first guess was the 4 bytes. It is mostly that new ids draw new luck, and those tests had been passing on one seed.

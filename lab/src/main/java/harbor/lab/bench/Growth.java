@@ -67,7 +67,7 @@ final class Growth {
           this::takeInWithFewStored);
     }
     report.line("The envelope of a chat message: all of it but the text");
-    report.figure("mean of " + envelopeBytes.getCount(), " bytes", 120, envelopeBytes.getAverage());
+    report.figure("mean of " + envelopeBytes.getCount(), " bytes", 128, envelopeBytes.getAverage());
   }
 
   private List<Session> holdThreeDays(Conference conference) {

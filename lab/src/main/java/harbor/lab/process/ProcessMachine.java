@@ -12,6 +12,7 @@ import harbor.lab.scenario.Deed;
 import harbor.lab.scenario.Step;
 import harbor.lab.setup.Cast;
 import harbor.lab.time.Chore;
+import harbor.lab.time.Micros;
 import harbor.room.event.EventId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -99,8 +100,7 @@ final class ProcessMachine implements Machine {
         client -> {
           try {
             Client.Sent sent = perform(step, replyTo, client);
-            double stamp = fleet.setup().secondsAt(sent.shownMillis());
-            life.tell(() -> outcome.confirmed(sent.bytes(), stamp));
+            life.tell(() -> outcome.confirmed(sent.bytes(), secondsAt(sent.shownMillis())));
           } catch (ApiError e) {
             if (e.isCatchingUp()) life.tell(outcome::stillCatchingUp);
             else life.tell(() -> outcome.refused(String.valueOf(e.getMessage())));
@@ -130,6 +130,12 @@ final class ProcessMachine implements Machine {
     starting = false;
     onceRead.forEach(Runnable::run);
     life().goOnAir();
+  }
+
+  /** On one machine the scenario's zero is when all nodes are up, which the set-up cannot know. */
+  private double secondsAt(long unixMillis) {
+    double now = (double) fleet.time.agenda().nowMicros() / Micros.SECOND;
+    return now + (unixMillis - System.currentTimeMillis()) / 1000.0;
   }
 
   /** Nobody asks for the size or the time of any event but a message. */
