@@ -53,7 +53,7 @@ events after a crash or an upgrade. We did not build that. An open room keeps it
 
 A contender resolves the room again. To report what flipped, the old and the new resolution are compared on the state events, and on the events of
 just those users whose standing differs. Only levels that stood and now lose, or the reverse, make it read all that came after them.
-A former moderator can make every node pay those milliseconds for each event that they sign. Nothing here limits that yet.
+A former moderator can make every node pay those milliseconds for each event that they sign. [Bounded cost](bounded-cost.md) limits that.
 
 ## An honest clock follows whatever was seen
 

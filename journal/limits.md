@@ -20,7 +20,7 @@ Only the last was built. The others fell to the argument given, so they have no 
 | Remember refused ids in the digests | Unbounded, and nodes list what they cannot serve |
 | **Over the allowance, nothing counts but what others need** | Chosen: it does not matter which events a node stopped at. No byte of any event or frame changes, and nothing is ever deleted |
 
-State events that others need stay accepted, since every grant is a need of what uses it: a guest keeps her invitation and a room
+At that time state events that others needed stayed accepted, since every grant is a need of what uses it: a guest keeps her invitation and a room
 outlives its founder's flood. An overdraft is judged as a revocation, so the resolver gained one line.
 
 For fairness, dropping what is over the rate would only have reconciliation fetch it again. It is demoted to catch-up instead.
@@ -70,28 +70,14 @@ after (four seeds). The flood's own last message was shown later: at 454 to 572 
 
 ## Two badges
 
-An overdrawn badge's events are kept if another's event needs them, so a second badge can cite a flood of any size. We looked for a bound and built none.
-These were only reasoned about.
-
-| Option | Why not |
-| --- | --- |
-| Charge what is needed to whoever cited it | A flooder shows each of four devices of a badge, or one restored device four times, a different flood. Honest replies and cuts then overdraw that badge, which loses all its talk. A moderator is the easiest victim |
-| Void an event that needs more than an allowance of one badge | Each of the second badge's 40,000 events can need a different allowance: 640 GiB |
-| Stop fetching at a node's own quota | Nodes then place different events, and show different histories |
-| Let a revocation end the duty to fetch for what it does not keep | Sound as far as we see, but it waits for the organiser, so it is a remedy and no bound. What counts would shrink as well as grow, in every comparison |
-
-A bound would need the first, with a citation that states the weight it takes on, so that an honest device can refuse it and a false one is a proof.
-That changes the format. Until then [SECURITY.md](../SECURITY.md#two-badges-can-fill-every-disk) states the limit.
+At first an overdrawn badge's events were kept if another's event needed them, so a second badge could cite a flood of any size. Now they are void, and nobody fetches them.
+[Bounded cost](bounded-cost.md) has that decision, and the weights that replaced the ones on this page.
 
 ## What remains
 
 - **The proof is as large as the allowance.** Every node, newcomers too, fetches 0.1 to 16 MiB for each overdrawn badge, and honest
   catch-up shares that queue.
-- **What honest events need is extra**, and is not charged to whoever cited it: a flooder could then overdraw anyone who answers it. So
-  the bound is one allowance, and at worst one more for each node that was fed a separate flood and cited it. Two badges together have no bound.
-- **Such a chain is fetched backwards**, a link for each round trip, and the citing device's later talk in that room waits. A reply to the
-  twelfth link took 71 s over Bluetooth; one to the 37,000th would take hours.
-- **Forged hints.** A colliding event costs some 2³² signatures. It can take a place on the disk, or delay an honest event by 10 minutes at a time.
+- **Forged hints.** A colliding event costs some 2³² signatures. It can delay an honest event by 10 minutes at a time.
 - **Staff are trusted with more:** a stolen organiser's badge can take 128 MiB.
 - **The node's loop takes frames as they come.** The flood's cost is bounded in total, and afterwards its events are refused unchecked, but
   until then nothing puts honest frames first. Not measured in real time.

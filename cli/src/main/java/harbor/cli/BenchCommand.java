@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
       BenchClientsCommand.class,
       BenchDaysCommand.class,
       BenchNewcomerCommand.class,
+      BenchHostileCommand.class,
       BenchStoresCommand.class
     })
 final class BenchCommand {

@@ -6,7 +6,6 @@ import harbor.room.Change;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Device;
-import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.Placed;
@@ -52,7 +51,7 @@ final class Archive implements History.Observer {
   }
 
   Admission add(Arrival arrival) {
-    Admission admission = history.add(arrival.event());
+    Admission admission = history.addUnsettled(arrival.event());
     if (admission == Admission.STORED) group.stored.add(arrival);
     else if (admission == Admission.UNKNOWN_DEVICE) group.orphans.add(arrival);
     else if (admission == Admission.OVERDRAWN) group.refused.add(arrival.event());
@@ -60,6 +59,8 @@ final class Archive implements History.Observer {
   }
 
   Group commit() {
+    history.settle();
+    group.backlog = history.hasBacklog();
     for (Placed placed : group.placed) if (movesOrderClock(placed)) orderClock.follow(placed);
     store.commit();
     Group committed = group;
@@ -90,13 +91,13 @@ final class Archive implements History.Observer {
   }
 
   @Override
-  public void overdrawn() {
-    group.overdrawn = true;
+  public void reset(EventId room) {
+    group.resets.add(room);
   }
 
   @Override
-  public void needed(Event event) {
-    group.needed.add(event);
+  public void overdrawn() {
+    group.overdrawn = true;
   }
 
   @Override

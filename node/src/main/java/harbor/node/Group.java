@@ -3,6 +3,7 @@ package harbor.node;
 import harbor.node.store.OwnEvent;
 import harbor.room.Change;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
@@ -13,12 +14,15 @@ final class Group {
   final List<Arrival> stored = new ArrayList<>();
   final List<Arrival> orphans = new ArrayList<>();
   final List<Event> refused = new ArrayList<>();
-  final List<Event> needed = new ArrayList<>();
   final List<Placed> placed = new ArrayList<>();
   final List<Change> changes = new ArrayList<>();
+  final List<EventId> resets = new ArrayList<>();
   final List<OwnEvent> deliveries = new ArrayList<>();
   final List<Runnable> answers = new ArrayList<>();
 
   /** Whether a badge went over its allowance. */
   boolean overdrawn;
+
+  /** Whether it left held events for a later commit to place. */
+  boolean backlog;
 }

@@ -91,7 +91,7 @@ final class Highlighter {
   }
 
   private boolean choose(Event event) {
-    return history.counts(event) && chosen.add(event.id());
+    return !history.isVoid(event.id()) && chosen.add(event.id());
   }
 
   private List<Placed> read(List<Placed> events) {

@@ -15,6 +15,9 @@ public interface Listener {
    */
   default void changed(Change change) {}
 
+  /** Too many verdicts may have changed in an opened room to tell of each: read it again. */
+  default void reset(EventId room) {}
+
   /** In any room, opened or not. */
   default void placed(Placed placed) {}
 

@@ -60,6 +60,7 @@ final class Readiness {
   private long progressAt;
   private long earlierEventAt;
   private long clockFloor;
+  private boolean backlog;
   private boolean caughtUpOnce;
   private boolean levelOnce;
   private boolean hadRecalled;
@@ -88,6 +89,7 @@ final class Readiness {
   }
 
   void note(Group group) {
+    backlog = group.backlog;
     for (Arrival arrival : group.stored) {
       boolean earlier = precedesStart(arrival);
       if (earlier) earlierEventAt = clock.steadyMillis();
@@ -164,6 +166,7 @@ final class Readiness {
 
   boolean isCatchingUp() {
     return isHolding()
+        || backlog
         || clock.steadyMillis() - refusedAt < REFUSAL_SHOWN_MILLIS
         || recovery.isUnderway()
         || sync.isTakingStock()
@@ -194,7 +197,7 @@ final class Readiness {
     if (!author.equals(self)
         ? mayLackEventsOf(author, request.room())
         : lacksOwnEvents() || mayLackOwnEvents()) throw catchingUp();
-    if (cuts && mayWithdrawWhatItShowed()) throw catchingUp();
+    if (cuts && (backlog || mayWithdrawWhatItShowed())) throw catchingUp();
   }
 
   /**

@@ -216,6 +216,7 @@ public final class Replica {
     if (canStore()) {
       if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
       group.answers.add(() -> enrolled = true);
+      archive.history().placeBacklog();
       for (Arrival arrival : arrivals) {
         if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
       }
@@ -241,17 +242,17 @@ public final class Replica {
     sync.stored(group.stored);
     group.refused.forEach(sync::refused);
     if (group.overdrawn) sync.overdrawn();
-    else group.needed.forEach(sync::needed);
     for (Placed placed : group.placed) sync.placed(placed.id());
     group.deliveries.forEach(this::track);
     readiness.note(group);
     group.answers.forEach(Runnable::run);
     if (!group.stored.isEmpty())
       for (Listener listener : listeners) listener.stored(group.stored, tookMillis);
-    if (group.placed.isEmpty() && group.deliveries.isEmpty()) return;
+    if (group.placed.isEmpty() && group.deliveries.isEmpty() && !group.overdrawn) return;
     for (Listener listener : listeners) {
       group.placed.forEach(listener::placed);
       group.changes.forEach(listener::changed);
+      group.resets.forEach(listener::reset);
       for (OwnEvent own : group.deliveries) {
         if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
           listener.delivered(own.id(), own.delivery());
@@ -298,7 +299,8 @@ public final class Replica {
   }
 
   private long nextOwnDeadline() {
-    if (!chores.isEmpty()) return clock.steadyMillis();
+    if (!chores.isEmpty() || (canStore() && archive.history().hasBacklog()))
+      return clock.steadyMillis();
     long signingDueAt = requests.isEmpty() ? Timers.NEVER : clock.steadyMillis();
     if (homeReceipts != null && canStore())
       signingDueAt = Math.min(signingDueAt, homeReceipts.dueAt());
@@ -306,8 +308,11 @@ public final class Replica {
   }
 
   private void admit(Event event) throws Refused {
-    archive.history().requireAllowanceFor(event);
+    if (event instanceof Enrolment) archive.history().requireAllowanceFor(event);
     Admission admission = archive.add(new Arrival(event, null, false, false, 0));
+    if (admission == Admission.OVERDRAWN) {
+      throw new Refused(Refused.Reason.ALLOWANCE_SPENT, "its badge has signed more than it may");
+    }
     if (admission == Admission.BAD_SIGNATURE || admission == Admission.UNKNOWN_DEVICE) {
       throw new Refused(Refused.Reason.MALFORMED, "not signed for this venue: " + admission);
     }

@@ -30,33 +30,25 @@ final class StoredHoldings implements Holdings {
   @Override
   public void forEach(EventStore.Visitor visitor) {
     History now = history.get();
-    if (!now.hasOverdrafts()) {
-      events.forEachHeld(visitor);
-      return;
-    }
-    events.forEachEvent(
-        event -> {
-          if (now.counts(event)) visitor.visit(event.clock(), event.id());
+    events.forEachHeld(
+        (clock, id) -> {
+          if (!now.isVoid(id)) visitor.visit(clock, id);
         });
   }
 
   @Override
-  public void forEachOverdrawn(Consumer<Event> action) {
-    if (!history.get().hasOverdrafts()) return;
-    events.forEachEvent(
-        event -> {
-          if (isOverdrawn(event)) action.accept(event);
+  public void forEachOverdrawn(Consumer<EventId> action) {
+    History now = history.get();
+    if (!now.hasOverdrafts()) return;
+    events.forEachHeld(
+        (clock, id) -> {
+          if (now.isVoid(id)) action.accept(id);
         });
   }
 
   @Override
   public boolean isOverdrawn(Event event) {
-    return history.get().isOverdrawn(event);
-  }
-
-  @Override
-  public boolean awaits(int hint) {
-    return history.get().awaits(hint);
+    return history.get().isVoid(event.id());
   }
 
   @Override

@@ -8,6 +8,6 @@ public enum Admission {
   UNKNOWN_DEVICE,
   /** Under every enrolment held. Two keys of a badge can share a tag, so it may yet pass. */
   BAD_SIGNATURE,
-  /** Its badge has signed more than it may, and nobody else is known to need this one. */
+  /** Its badge has signed more than it may. */
   OVERDRAWN
 }

@@ -91,7 +91,8 @@ final class Composer {
       throws Refused {
     RoomState state = stateOf(room);
     EventId target = Bodies.targetOf(action);
-    if (target != null && store.placed(target) == null) {
+    Placed answered = target == null ? null : store.placed(target);
+    if (target != null && answered == null) {
       throw new Refused(Reason.UNKNOWN_TARGET, "no event " + target);
     }
     Body body = bodies.of(action, state);
@@ -99,7 +100,7 @@ final class Composer {
     List<Placed> tail = rooms.tailOf(room);
 
     Set<EventId> after = new TreeSet<>();
-    long time = timeMin;
+    long time = answered == null ? timeMin : Math.max(timeMin, answered.time() + 1);
     if (!tail.isEmpty()) {
       Placed last = tail.get(0);
       time = Math.max(time, last.time() + 1);
@@ -125,8 +126,7 @@ final class Composer {
             citations(state, author.user(), previous, new ArrayList<>(after)),
             parents(tail, previous),
             body);
-    long earliest = graph.earliestTime(draft);
-    return draft.advancedBy(Math.max(0, Math.min(time, OrderKey.reachFrom(earliest)) - earliest));
+    return draft.advancedBy(graph.advanceTo(time, draft));
   }
 
   /** Sync finds a device's latest events by their clocks, so those of one burst must differ. */

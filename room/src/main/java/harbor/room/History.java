@@ -15,14 +15,15 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Graph;
+import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
+import harbor.room.limit.Accounts;
 import harbor.room.limit.Allowance;
-import harbor.room.limit.Limiter;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,18 +47,24 @@ public final class History {
     /** In the rooms that were opened with {@link #room}, and of profiles and revocations. */
     default void changed(Change change) {}
 
-    /** A badge has gone over its allowance. Any event may have ceased to {@link #counts count}. */
-    default void overdrawn() {}
+    /**
+     * Too many verdicts may have changed in an opened room to tell of each. Whatever was read of it
+     * must be read again.
+     */
+    default void reset(EventId room) {}
 
-    /** A held event of an overdrawn badge has come to count. */
-    default void needed(Event event) {}
+    /** A badge has gone over its allowance, and all its events are {@link #isVoid void}. */
+    default void overdrawn() {}
   }
+
+  /** The needs of waiting events that one batch may look up: a tenth of a second or so. */
+  private static final int RELEASE_LOOKUPS_MAX = 4_096;
 
   private final EventStore store;
   private final Observer observer;
   private final Keyring keyring;
   private final Graph graph;
-  private final Limiter limiter;
+  private final Accounts accounts;
   private final Cuts cuts;
   private final Rooms rooms;
   private final People people;
@@ -65,8 +72,7 @@ public final class History {
   private final Composer composer;
   private final Set<EventId> opened = new HashSet<>();
 
-  /** Whether verdicts lag behind what the limiter knows. Only ever within {@link #add}. */
-  private boolean overdraftsChanged;
+  private int lookupsLeft = RELEASE_LOOKUPS_MAX;
 
   public History(Venue venue, EventStore store, Notary notary, Observer observer) {
     this(venue, store, notary, observer, Allowance.USUAL);
@@ -77,15 +83,10 @@ public final class History {
     this.store = store;
     this.observer = observer;
     keyring = new Keyring(venue, store, notary);
-    graph = new Graph(store);
-    limiter =
-        new Limiter(
-            allowance,
-            store,
-            graph,
-            (event, by) -> notary.isSignedBy(event, venue, by.deviceKey()));
-    cuts = new Cuts(store, limiter::counts);
-    rooms = new Rooms(store, cuts, limiter);
+    accounts = new Accounts(allowance, store);
+    graph = new Graph(store, accounts::isVoid);
+    cuts = new Cuts(store, accounts::isVoid);
+    rooms = new Rooms(store, cuts, accounts, new Reporter());
     people = new People(store, keyring, rooms);
     branches = new Branches(store);
     composer = new Composer(store, graph, rooms, cuts, branches);
@@ -93,49 +94,67 @@ public final class History {
 
   /** Stores an event if it may be, and places it and whatever waited for it. */
   public Admission add(Event event) {
-    if (store.holds(event.id())) return Admission.ALREADY_HELD;
-    if (!limiter.admits(event)) return Admission.OVERDRAWN;
-    Admission admission = keyring.check(event);
-    if (admission == Admission.STORED) {
-      store(event);
-    } else if (limiter.isOverdrawn(event) && event instanceof RoomEvent signed) {
-      // Even if a key with its tag is known: no listing will ever bring the right one.
-      limiter.failedCheck(signed);
-      return Admission.UNKNOWN_DEVICE;
-    }
+    Admission admission = addUnsettled(event);
+    graph.release(Integer.MAX_VALUE, this::announce);
+    settle();
     return admission;
   }
 
-  private void store(Event event) {
-    boolean wasOverdrawn = limiter.isOverdrawn(event);
-    List<Event> waiters = limiter.waitersFor(event);
+  /**
+   * As {@link #add}, for one of a batch that ends with {@link #settle}. A room is resolved only
+   * then, or when it is next asked for: one that was got earlier must not be read before. A batch
+   * places only so many waiting events, and leaves the rest as a {@link #hasBacklog backlog}.
+   */
+  public Admission addUnsettled(Event event) {
+    if (store.holds(event.id())) return Admission.ALREADY_HELD;
+    if (isVoid(event.id())) return Admission.OVERDRAWN;
+    Admission admission = keyring.check(event);
+    if (admission != Admission.STORED) return admission;
     graph.add(event, this::announce);
-    for (Event needed : limiter.stored(event, waiters)) {
-      overdraftsChanged |= needed.kind().isState() && store.placed(needed.id()) != null;
-      observer.needed(needed);
-    }
-    if (!wasOverdrawn && limiter.isOverdrawn(event)) {
-      overdraftsChanged = true;
+    if (accounts.charge(event)) {
+      graph.queueAll();
+      rooms.revoke(Set.of(event.id().author()));
       observer.overdrawn();
     }
-    if (overdraftsChanged) report(rooms.reviewOverdrafts());
-    overdraftsChanged = false;
+    placeBacklog();
+    return admission;
+  }
+
+  /** Whether some waiting events are still to be tried again. */
+  public boolean hasBacklog() {
+    return graph.hasQueue();
+  }
+
+  /** As much of it as this batch may. */
+  public void placeBacklog() {
+    lookupsLeft -= graph.release(lookupsLeft, this::announce);
+  }
+
+  /** Ends a batch: brings the rooms up to date, and tells the observer what that changed. */
+  public void settle() {
+    rooms.settle();
+    lookupsLeft = RELEASE_LOOKUPS_MAX;
   }
 
   private void announce(Placed placed) {
-    List<Change> changes = rooms.add(placed);
-    people.reconsider(placed);
-    branches.placed(placed);
-    Event event = placed.event();
-    overdraftsChanged |= event.kind().isState() && limiter.isOverdrawn(event) && counts(event);
     observer.placed(placed);
-    report(changes);
+    people.placed(placed);
+    branches.placed(placed);
+    rooms.add(placed);
   }
 
-  private void report(List<Change> changes) {
-    for (Change change : changes) people.reconsider(change.placed());
-    changes.removeIf(change -> !isWatched(change.placed()));
-    changes.forEach(observer::changed);
+  /** Passes on what concerns the rooms that were opened. */
+  private final class Reporter implements Observer {
+    @Override
+    public void changed(Change change) {
+      people.changed(change);
+      if (isWatched(change.placed())) observer.changed(change);
+    }
+
+    @Override
+    public void reset(EventId room) {
+      if (opened.contains(room)) observer.reset(room);
+    }
   }
 
   private boolean isWatched(Placed placed) {
@@ -164,7 +183,7 @@ public final class History {
       long timeMin,
       @Nullable EventId lastSigned)
       throws Refused {
-    if (limiter.overdrawn().contains(author.user())) throw allowanceSpent();
+    if (accounts.overdrawn().contains(author.user())) throw allowanceSpent();
     RoomEvent event = composer.compose(author, room, action, nowMillis, timeMin, lastSigned);
     requireAllowanceFor(event);
     return event;
@@ -177,7 +196,7 @@ public final class History {
 
   /** An honest device signs or enrols nothing that takes its badge beyond the honest share. */
   public void requireAllowanceFor(Event event) throws Refused {
-    if (!store.holds(event.id()) && !limiter.affords(event)) throw allowanceSpent();
+    if (!store.holds(event.id()) && !accounts.affords(event)) throw allowanceSpent();
   }
 
   private static Refused allowanceSpent() {
@@ -185,22 +204,15 @@ public final class History {
   }
 
   public boolean hasOverdrafts() {
-    return !limiter.overdrawn().isEmpty();
+    return !accounts.overdrawn().isEmpty();
   }
 
-  /** Whether the event's badge has signed more than it may. */
-  public boolean isOverdrawn(Event event) {
-    return limiter.isOverdrawn(event);
-  }
-
-  /** Whether every node must hold it: its badge is not overdrawn, or it is needed. */
-  public boolean counts(Event event) {
-    return limiter.counts(event);
-  }
-
-  /** Whether an overdrawn badge's event with this hint would be stored, since it may be needed. */
-  public boolean awaits(int hint) {
-    return limiter.awaits(hint);
+  /**
+   * Whether the event's badge has signed more than it may. Such an event need not be held, is never
+   * accepted, and counts as absent wherever it is cited.
+   */
+  public boolean isVoid(EventId id) {
+    return accounts.isVoid(id);
   }
 
   /** The cut that keeps all that is placed of a user, in every room: for a revocation. */
@@ -219,7 +231,10 @@ public final class History {
 
   /** The rooms in which some event concerns this user's membership. Opens none. */
   public List<EventId> roomsConcerning(UserId user) {
-    return people.roomsOf(user);
+    List<EventId> ids = new ArrayList<>(people.roomsOf(user));
+    // One that is held stays, so that its members learn that they are out of it.
+    ids.removeIf(id -> isVoid(id) && store.placed(id) == null);
+    return ids;
   }
 
   /** The public rooms, organisers' first. Opens every room, since any may have become public. */
@@ -250,7 +265,10 @@ public final class History {
 
   /** The edits, reactions and redactions of an event, whatever their room or verdict. */
   public List<Placed> annotationsOf(EventId target) {
-    return store.annotationsOf(target);
+    List<Placed> found = new ArrayList<>(store.reactionsTo(target));
+    Pages.amendmentsOf(store, target).forEach(found::add);
+    found.sort(Comparator.comparing(Placed::key));
+    return found;
   }
 
   /** All of a room's state events, whatever their verdict, in order. */
@@ -263,7 +281,7 @@ public final class History {
   }
 
   /**
-   * What to ask for: the hints of a waiting event's needs that are not held at all. Hints can
+   * What to ask for: the hints of a waiting event's needs that are not held, nor void. Hints can
    * collide, so another event with such a hint may be held.
    */
   public Set<Integer> missingNeeds(Event event) {

@@ -2,16 +2,14 @@ package harbor.room;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
-import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,8 @@ final class Keyring {
   Admission check(Event event) {
     if (event instanceof RoomEvent signed) return checkDeviceSignature(signed);
     if (event instanceof Enrolment enrolment) {
-      if (!notary.isGenuine(enrolment, venue)) return Admission.BAD_SIGNATURE;
+      boolean isNameable = enrolment.author().number() <= EventId.BADGE_NUMBER_MAX;
+      if (!isNameable || !notary.isGenuine(enrolment, venue)) return Admission.BAD_SIGNATURE;
       remember(enrolment);
       return Admission.STORED;
     }
@@ -66,24 +65,15 @@ final class Keyring {
 
   /** By id. */
   List<Enrolment> enrolments(DeviceId device) {
-    List<Enrolment> enrolments = enrolments(device.user());
+    List<Enrolment> enrolments = store.enrolmentsOf(device.user());
     enrolments.removeIf(each -> !each.device().equals(device));
     return enrolments;
   }
 
   /** The badge in the user's enrolment with the lowest id. */
   @Nullable Badge badge(UserId user) {
-    List<Enrolment> enrolments = enrolments(user);
+    List<Enrolment> enrolments = store.enrolmentsOf(user);
     return enrolments.isEmpty() ? null : enrolments.get(0).badge();
-  }
-
-  private List<Enrolment> enrolments(UserId user) {
-    List<Enrolment> enrolments = new ArrayList<>();
-    for (Placed each : store.about(user)) {
-      if (each.event() instanceof Enrolment enrolment) enrolments.add(enrolment);
-    }
-    enrolments.sort(Comparator.comparing(Enrolment::id));
-    return enrolments;
   }
 
   private @Nullable Enrolment recall(DeviceId device) {

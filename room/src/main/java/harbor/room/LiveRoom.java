@@ -1,11 +1,8 @@
 package harbor.room;
 
-import static java.util.Objects.requireNonNull;
-
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
-import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
@@ -16,19 +13,32 @@ import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import harbor.room.state.Revocations;
 import harbor.room.state.RoomState;
+import harbor.room.state.Verdict;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A room whose state is in memory, and follows each event that is placed. */
+/**
+ * A room whose state is in memory. Most events take effect as they are placed. One that calls for a
+ * new resolution waits, with all that follows it, until {@link #settle}, so a batch costs only one.
+ */
 final class LiveRoom implements Room {
   private final EventStore store;
+  private final Timeline timeline;
+  private final Amendments amendments;
   private RoomState state;
+
+  /** Placed, in that order, but not yet judged. */
+  private final Map<EventId, Placed> deferred = new LinkedHashMap<>();
 
   /** Kept, since after a join each of a host's guests is told it. Null if it may have changed. */
   private @Nullable EventId digest;
@@ -36,33 +46,62 @@ final class LiveRoom implements Room {
   LiveRoom(EventStore store, RoomState state) {
     this.store = store;
     this.state = state;
+    Function<Placed, Verdict> verdicts = placed -> this.state.verdict(placed);
+    timeline = new Timeline(store, state.creation().id(), verdicts);
+    amendments = new Amendments(store, state.creation().id(), verdicts);
   }
 
   RoomState state() {
     return state;
   }
 
-  /** Takes in an event that was just placed here, and returns its verdict and all that flipped. */
-  List<Change> add(Placed placed) {
+  Timeline timeline() {
+    return timeline;
+  }
+
+  /** Keeps an event that was just placed here for {@link #settle}. */
+  void defer(Placed placed) {
+    deferred.put(placed.id(), placed);
+  }
+
+  /** Takes in an event that was just placed here, unless it calls for a new resolution. */
+  boolean tryAdd(Placed placed, History.Observer observer) {
+    if (!state.tryAdd(placed)) return false;
     if (placed.kind().isState()) digest = null;
-    RoomState next = state.plus(placed);
-    List<Change> changes = next.equals(state) ? new ArrayList<>(1) : moveTo(next, Set.of());
-    changes.add(new Change(placed, null, state.verdict(placed)));
-    return changes;
+    tell(new Change(placed, null, state.verdict(placed)), observer);
+    return true;
   }
 
-  List<Change> revoke(Set<UserId> users, Revocations all) {
-    return moveTo(state.under(all), users);
-  }
-
-  private List<Change> moveTo(RoomState next, Set<UserId> newlyRevoked) {
-    List<Change> changes = new ArrayList<>();
-    for (Placed flipped : Flips.between(state, next, newlyRevoked, store)) {
-      changes.add(new Change(flipped, state.verdict(flipped), next.verdict(flipped)));
-    }
-    state = next;
+  /** Resolves the room again, with what was deferred, and tells what that changes. */
+  void settle(
+      Revocations revocations,
+      Set<UserId> newlyRevoked,
+      Flips.Budget budget,
+      History.Observer observer) {
+    RoomState before = state;
+    state = before.resolvedWith(List.copyOf(deferred.values()), revocations);
     digest = null;
-    return changes;
+    List<Change> changes = new ArrayList<>();
+    Collection<Placed> flips = Flips.between(before, state, newlyRevoked, store, budget);
+    if (flips == null) {
+      timeline.forget();
+      amendments.forget();
+      observer.reset(id());
+    } else {
+      for (Placed each : flips) {
+        if (deferred.containsKey(each.id())) continue;
+        changes.add(new Change(each, before.verdict(each), state.verdict(each)));
+      }
+    }
+    for (Placed each : deferred.values()) changes.add(new Change(each, null, state.verdict(each)));
+    deferred.clear();
+    for (Change change : changes) tell(change, observer);
+  }
+
+  private void tell(Change change, History.Observer observer) {
+    timeline.note(change);
+    amendments.note(change);
+    observer.changed(change);
   }
 
   @Override
@@ -145,44 +184,17 @@ final class LiveRoom implements Room {
 
   @Override
   public Entry entry(Placed placed) {
-    List<Placed> annotations = annotationsOf(placed);
-    Placed redaction = firstRedaction(annotations);
-    if (redaction == null && placed.kind() == Kind.EDIT) {
-      redaction = firstRedaction(store.annotationsOf(requireNonNull(placed.target())));
-    }
-    return new Entry(
-        placed, state.verdict(placed), redaction == null ? lastEdit(annotations) : null, redaction);
+    return amendments.entry(placed);
   }
 
   @Override
-  public List<Placed> editsOf(EventId message) {
-    List<Placed> edits = new ArrayList<>(store.annotationsOf(message));
-    edits.removeIf(each -> !counts(each, Kind.EDIT));
-    return edits;
+  public List<EventId> editsOf(EventId message) {
+    return amendments.editsOf(message);
   }
 
-  private List<Placed> annotationsOf(Placed placed) {
-    return placed.isRedactable() ? store.annotationsOf(placed.id()) : List.of();
-  }
-
-  private @Nullable Placed lastEdit(List<Placed> annotations) {
-    for (int i = annotations.size() - 1; i >= 0; i--) {
-      Placed each = annotations.get(i);
-      if (counts(each, Kind.EDIT) && firstRedaction(annotationsOf(each)) == null) return each;
-    }
-    return null;
-  }
-
-  private @Nullable Placed firstRedaction(List<Placed> annotations) {
-    for (Placed each : annotations) if (counts(each, Kind.REDACTION)) return each;
-    return null;
-  }
-
-  /** An annotation from another room is never accepted, and this room could not judge it. */
-  private boolean counts(Placed annotation, Kind kind) {
-    return annotation.kind() == kind
-        && annotation.room().equals(id())
-        && state.verdict(annotation).isAccepted();
+  @Override
+  public List<Entry> acceptedPage(boolean backwards, @Nullable OrderKey from, int limit) {
+    return entries(timeline.page(backwards, from, limit));
   }
 
   @Override

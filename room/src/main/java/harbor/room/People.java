@@ -6,6 +6,7 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
@@ -19,17 +20,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each user's name, badge and rooms. A host with a thousand guests asks for them a million times as
- * they arrive, so an answer is kept until something about that user is placed or judged anew.
+ * they arrive, and others can sign thousands of events about one user. So answers are kept, and
+ * brought up to date without reading those events again.
  */
 final class People {
   private static final int USERS_KEPT = 8_192;
 
+  /** A user's last accepted profile, if there is one. */
+  private record Latest(@Nullable Placed event) {
+    Latest or(Placed other) {
+      return event != null && event.key().compareTo(other.key()) > 0 ? this : new Latest(other);
+    }
+  }
+
   private final EventStore store;
   private final Keyring keyring;
   private final Rooms rooms;
-  private final Map<UserId, String> names = new LinkedHashMap<>();
+  private final Map<UserId, Latest> profiles = new LinkedHashMap<>();
   private final Map<UserId, Badge> badges = new LinkedHashMap<>();
-  private final Map<UserId, List<EventId>> roomIds = new LinkedHashMap<>();
+  private final Map<UserId, Set<EventId>> roomIds = new LinkedHashMap<>();
 
   People(EventStore store, Keyring keyring, Rooms rooms) {
     this.store = store;
@@ -37,16 +46,30 @@ final class People {
     this.rooms = rooms;
   }
 
-  void reconsider(Placed placed) {
+  void placed(Placed placed) {
     UserId user = placed.subject();
     if (user == null) return;
-    names.remove(user);
-    badges.remove(user);
-    roomIds.remove(user);
+    if (placed.kind() == Kind.ENROLMENT) {
+      badges.remove(user);
+    } else if (isMembership(placed)) {
+      Set<EventId> known = roomIds.get(user);
+      if (known != null) known.add(placed.room());
+    }
+  }
+
+  void changed(Change change) {
+    Placed placed = change.placed();
+    if (!isProfile(placed)) return;
+    UserId user = placed.roomEvent().sender();
+    if (change.withdraws()) profiles.remove(user);
+    else if (change.shows()) profiles.computeIfPresent(user, (unused, known) -> known.or(placed));
   }
 
   @Nullable String nameOf(UserId user) {
-    return kept(names, user, this::readName);
+    Placed profile = requireNonNull(kept(profiles, user, this::readProfile)).event();
+    if (profile != null) return ((Body.Profile) profile.roomEvent().body()).name();
+    Badge badge = badgeOf(user);
+    return badge == null ? null : badge.name();
   }
 
   @Nullable Badge badgeOf(UserId user) {
@@ -54,29 +77,29 @@ final class People {
   }
 
   List<EventId> roomsOf(UserId user) {
-    return requireNonNull(kept(roomIds, user, this::readRooms));
+    return List.copyOf(requireNonNull(kept(roomIds, user, this::readRooms)));
   }
 
-  private @Nullable String readName(UserId user) {
-    Placed latest = null;
-    for (Placed each : store.about(user)) {
-      if (each.kind() == Kind.PROFILE
-          && each.room().equals(EventId.VENUE)
-          && rooms.verdict(each).isAccepted()
-          && (latest == null || each.key().compareTo(latest.key()) > 0)) {
-        latest = each;
-      }
+  private Latest readProfile(UserId user) {
+    Latest latest = new Latest(null);
+    for (Placed each : Pages.ofSender(store, EventId.VENUE, user)) {
+      if (isProfile(each) && rooms.verdict(each).isAccepted()) latest = latest.or(each);
     }
-    if (latest != null) return ((Body.Profile) latest.roomEvent().body()).name();
-    Badge badge = keyring.badge(user);
-    return badge == null ? null : badge.name();
+    return latest;
   }
 
-  private List<EventId> readRooms(UserId user) {
+  private Set<EventId> readRooms(UserId user) {
     Set<EventId> ids = new TreeSet<>();
-    for (Placed each : store.about(user)) if (each.kind().isState()) ids.add(each.room());
-    ids.remove(EventId.VENUE);
-    return List.copyOf(ids);
+    for (Placed each : store.about(user)) if (isMembership(each)) ids.add(each.room());
+    return ids;
+  }
+
+  private static boolean isProfile(Placed placed) {
+    return placed.kind() == Kind.PROFILE && placed.room().equals(EventId.VENUE);
+  }
+
+  private static boolean isMembership(Placed placed) {
+    return placed.kind().isState() && !placed.room().equals(EventId.VENUE);
   }
 
   private static <T> @Nullable T kept(

@@ -48,7 +48,14 @@ public interface Room {
   Entry entry(Placed placed);
 
   /** The accepted edits of a message, the earliest first. */
-  List<Placed> editsOf(EventId message);
+  List<EventId> editsOf(EventId message);
+
+  /**
+   * Accepted events beyond a key (null: from the start or the end), in the direction of reading.
+   * The page is short only where the room ends, with one exception. If there are more rejected
+   * events than one call may read, it ends with the last one that was read: go on from that.
+   */
+  List<Entry> acceptedPage(boolean backwards, @Nullable OrderKey from, int limit);
 
   /** Placed events, whatever their verdict, before a key (null: the end), the latest first. */
   List<Entry> pageBefore(@Nullable OrderKey before, int limit);

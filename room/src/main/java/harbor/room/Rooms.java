@@ -10,41 +10,56 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
-import harbor.room.limit.Limiter;
+import harbor.room.limit.Accounts;
+import harbor.room.state.Flips;
 import harbor.room.state.Revocations;
 import harbor.room.state.RoomState;
 import harbor.room.state.Verdict;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The rooms that somebody asked about, each loaded from the store once and then kept current. */
 final class Rooms {
+  /** The events that one {@link #settle} may read to find the verdicts that changed. */
+  private static final int FLIP_READS_MAX = 8_192;
+
   private final EventStore store;
   private final Cuts cuts;
-  private final Limiter limiter;
-  private final Map<EventId, LiveRoom> loaded = new HashMap<>();
-  private final Map<EventId, Tail> tails = new HashMap<>();
+  private final Accounts accounts;
+  private final History.Observer observer;
+  private final Map<EventId, LiveRoom> loaded = new LinkedHashMap<>();
+  private final Timeline venue;
   private Revocations revocations;
 
-  Rooms(EventStore store, Cuts cuts, Limiter limiter) {
-    this.limiter = limiter;
+  // What the next settle has to take in.
+  private final Set<LiveRoom> unsettled = new LinkedHashSet<>();
+  private final Set<UserId> newlyRevoked = new TreeSet<>();
+
+  /** The observer hears of changes in the venue's own room and in all that are loaded. */
+  Rooms(EventStore store, Cuts cuts, Accounts accounts, History.Observer observer) {
+    this.accounts = accounts;
     this.store = store;
     this.cuts = cuts;
-    this.revocations = new Revocations(store.revocations(), limiter.snapshot(), cuts);
+    this.observer = observer;
+    this.revocations = new Revocations(store.revocations(), accounts.overdrawn(), cuts);
+    this.venue = new Timeline(store, EventId.VENUE, placed -> revocations.verdictInVenue(placed));
   }
 
   /** Null unless the id is that of a placed creation. */
   @Nullable LiveRoom get(EventId id) {
+    settle();
     LiveRoom room = loaded.get(id);
     if (room != null) return room;
     Placed creation = store.placed(id);
     if (creation == null || creation.kind() != Kind.CREATE) return null;
-    room = new LiveRoom(store, new RoomState(store.stateEvents(id), store, cuts, revocations));
+    room =
+        new LiveRoom(
+            store, new RoomState(creation, store.stateEvents(id), store, cuts, revocations));
     loaded.put(id, room);
     return room;
   }
@@ -54,56 +69,63 @@ final class Rooms {
   }
 
   Verdict verdict(Placed placed) {
-    return placed.room().equals(EventId.VENUE)
-        ? revocations.verdictInVenue(placed)
-        : requireNonNull(get(placed.room())).state().verdict(placed);
+    if (placed.room().equals(EventId.VENUE)) return revocations.verdictInVenue(placed);
+    // The creation of a void room may not be held.
+    if (revocations.voids(placed)) return Verdict.REVOKED;
+    return requireNonNull(get(placed.room())).state().verdict(placed);
   }
 
   /** The last two accepted events of the venue or of a room that exists, the latest first. */
-  List<Placed> tailOf(EventId room) {
-    return tails.computeIfAbsent(room, id -> new Tail(store, id, this::verdict)).latestFirst();
+  List<Placed> tailOf(EventId room) throws Refused {
+    boolean isVenue = room.equals(EventId.VENUE);
+    Timeline timeline = isVenue ? venue : requireNonNull(get(room)).timeline();
+    List<Placed> tail = timeline.tail();
+    // The home server's receipts cannot be retried. The venue's runs are found once and then kept.
+    while (tail == null && isVenue) tail = timeline.tail();
+    if (tail != null) return tail;
+    throw new Refused(Refused.Reason.CATCHING_UP, "still reading the end of a flooded room");
   }
 
-  /** Takes in what was just placed. Returns the changes in the venue and loaded rooms, in order. */
-  List<Change> add(Placed placed) {
-    List<Change> changes = new ArrayList<>();
-    if (placed.event() instanceof Revocation revocation) revoke(Set.of(revocation.user()), changes);
+  /** Takes in what was just placed. */
+  void add(Placed placed) {
+    if (placed.room().equals(EventId.VENUE)) {
+      tellOfVenue(new Change(placed, null, verdict(placed)));
+      if (placed.event() instanceof Revocation revocation) revoke(Set.of(revocation.user()));
+      return;
+    }
     LiveRoom room = loaded.get(placed.room());
-    if (room != null) {
-      changes.addAll(room.add(placed));
-    } else if (placed.room().equals(EventId.VENUE)) {
-      changes.add(new Change(placed, null, verdict(placed)));
-    }
-    return noted(changes);
+    if (room == null || (!unsettled.contains(room) && room.tryAdd(placed, observer))) return;
+    room.defer(placed);
+    unsettled.add(room);
   }
 
-  /**
-   * Takes in a new overdraft, or a change in what is needed of one. Returns as {@link #add} does.
-   */
-  List<Change> reviewOverdrafts() {
-    List<Change> changes = new ArrayList<>();
-    revoke(limiter.overdrawn(), changes);
-    return noted(changes);
-  }
-
-  private List<Change> noted(List<Change> changes) {
-    changes.sort(Comparator.comparing(change -> change.placed().key()));
-    for (Change change : changes) {
-      Tail tail = tails.get(change.placed().room());
-      if (tail != null) tail.note(change);
-    }
-    return changes;
-  }
-
-  private void revoke(Set<UserId> users, List<Change> changes) {
+  /** Takes in a new revocation or overdraft of these users. */
+  void revoke(Set<UserId> users) {
     Revocations before = revocations;
-    revocations = new Revocations(store.revocations(), limiter.snapshot(), cuts);
+    revocations = new Revocations(store.revocations(), accounts.overdrawn(), cuts);
+    newlyRevoked.addAll(users);
+    unsettled.addAll(loaded.values());
     for (UserId user : users) {
       for (Placed each : Pages.ofSender(store, EventId.VENUE, user)) {
         Verdict was = before.verdictInVenue(each);
-        if (was != verdict(each)) changes.add(new Change(each, was, verdict(each)));
+        if (was != verdict(each)) tellOfVenue(new Change(each, was, verdict(each)));
       }
     }
-    for (LiveRoom room : loaded.values()) changes.addAll(room.revoke(users, revocations));
+  }
+
+  private void tellOfVenue(Change change) {
+    venue.note(change);
+    observer.changed(change);
+  }
+
+  /** Resolves each room that needs it, once. */
+  void settle() {
+    if (unsettled.isEmpty()) return;
+    List<LiveRoom> rooms = List.copyOf(unsettled);
+    Set<UserId> users = new TreeSet<>(newlyRevoked);
+    unsettled.clear();
+    newlyRevoked.clear();
+    Flips.Budget budget = new Flips.Budget(FLIP_READS_MAX);
+    for (LiveRoom room : rooms) room.settle(revocations, users, budget, observer);
   }
 }

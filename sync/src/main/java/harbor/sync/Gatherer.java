@@ -206,7 +206,7 @@ final class Gatherer implements Unpacker.Recipient {
     boolean wasAsked = fetcher.hasAskedFor(hint);
     boolean wasBulk = fetcher.got(hint);
     if (local.held.hasHint(hint) && local.holdings.holds(event.id())) {
-      if (local.holdings.isOverdrawn(event)) local.spurned.add(event);
+      if (local.holdings.isOverdrawn(event)) local.spurned.add(event.id());
       station.heardAgain(arrival);
     } else if (local.canStore()) {
       intake.add(

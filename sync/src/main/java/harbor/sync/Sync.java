@@ -257,7 +257,7 @@ public final class Sync {
       arrivals.add(!each.bulk() && local.rates.exceededBy(each.event()) ? each.asBulk() : each);
     }
     for (Arrival arrival : arrivals) {
-      if (local.holdings.isOverdrawn(arrival.event())) local.proofs.add(arrival.event());
+      if (local.holdings.isOverdrawn(arrival.event())) local.proofs.add(arrival.event().id());
       else local.held.add(arrival.event(), !arrival.bulk());
       gatherer.fetcher.got(arrival.event().id().hint());
       if (arrival.event() instanceof Enrolment enrolment)
@@ -290,12 +290,7 @@ public final class Sync {
 
   /** The event was not stored, since its badge is overdrawn. */
   public void refused(Event event) {
-    local.spurned.add(event);
-  }
-
-  /** A held event of an overdrawn badge has turned out to be needed. */
-  public void needed(Event event) {
-    local.held.add(event, false);
+    local.spurned.add(event.id());
   }
 
   /** A badge has gone over its allowance. */

@@ -46,15 +46,10 @@ public final class Shelf implements Holdings {
   }
 
   @Override
-  public void forEachOverdrawn(Consumer<Event> action) {}
+  public void forEachOverdrawn(Consumer<EventId> action) {}
 
   @Override
   public boolean isOverdrawn(Event event) {
-    return false;
-  }
-
-  @Override
-  public boolean awaits(int hint) {
     return false;
   }
 

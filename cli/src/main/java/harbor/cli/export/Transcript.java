@@ -93,7 +93,7 @@ final class Transcript {
 
   private Map<String, Integer> reactionsTo(Placed message) {
     Map<String, Set<UserId>> people = new HashMap<>();
-    for (Placed each : store.annotationsOf(message.id())) {
+    for (Placed each : store.reactionsTo(message.id())) {
       if (!each.room().equals(room.id())) continue;
       if (!(each.roomEvent().body() instanceof Body.Reaction reaction)) continue;
       Entry entry = room.entry(each);

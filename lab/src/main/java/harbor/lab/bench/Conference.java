@@ -27,6 +27,7 @@ final class Conference {
   static final Venue VENUE = new Venue(ORGANISER.verifyingKey());
 
   static final int SESSIONS = 40;
+  static final long START_MILLIS = 1_800_000_000_000L;
 
   private static final double REPLY_SHARE = 0.25;
   private static final int RECENT_MESSAGES = 30;
@@ -40,7 +41,7 @@ final class Conference {
   private History history;
   private final List<byte[]> fresh = new ArrayList<>();
   private int badges;
-  private long nowMillis = 1_800_000_000_000L;
+  private long nowMillis = START_MILLIS;
 
   Conference(Store store) {
     this.store = store;

@@ -7,6 +7,7 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
@@ -14,6 +15,7 @@ import harbor.room.graph.Placed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +80,14 @@ final class Past {
 
   long bytesOf(Collection<EventId> ids) {
     return ids.stream().mapToLong(id -> placed(id).event().bytes().length).sum();
+  }
+
+  /** The enrolments first, so that a node takes in all the rest. */
+  List<Event> inOrder() {
+    List<Event> events = new ArrayList<>();
+    store.events().forEachEvent(events::add);
+    events.sort(Comparator.comparingLong(Event::clock));
+    return events;
   }
 
   List<EventId> everything() {

@@ -57,6 +57,12 @@ final class Client implements Listener {
   }
 
   @Override
+  public void reset(EventId room) {
+    joined.remove(room);
+    stale = true;
+  }
+
+  @Override
   public void delivered(EventId id, Delivery delivery) {
     Placed placed = Objects.requireNonNull(replica.history().placed(id));
     if (placed.kind() == Kind.MESSAGE) display(placed, delivery);

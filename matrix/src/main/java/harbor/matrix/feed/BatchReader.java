@@ -11,6 +11,7 @@ import harbor.room.event.EventId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class BatchReader {
   private final ReadCache cache;
   private final SyncQuery query;
   private final Map<EventId, List<FeedItem.Touched>> touched = new HashMap<>();
+  private final Set<EventId> reset = new HashSet<>();
   private final Set<FeedItem.Personal> personal = new LinkedHashSet<>();
   private final Map<EventId, Delivery> deliveries = new LinkedHashMap<>();
 
@@ -36,6 +38,9 @@ final class BatchReader {
     for (FeedItem item : news) {
       if (item instanceof FeedItem.Touched each) {
         touched.computeIfAbsent(each.room(), room -> new ArrayList<>()).add(each);
+      } else if (item instanceof FeedItem.Reset each) {
+        reset.add(each.room());
+        touched.computeIfAbsent(each.room(), room -> new ArrayList<>());
       } else if (item instanceof FeedItem.Personal each) {
         personal.add(each);
       } else if (item instanceof FeedItem.Delivered each && each.sender().equals(query.user())) {
@@ -91,7 +96,7 @@ final class BatchReader {
     for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
     for (FeedItem.Personal news : personal) reader.note(news);
     if (departed && !afresh) return reader.departure();
-    return membershipChanged ? reader.afresh() : reader.changes();
+    return membershipChanged || reset.contains(id) ? reader.afresh() : reader.changes();
   }
 
   private RoomView view(EventId id) {

@@ -15,6 +15,9 @@ sealed interface FeedItem {
   record Touched(EventId room, EventId id, @Nullable Verdict before, boolean unsettles)
       implements FeedItem {}
 
+  /** Any event of the room may read differently now. */
+  record Reset(EventId room) implements FeedItem {}
+
   /** A new name or a revocation, which shows in every room that the user is in. */
   record Personal(UserId user) implements FeedItem {}
 

@@ -159,8 +159,8 @@ final class SyncNotifier implements Listener {
       // What it had changed reads differently now, and the client may never have seen that text.
       EventId target = requireNonNull(placed.target());
       feed.add(new FeedItem.Touched(placed.room(), target, null, false));
-      for (Placed edit : requireNonNull(replica.room(placed.room())).editsOf(target)) {
-        feed.add(new FeedItem.Touched(placed.room(), edit.id(), null, false));
+      for (EventId edit : requireNonNull(replica.room(placed.room())).editsOf(target)) {
+        feed.add(new FeedItem.Touched(placed.room(), edit, null, false));
       }
     }
   }
@@ -168,6 +168,13 @@ final class SyncNotifier implements Listener {
   private void notePersonal(UserId user) {
     feed.add(new FeedItem.Personal(user));
     usersChanged.add(user);
+  }
+
+  @Override
+  public void reset(EventId room) {
+    membershipsUnsure = true;
+    feed.add(new FeedItem.Reset(room));
+    roomsTouched.add(room);
   }
 
   @Override

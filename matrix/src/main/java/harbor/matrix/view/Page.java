@@ -32,7 +32,7 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
     }
   }
 
-  // A flood of rejected events must not hold the node's thread: the client asks again.
+  // Events that the reader may not see must not hold the node's thread: the client asks again.
   private static final int SCANNED_MAX = 4_096;
   private static final int STEP_MIN = 32;
 
@@ -60,7 +60,8 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
         if (full && scanned > 0) return new Page(lines, query.tokenPast(requireNonNull(at)));
         at = key;
         scanned++;
-        if (!entry.verdict().isAccepted() || !view.shows(entry.placed())) continue;
+        if (!entry.verdict().isAccepted()) return new Page(lines, query.tokenPast(at));
+        if (!view.shows(entry.placed())) continue;
         ClientEvent line = view.line(entry);
         lines.add(line);
         bytes += line.weightBytes();

@@ -89,6 +89,13 @@ public final class ReadCache implements Listener {
     }
   }
 
+  @Override
+  public void reset(EventId room) {
+    threadsByRoom.remove(room);
+    invitedByRoom.clear();
+    forget();
+  }
+
   Entry entry(History history, Room room, EventId id) {
     Entry known = entries.get(id);
     if (known != null) return known;
@@ -105,10 +112,7 @@ public final class ReadCache implements Listener {
 
   private List<Entry> read(Room room, Stretch stretch) {
     List<Entry> page = new ArrayList<>();
-    for (Entry entry :
-        stretch.backwards()
-            ? room.pageBefore(stretch.from(), stretch.limit())
-            : room.pageAfter(stretch.from(), stretch.limit())) {
+    for (Entry entry : room.acceptedPage(stretch.backwards(), stretch.from(), stretch.limit())) {
       page.add(keep(entry));
     }
     keptBytes += ClientEvent.ENVELOPE_BYTES + REFERENCE_BYTES * page.size();

@@ -193,7 +193,7 @@ public final class RoomView {
     return cache.entry(replica.history(), room, id);
   }
 
-  /** As {@link Room#pageBefore} or {@link Room#pageAfter}. */
+  /** As {@link Room#acceptedPage}. */
   public List<Entry> page(boolean backwards, @Nullable OrderKey from, int limit) {
     return cache.page(room, backwards, from, limit);
   }
@@ -277,6 +277,7 @@ public final class RoomView {
   private @Nullable Verdict answered(Placed placed) {
     if (placed.kind() != Kind.MESSAGE || placed.target() == null) return null;
     History history = replica.history();
+    if (history.isVoid(placed.target())) return Verdict.REVOKED;
     return history.verdict(requireNonNull(history.placed(placed.target())));
   }
 

@@ -62,14 +62,16 @@ public final class Search {
   private void read(Replica replica, ReadCache cache, Cursor cursor) {
     RoomView view = cache.view(replica, requireNonNull(replica.room(cursor.room())), reader);
     if (!view.mayReadAll()) return;
-    List<Entry> entries = view.room().pageBefore(cursor.at(), STEP_EVENTS);
+    List<Entry> entries = view.room().acceptedPage(true, cursor.at(), STEP_EVENTS);
     for (Entry entry : entries) {
       if (!view.shows(entry.placed()) || !matches.test(entry)) continue;
       found.put(entry.placed().key(), view.line(entry));
       if (found.size() > limit) found.pollLastEntry();
     }
-    if (entries.size() == STEP_EVENTS) {
-      cursors.add(new Cursor(cursor.room(), entries.get(STEP_EVENTS - 1).placed().key()));
+    if (entries.isEmpty()) return;
+    Entry last = entries.get(entries.size() - 1);
+    if (entries.size() == STEP_EVENTS || !last.verdict().isAccepted()) {
+      cursors.add(new Cursor(cursor.room(), last.placed().key()));
     }
   }
 }

@@ -38,7 +38,7 @@ final class StateHistory {
    */
   @Nullable Placed replacedBy(Placed placed, History history) {
     EventId id = idReplacedBy(placed, history);
-    return id == null ? null : history.placed(id);
+    return id == null || history.isVoid(id) ? null : history.placed(id);
   }
 
   private @Nullable EventId idReplacedBy(Placed placed, History history) {

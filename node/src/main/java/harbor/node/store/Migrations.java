@@ -13,7 +13,7 @@ final class Migrations {
    * The oldest schema that can be migrated. It rises only when the format of events changes: they
    * are signed, so no step can convert them.
    */
-  static final int OLDEST = 3;
+  static final int OLDEST = 4;
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
   static final List<Consumer<Database>> STEPS = List.of();

@@ -1,5 +1,6 @@
 package harbor.node.store;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -9,9 +10,10 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.sync.tour.Visitor;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +38,26 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
-  public void putWaiting(Event event, Set<Integer> hints) {
-    if (holds(event.id())) return;
+  public void putWaiting(Event event, int key) {
     byte[] id = event.id().toBytes();
+    if (holds(event.id())) {
+      group.update("UPDATE waits SET hint = ? WHERE id = ?", key, id);
+      return;
+    }
     group.update(
         "INSERT INTO events (id, clock, bytes) VALUES (?, ?, ?)", id, event.clock(), event.bytes());
     weights.add(event);
-    for (int hint : hints) group.update("INSERT INTO waits (id, hint) VALUES (?, ?)", id, hint);
+    group.update("INSERT INTO waits (id, hint) VALUES (?, ?)", id, key);
+  }
+
+  @Override
+  public boolean moveWaiting(int from, int to) {
+    return group.update("UPDATE waits SET hint = ? WHERE hint = ?", to, from) > 0;
+  }
+
+  @Override
+  public void moveAllWaiting(int to) {
+    group.update("UPDATE waits SET hint = ?", to);
   }
 
   @Override
@@ -57,9 +72,6 @@ final class SqlEventStore implements EventStore {
     Kind kind = event.kind();
     DeviceId device = event instanceof RoomEvent signed ? signed.device() : null;
     UserId subject = placed.subject();
-    EventId annotated = kind == Kind.MESSAGE ? null : placed.target();
-    // Replies in threads are filed as if they annotated their room, which saves an index.
-    if (placed.threadRoot() != null) annotated = placed.room();
     group.update(
         """
         INSERT INTO events (id, clock, bytes, room, time, links, sender, device_tag,
@@ -76,8 +88,18 @@ final class SqlEventStore implements EventStore {
         device == null ? null : device.tag(),
         kind.isState() ? placed.room().hint() : null,
         subject == null ? null : subject.number(),
-        annotated == null ? null : annotated.hint(),
+        annotatedHint(placed),
         kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null);
+  }
+
+  /** Amendments are filed under the complement, so that no flood of reactions is in their way. */
+  private static @Nullable Integer annotatedHint(Placed placed) {
+    // Replies in threads are filed as if they annotated their room, which saves an index.
+    if (placed.threadRoot() != null) return placed.room().hint();
+    EventId target = placed.target();
+    if (target == null) return null;
+    if (placed.kind().amends()) return ~target.hint();
+    return placed.kind() == Kind.REACTION ? target.hint() : null;
   }
 
   @Override
@@ -115,9 +137,9 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
-  public List<Event> waitingFor(int hint) {
-    List<Event> found =
-        group.list(EVENTS + "id IN (SELECT id FROM waits WHERE hint = ?)", EventRows::event, hint);
+  public List<Event> waitingUnder(int key, int limit) {
+    String sql = EVENTS + "id IN (SELECT id FROM waits WHERE hint = ? LIMIT ?)";
+    List<Event> found = group.list(sql, EventRows::event, key, limit);
     // Here, since PostgreSQL would get this order by walking the index of all events.
     found.sort(Comparator.comparing(Event::id));
     return found;
@@ -188,9 +210,42 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
-  public List<Placed> annotationsOf(EventId target) {
+  public List<Enrolment> enrolmentsOf(UserId user) {
+    List<Enrolment> found = new ArrayList<>();
+    for (Placed each :
+        select(PLACED + "subject = ? AND time = 0 AND sender IS NULL", user.number())) {
+      if (each.event() instanceof Enrolment enrolment) found.add(enrolment);
+    }
+    found.sort(Comparator.comparing(Event::id));
+    return found;
+  }
+
+  @Override
+  public List<Placed> pageOfAmendments(EventId target, @Nullable OrderKey after, int limit) {
+    List<Placed> found = new ArrayList<>();
+    for (OrderKey from = after == null ? START : after; ; ) {
+      List<Placed> page =
+          select(
+              PLACED + "annotated_hint = ?" + AFTER + FORWARD + " LIMIT ?",
+              ~target.hint(),
+              from.time(),
+              from.time(),
+              from.id().toBytes(),
+              limit);
+      // Another target may share the hint.
+      for (Placed each : page) {
+        if (each.kind().amends() && target.equals(each.target())) found.add(each);
+        if (found.size() == limit) return found;
+      }
+      if (page.size() < limit) return found;
+      from = page.get(limit - 1).key();
+    }
+  }
+
+  @Override
+  public List<Placed> reactionsTo(EventId target) {
     List<Placed> found = select(PLACED + "annotated_hint = ?" + FORWARD, target.hint());
-    found.removeIf(placed -> placed.kind() == Kind.MESSAGE || !target.equals(placed.target()));
+    found.removeIf(placed -> placed.kind() != Kind.REACTION || !target.equals(placed.target()));
     return found;
   }
 

@@ -8,7 +8,6 @@ import harbor.room.graph.Placed;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Numbered groups of writes that touch every table, so that a test can tell exactly what a store
@@ -26,7 +25,7 @@ public final class Ledger {
     int group = groups(store);
     int first = group * GROUP_EVENTS;
     for (int i = first; i < first + GROUP_EVENTS; i++) store.events().putPlaced(event(i));
-    store.events().putWaiting(event(first + GROUP_EVENTS).event(), Set.of(AWAITED_HINT));
+    store.events().putWaiting(event(first + GROUP_EVENTS).event(), AWAITED_HINT);
     store.putOwn(own(group));
     store.putNote("groups", Integer.toString(group + 1));
     store.commit();
@@ -45,7 +44,7 @@ public final class Ledger {
     store.events().forEachHeld((clock, id) -> held.add(id.high()));
 
     assertThat(store.events().pageAfter(HALL, null, Integer.MAX_VALUE)).isEqualTo(placed);
-    assertThat(store.events().waitingFor(AWAITED_HINT)).isEqualTo(waiting);
+    assertThat(store.events().waitingUnder(AWAITED_HINT, 99)).isEqualTo(waiting);
     assertThat(held).hasSize(placed.size() + waiting.size());
     assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.event().weight());
     assertThat(store.ownUnderway()).isEqualTo(own);

@@ -14,7 +14,6 @@ import harbor.room.event.Device;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +44,7 @@ class PostgresStoreTest extends StoreContract {
       store.putOwn(new OwnEvent(placed.id(), "transaction " + i, Delivery.REACHED_HOME));
       store.putNote("note " + i, "text");
     }
-    for (int i = 1; i <= 3; i++) store.events().putWaiting(message(stored + i).event(), Set.of(1));
+    for (int i = 1; i <= 3; i++) store.events().putWaiting(message(stored + i).event(), 1);
     store.commit();
     for (int i = 0; i < 10; i++) lookUpEverything(store);
     database.run("ANALYZE");
@@ -77,7 +76,7 @@ class PostgresStoreTest extends StoreContract {
     events.placed(middle.id());
     events.heldWithHint(middle.id().hint());
     events.placedWithHint(middle.id().hint());
-    events.waitingFor(1);
+    events.waitingUnder(1, 99);
     events.pageBefore(HALL, middle.key(), 3);
     events.pageAfter(HALL, middle.key(), 3);
     events.pageOfSender(HALL, BEN.user(), null, 3);
@@ -86,7 +85,9 @@ class PostgresStoreTest extends StoreContract {
     events.latestOf(HALL, ANA.id());
     events.stateEvents(HALL);
     events.about(ANA.user());
-    events.annotationsOf(middle.id());
+    events.reactionsTo(middle.id());
+    events.pageOfAmendments(middle.id(), null, 1);
+    events.enrolmentsOf(ANA.user());
     events.creations();
     store.own(middle.id());
     store.ownByTransaction("transaction 1000");

@@ -29,7 +29,7 @@ class QueryPlanTest {
       assertPlan("events_by_id (id>? AND id<?)", () -> events.heldWithHint(1));
       assertPlan("events_by_id (id>? AND id<?)", () -> events.placedWithHint(1));
       assertPlan("events_by_id (id=?)", () -> events.placed(HALL));
-      assertPlan("waits_by_hint (hint=?)", () -> events.waitingFor(1));
+      assertPlan("waits_by_hint (hint=?)", () -> events.waitingUnder(1, 99));
       assertPlan("events_in_order (room=? AND time>?)", () -> events.pageAfter(HALL, null, 1));
       assertPlan("events_in_order (room=? AND time<?)", () -> events.pageBefore(HALL, null, 1));
       assertPlan(
@@ -37,7 +37,9 @@ class QueryPlanTest {
       assertPlan("(room=? AND sender=?)", () -> events.latestOf(HALL, ANA.id()));
       assertPlan("(state_room_hint=?)", () -> events.stateEvents(HALL));
       assertPlan("(subject=?)", () -> events.about(ANA.user()));
-      assertPlan("(annotated_hint=?)", () -> events.annotationsOf(HALL));
+      assertPlan("(annotated_hint=?)", () -> events.reactionsTo(HALL));
+      assertPlan("(annotated_hint=? AND time>?)", () -> events.pageOfAmendments(HALL, null, 1));
+      assertPlan("(subject=? AND time=?)", () -> events.enrolmentsOf(ANA.user()));
       assertPlan("(annotated_hint=?)", () -> events.threadReplies(HALL));
       assertPlan("(listing=?)", events::creations);
       assertPlan("own_underway", store::ownUnderway);

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -55,8 +54,8 @@ public abstract class StoreContract {
   @Test
   void anEventIsWeighedOnceAndNotIfItIsRolledBack() {
     Placed note = message(1);
-    events.putWaiting(note.event(), Set.of(5));
-    events.putWaiting(note.event(), Set.of(5));
+    events.putWaiting(note.event(), 5);
+    events.putWaiting(note.event(), 5);
     events.putPlaced(note);
     events.putPlaced(note);
     store.commit();
@@ -69,24 +68,34 @@ public abstract class StoreContract {
   @Test
   void anEventWaitsAndIsThenPlaced() {
     Placed note = message(1);
-    events.putWaiting(note.event(), Set.of(5, -6));
-    events.putWaiting(note.event(), Set.of(5, -6));
+    events.putWaiting(note.event(), 5);
+    events.putWaiting(note.event(), 5);
 
     assertThat(events.holds(note.id())).isTrue();
     assertThat(events.heldWithHint(note.id().hint())).containsExactly(note.event());
-    assertThat(events.waitingFor(5)).containsExactly(note.event());
-    assertThat(events.waitingFor(-6)).containsExactly(note.event());
-    assertThat(events.waitingFor(7)).isEmpty();
+    assertThat(events.waitingUnder(5, 99)).containsExactly(note.event());
+    assertThat(events.waitingUnder(7, 99)).isEmpty();
+
+    assertThat(events.moveWaiting(7, 8)).isFalse();
+    assertThat(events.moveWaiting(5, -6)).isTrue();
+    assertThat(events.waitingUnder(5, 99)).isEmpty();
+    assertThat(events.waitingUnder(-6, 99)).containsExactly(note.event());
+    events.putWaiting(note.event(), 7);
+    events.putWaiting(message(2).event(), 8);
+    assertThat(events.waitingUnder(-6, 99)).isEmpty();
+    events.moveAllWaiting(0);
+    assertThat(events.waitingUnder(0, 99)).hasSize(2);
+    assertThat(events.waitingUnder(0, 1)).hasSize(1);
     assertThat(events.placed(note.id())).isNull();
     assertThat(events.placedWithHint(note.id().hint())).isEmpty();
     assertThat(events.pageAfter(HALL, null, 9)).isEmpty();
 
     events.putPlaced(note);
     events.putPlaced(note);
-    events.putWaiting(note.event(), Set.of(5));
+    events.putWaiting(note.event(), 5);
 
-    assertThat(events.waitingFor(5)).isEmpty();
-    assertThat(events.waitingFor(-6)).isEmpty();
+    assertThat(events.waitingUnder(5, 99)).isEmpty();
+    assertThat(events.waitingUnder(-6, 99)).isEmpty();
     assertThat(events.placed(note.id())).isEqualTo(note);
     assertThat(events.placedWithHint(note.id().hint())).containsExactly(note);
     assertThat(events.heldWithHint(note.id().hint())).containsExactly(note.event());
@@ -97,7 +106,7 @@ public abstract class StoreContract {
     List<String> expected = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       Placed each = message(i);
-      if (i % 3 == 0) events.putWaiting(each.event(), Set.of(i));
+      if (i % 3 == 0) events.putWaiting(each.event(), i);
       else events.putPlaced(each);
       expected.add(each.event().clock() + " " + each.id());
       assertThat(events.heldWithHint(each.id().hint())).containsExactly(each.event());
@@ -178,7 +187,10 @@ public abstract class StoreContract {
     put(event(BEN, HALL, 6, target, new Body.Message("a reply")));
     put(event(BEN, HALL, 7, lookalike(target), new Body.Reaction("+1")));
 
-    assertThat(events.annotationsOf(target)).containsExactly(edit, redaction);
+    assertThat(events.pageOfAmendments(target, null, 9)).containsExactly(edit, redaction);
+    assertThat(events.pageOfAmendments(target, null, 1)).containsExactly(edit);
+    assertThat(events.pageOfAmendments(target, edit.key(), 1)).containsExactly(redaction);
+    assertThat(events.reactionsTo(target)).isEmpty();
   }
 
   @Test
@@ -190,7 +202,7 @@ public abstract class StoreContract {
     put(event(BEN, HALL, 7, HALL, new Body.Reaction("+1")));
 
     assertThat(events.threadReplies(HALL)).containsExactly(reply);
-    assertThat(events.annotationsOf(root)).isEmpty();
+    assertThat(events.reactionsTo(root)).isEmpty();
   }
 
   @Test
@@ -256,7 +268,7 @@ public abstract class StoreContract {
 
   private void commitOneGroupAndWriteAnother() {
     put(message(1));
-    events.putWaiting(message(2).event(), Set.of(8));
+    events.putWaiting(message(2).event(), 8);
     store.putOwn(new OwnEvent(id("a"), "t1", ONLY_ON_THIS_DEVICE));
     store.putNote("key", "old");
     store.commit();
@@ -270,7 +282,7 @@ public abstract class StoreContract {
 
   private void assertOnlyTheFirstGroupIsHeld() {
     assertThat(events.pageAfter(HALL, null, 9)).containsExactly(message(1));
-    assertThat(events.waitingFor(8)).containsExactly(message(2).event());
+    assertThat(events.waitingUnder(8, 99)).containsExactly(message(2).event());
     assertThat(events.holds(message(3).id())).isFalse();
     assertThat(store.ownUnderway())
         .containsExactly(new OwnEvent(id("a"), "t1", ONLY_ON_THIS_DEVICE));

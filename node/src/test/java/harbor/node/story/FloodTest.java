@@ -49,13 +49,12 @@ class FloodTest {
   }
 
   @Test
-  void whatAnHonestReplyNeedsIsFetchedByNodesThatRefuseTheRest() {
+  void aReplyToAFloodIsShownByNodesThatRefuseTheFlood() {
     venue.meet(ana, ben, cy);
     Flooder flooder = new Flooder(venue, badge, ana);
     for (int i = 0; i < 10; i++) flooder.push(flooder.message());
     RoomEvent bait = flooder.push(flooder.message());
     Event reply = ana.act(new Action.Post("Who is this?", bait.id()));
-    Event unneeded = flooder.push(flooder.message());
     overdraw(ana);
     overdraw(ben);
     ben.restart();
@@ -64,7 +63,7 @@ class FloodTest {
     venue.within(10 * MINUTE, () -> ben.shows(reply));
     venue.pass(MINUTE);
 
-    assertThat(ben.holds(unneeded)).isFalse();
+    assertThat(ben.holds(bait)).isFalse();
     assertThat(ben.timeline()).containsExactly(reply).isEqualTo(ana.timeline());
     assertThat(airBytesOver(20 * MINUTE)).as("beacons only").isLessThan(20_000);
   }

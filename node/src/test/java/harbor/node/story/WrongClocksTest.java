@@ -11,7 +11,7 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
-import harbor.room.wire.WireReader;
+import harbor.room.graph.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,7 @@ class WrongClocksTest {
     EventId room = venue.creation.id();
     Body body = new Body.Message("Follow me");
     Draft draft = new Draft(room, 1, room, 0, null, Citations.INHERITED, List.of(), body);
-    Event odd = venue.organiser.sign(draft.advancedBy(WireReader.VARLONG_MAX));
+    Event odd = venue.organiser.sign(draft.advancedBy(OrderKey.reachFrom(0)));
     ana.publish(odd);
     venue.meet(ana, ben);
 

@@ -24,6 +24,8 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
 
   private static final int ROW_WEIGHT = 300;
   private static final int NAMED_NEED_WEIGHT = 80;
+  private static final int STATE_BYTE_WEIGHT = 64;
+  private static final int AMENDMENT_WEIGHT = 2 << 10;
   private static final int POWER_WEIGHT = 16 << 10;
   private static final int ENROLMENT_WEIGHT = 32 << 10;
 
@@ -99,13 +101,16 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
   /** The badge that answers for it. A revocation has none: the venue's key signs it. */
   public abstract @Nullable UserId author();
 
-  /** About the bytes that it takes on a disk, and more for the kinds that cost time as well. */
+  /**
+   * What it counts for against its badge's allowance: about the bytes that it takes on a disk, and
+   * more for the kinds that cost memory and time as well.
+   */
   public final int weight() {
-    return bytes().length
-        + ROW_WEIGHT
-        + NAMED_NEED_WEIGHT * namedNeeds().size()
-        + (kind().governs() ? POWER_WEIGHT : 0)
-        + (kind() == Kind.ENROLMENT ? ENROLMENT_WEIGHT : 0);
+    int weight = bytes.length + ROW_WEIGHT + NAMED_NEED_WEIGHT * namedNeeds().size();
+    if (kind.isState() || kind == Kind.PROFILE) weight += STATE_BYTE_WEIGHT * bytes.length;
+    if (kind.governs()) weight += POWER_WEIGHT;
+    if (kind.amends()) weight += AMENDMENT_WEIGHT;
+    return kind == Kind.ENROLMENT ? weight + ENROLMENT_WEIGHT : weight;
   }
 
   /** The signer's own wall clock, in Unix milliseconds: the time to show. It may be anything. */

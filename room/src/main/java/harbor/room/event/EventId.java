@@ -23,13 +23,16 @@ public record EventId(long high, long middle, int low) implements Comparable<Eve
 
   private static final int AUTHOR_MASK = 0xffff;
 
+  /** No node stores the enrolment of a higher badge, since ids could not name it. */
+  public static final int BADGE_NUMBER_MAX = AUTHOR_MASK - 1;
+
   public static EventId hashOf(byte[] bytes) {
     return read(new WireReader(Sha256.of(bytes)));
   }
 
   static EventId of(@Nullable UserId author, byte[] signedContent, byte[] signature) {
     EventId hash = read(new WireReader(Sha256.of(signedContent, signature)));
-    int number = author == null ? 0 : author.number();
+    int number = author == null ? AUTHOR_MASK : author.number();
     return new EventId(hash.high, hash.middle, (hash.low & ~AUTHOR_MASK) | (number & AUTHOR_MASK));
   }
 
@@ -60,7 +63,7 @@ public record EventId(long high, long middle, int low) implements Comparable<Eve
     return (int) (high >>> 32);
   }
 
-  /** The author's badge number, modulo 65,536. A revocation has no author, and gives 0. */
+  /** The author's badge number, modulo 65,536. A revocation gives 65,535, which no badge has. */
   public UserId author() {
     return new UserId(low & AUTHOR_MASK);
   }

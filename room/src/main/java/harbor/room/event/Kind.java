@@ -41,6 +41,11 @@ public enum Kind {
     return compareTo(CREATE) >= 0 && compareTo(SETTING) <= 0;
   }
 
+  /** Whether it changes how its target reads. */
+  public boolean amends() {
+    return this == EDIT || this == REDACTION;
+  }
+
   public boolean isPost() {
     return this == MESSAGE || this == EDIT || this == REACTION;
   }

@@ -1,53 +1,78 @@
 package harbor.room.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Makes cuts, and tells what they keep. */
 public final class Cuts {
-  private static final int CHAINS_CACHED = 2 * Cut.TIPS_MAX;
+  /** An honest user has one or two in a room. More would let a target make its ban dear. */
+  private static final int CHAINS_KEPT = 16;
 
   private final EventStore store;
-  private final Predicate<Event> counts;
-  private final Recent<EventId, Chain> chainsByTip;
+  private final Predicate<EventId> isVoid;
+  private final Ancestry ancestry;
+
+  /** The tips of each cut that was asked about, in pre-order, by the event that carries it. */
+  private final Map<EventId, List<Ancestry.Node>> tipsByCarrier = new HashMap<>();
 
   /**
-   * @param counts whether every node must hold an event; a new cut names no others
+   * @param isVoid whether an id is an overdrawn badge's; such a tip may not be held
    */
-  public Cuts(EventStore store, Predicate<Event> counts) {
-    this.counts = counts;
+  public Cuts(EventStore store, Predicate<EventId> isVoid) {
+    this.isVoid = isVoid;
     this.store = store;
-    this.chainsByTip = new Recent<>(CHAINS_CACHED, tip -> new Chain(store, tip));
+    this.ancestry = new Ancestry(store);
   }
 
-  /** For the cut of a placed event, whose tips are therefore placed too. */
-  public boolean keeps(Cut cut, Placed event) {
-    for (EventId tip : cut.tips()) if (chainsByTip.get(tip).contains(event)) return true;
-    return false;
+  /** For the one cut of a placed event, the carrier. It costs a binary search of the tips. */
+  public boolean keeps(Event carrier, Cut cut, Placed event) {
+    List<Ancestry.Node> tips = tipsByCarrier.get(carrier.id());
+    if (tips == null) {
+      tips = new ArrayList<>(cut.tips().size());
+      for (EventId tip : cut.tips()) if (!isVoid.test(tip)) tips.add(ancestry.load(tip));
+      tips.sort(Ancestry::compare);
+      tipsByCarrier.put(carrier.id(), tips);
+    }
+    Ancestry.Node node = ancestry.find(event.id());
+    if (node == null) return false;
+    if (tips.size() == 1) return node.leadsTo(tips.get(0));
+    int found = Collections.binarySearch(tips, node, Ancestry::compare);
+    int next = -found - 1;
+    return found >= 0 || (next < tips.size() && node.leadsTo(tips.get(next)));
   }
 
   /** Keeps all that these users have placed in these rooms; of too many chains, the latest. */
   public Cut keepingAll(Collection<UserId> users, Collection<EventId> rooms) {
-    Map<EventId, Placed> tips = new HashMap<>();
-    for (EventId room : rooms) {
-      for (UserId user : users) {
-        for (Placed each : Pages.ofSender(store, room, user)) {
-          if (!counts.test(each.event())) continue;
-          if (each.previous() != null) tips.remove(each.previous());
-          tips.put(each.id(), each);
-        }
-      }
+    List<Placed> tips = new ArrayList<>();
+    for (EventId room : rooms) for (UserId user : users) tips.addAll(latestTips(room, user));
+    return atLatest(tips);
+  }
+
+  private List<Placed> latestTips(EventId room, UserId user) {
+    Set<EventId> ends = new LinkedHashSet<>();
+    for (Placed each : Pages.ofSender(store, room, user)) {
+      if (isVoid.test(each.id())) return List.of();
+      ends.remove(each.previous());
+      ends.add(each.id());
     }
-    return atLatest(tips.values());
+    return ends.stream()
+        .skip(Math.max(0, ends.size() - CHAINS_KEPT))
+        .map(id -> requireNonNull(store.placed(id)))
+        .toList();
   }
 
   /**

@@ -1,11 +1,11 @@
 package harbor.room.graph;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +21,13 @@ public interface EventStore {
     void add(UserId author, long weight);
   }
 
-  /**
-   * Holds a new event until one with any of these hints is placed. Repeating it changes nothing.
-   */
-  void putWaiting(Event event, Set<Integer> hints);
+  /** Holds an event as waiting, filed under this key and no other. */
+  void putWaiting(Event event, int key);
+
+  /** Files the events that wait under one key under another. Returns whether there were any. */
+  boolean moveWaiting(int from, int to);
+
+  void moveAllWaiting(int to);
 
   /** Holds a new event as placed, or moves a waiting one there. */
   void putPlaced(Placed placed);
@@ -51,7 +54,8 @@ public interface EventStore {
     void visit(long clock, EventId id);
   }
 
-  List<Event> waitingFor(int hint);
+  /** Some of the events that are filed under a key: all, if they are no more than the limit. */
+  List<Event> waitingUnder(int key, int limit);
 
   @Nullable Placed placed(EventId id);
 
@@ -75,8 +79,14 @@ public interface EventStore {
   /** The events, in any room, with this {@link Placed#subject}. */
   List<Placed> about(UserId subject);
 
-  /** The edits, reactions and redactions of an event, in order. Replies are not among them. */
-  List<Placed> annotationsOf(EventId target);
+  /** A user's enrolments, by id. */
+  List<Enrolment> enrolmentsOf(UserId user);
+
+  /** As {@link #pageAfter}, of the edits and redactions of an event, from any room. */
+  List<Placed> pageOfAmendments(EventId target, @Nullable OrderKey after, int limit);
+
+  /** In order. */
+  List<Placed> reactionsTo(EventId target);
 
   /** A room's messages that have a {@link Placed#threadRoot}, in order. */
   List<Placed> threadReplies(EventId room);

@@ -1,82 +1,156 @@
 package harbor.room.graph;
 
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
-import java.util.ArrayDeque;
+import harbor.room.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Places events: section 4 of the protocol. It knows nothing of permissions. */
+/**
+ * Places events: section 4 of the protocol. It knows nothing of permissions.
+ *
+ * <p>An event that cannot be placed is filed in the store under one need that it lacks. When that
+ * is placed, the event moves to a queue to be tried again. One event can release hundreds of
+ * thousands, so the queue is worked off a slice at a time, and is in the store in case of a crash.
+ */
 public final class Graph {
+  // The keys that waiting events are filed under. That of a need is odd.
+  private static final int QUEUED = 0;
+  private static final int MISFIT = 2;
+
+  private static final int PAGE_EVENTS = 64;
+
   private final EventStore store;
+  private final Predicate<EventId> isVoid;
+  private boolean hasQueue;
 
   /** Joins come in a rush for one room, and each needs its creation. */
   private @Nullable Placed lastCreation;
 
-  public Graph(EventStore store) {
+  /**
+   * @param isVoid whether an id is an overdrawn badge's; nothing waits for such an event
+   */
+  public Graph(EventStore store, Predicate<EventId> isVoid) {
     this.store = store;
+    this.isVoid = isVoid;
+    hasQueue = !store.waitingUnder(QUEUED, 1).isEmpty();
   }
 
-  /** Stores a new event, and reports each event that can now be placed before placing the next. */
+  /** Stores a new event, or tries a waiting one again. What it releases is only queued. */
   public void add(Event event, Consumer<Placed> onPlaced) {
-    Placed first = place(event);
-    if (first == null) {
-      store.putWaiting(event, hintsToWaitFor(event));
+    Placed placed = place(event);
+    if (placed == null) {
+      store.putWaiting(event, keyToWaitUnder(event));
       return;
     }
-    // A queue, since one event can release a chain that is longer than any stack is deep.
-    Queue<Integer> arrivals = new ArrayDeque<>();
-    put(first, arrivals, onPlaced);
-    while (!arrivals.isEmpty()) {
-      for (Event waiter : store.waitingFor(arrivals.remove())) {
-        Placed released = place(waiter);
-        if (released != null) put(released, arrivals, onPlaced);
-      }
-    }
-  }
-
-  private void put(Placed placed, Queue<Integer> arrivals, Consumer<Placed> onPlaced) {
     store.putPlaced(placed);
-    arrivals.add(placed.id().hint());
+    hasQueue |= store.moveWaiting(keyOf(event.id()), QUEUED);
     onPlaced.accept(placed);
   }
 
-  /** Where the event belongs, or null if something that it needs is not placed. Stores nothing. */
+  /** Tries queued events until it has looked up about this many needs. Returns how many it did. */
+  public int release(int lookupsMax, Consumer<Placed> onPlaced) {
+    int lookups = 0;
+    while (hasQueue && lookups < lookupsMax) {
+      List<Event> page = store.waitingUnder(QUEUED, PAGE_EVENTS);
+      hasQueue = page.size() == PAGE_EVENTS;
+      for (Event event : page) {
+        lookups += 1 + event.needs().size();
+        add(event, onPlaced);
+      }
+    }
+    return lookups;
+  }
+
+  public boolean hasQueue() {
+    return hasQueue;
+  }
+
+  /** After an overdraft, when any waiting event may have one need fewer. */
+  public void queueAll() {
+    store.moveAllWaiting(QUEUED);
+    hasQueue = true;
+  }
+
+  /** Where the event belongs, or null if it must wait. Stores nothing. */
   public @Nullable Placed place(Event event) {
-    long earliest = event.clock();
-    Placed predecessor = null;
+    List<Placed> needs = new ArrayList<>();
+    boolean hasVoidNeed = false;
     for (EventId id : event.needs()) {
       Placed need = placed(id);
-      if (need == null) return null;
-      earliest = Math.max(earliest, need.time() + 1);
-      if (event instanceof RoomEvent link && (id.equals(link.previous()) || id.equals(link.room())))
-        predecessor = need;
+      if (need != null) needs.add(need);
+      if (isVoid.test(id)) hasVoidNeed = true;
+      else if (need == null) return null;
     }
     if (!(event instanceof RoomEvent link) || event.kind() == Kind.CREATE) {
       EventId room = event.kind() == Kind.CREATE ? event.id() : EventId.VENUE;
-      return new Placed(event, room, earliest, null, null, room, null);
+      return new Placed(event, room, event.clock(), null, null, room, null);
     }
-    if (predecessor != null && !mayFollow(predecessor, link)) return null;
-    EventId room = predecessor == null ? EventId.VENUE : predecessor.room();
-    Placed previous = link.sequence() == 0 ? null : predecessor;
-    EventId power = link.citations().power();
-    EventId membership = link.citations().membership();
+    Placed placed = link.sequence() == 0 ? startChain(link, needs) : continueChain(link, needs);
+    return placed == null || hasVoidNeed || isWithinReach(placed, needs) ? placed : null;
+  }
+
+  private @Nullable Placed startChain(RoomEvent event, List<Placed> needs) {
+    EventId room = requireNonNull(event.room());
+    if (room.equals(EventId.VENUE) || isVoid.test(room)) return at(event, room, 0, room, null);
+    Placed creation = requireNonNull(find(room, needs));
+    return creation.kind() == Kind.CREATE ? at(event, room, creation.time() + 1, room, null) : null;
+  }
+
+  private static @Nullable Placed continueChain(RoomEvent event, List<Placed> needs) {
+    Placed previous = find(event.previous(), needs);
+    if (previous == null || !mayFollow(previous, event)) return null;
+    return at(
+        event,
+        previous.room(),
+        previous.time() + 1,
+        previous.powerHandedOn(),
+        previous.membershipHandedOn());
+  }
+
+  private static boolean mayFollow(Placed previous, RoomEvent event) {
+    return previous.room().hint() == event.roomHint()
+        && previous.event() instanceof RoomEvent before
+        && before.device().equals(event.device())
+        && before.sequence() == event.sequence() - 1;
+  }
+
+  /** No other badge's event has a say in the time, since it may turn void and not reach all. */
+  private static Placed at(
+      RoomEvent event, EventId room, long timeMin, EventId power, @Nullable EventId membership) {
+    Citations named = event.citations();
     return new Placed(
         event,
         room,
-        Math.min(earliest + link.advance(), OrderKey.reachFrom(earliest)),
-        link.previous(),
-        link.target(),
-        power != null ? power : previous != null ? previous.powerHandedOn() : room,
-        membership != null || previous == null ? membership : previous.membershipHandedOn());
+        Math.max(event.clock() + event.advance(), timeMin),
+        event.previous(),
+        event.target(),
+        named.power() != null ? named.power() : power,
+        named.membership() != null ? named.membership() : membership);
+  }
+
+  private static boolean isWithinReach(Placed placed, List<Placed> needs) {
+    long earliest = 0;
+    for (Placed need : needs) {
+      if (need.room().equals(placed.room())) earliest = Math.max(earliest, need.time() + 1);
+    }
+    return placed.time() <= OrderKey.reachFrom(earliest);
+  }
+
+  private static @Nullable Placed find(@Nullable EventId id, List<Placed> needs) {
+    for (Placed need : needs) if (need.id().equals(id)) return need;
+    return null;
   }
 
   private @Nullable Placed placed(EventId id) {
@@ -86,58 +160,44 @@ public final class Graph {
     return placed;
   }
 
-  /** A chain starts from a room's creation, and goes on in one device's sequence. */
-  private static boolean mayFollow(Placed predecessor, RoomEvent event) {
-    if (event.sequence() == 0) return predecessor.kind() == Kind.CREATE;
-    return predecessor.room().hint() == event.roomHint()
-        && predecessor.event() instanceof RoomEvent before
-        && before.device().equals(event.device())
-        && before.sequence() == event.sequence() - 1;
-  }
-
-  /** The time that a draft would have with no advance. */
-  public long earliestTime(Draft draft) {
-    long time = draft.clock();
+  /** The advance that gives a draft this time, or the nearest that it can have. */
+  public long advanceTo(long time, Draft draft) {
+    long earliest = 0;
     for (EventId id : draft.needs()) {
       Placed need = store.placed(id);
-      if (need != null) time = Math.max(time, need.time() + 1);
+      if (need == null || !need.room().equals(draft.room())) continue;
+      if (id.equals(draft.previous()) && need.time() + 1 >= time) return 0;
+      earliest = Math.max(earliest, need.time() + 1);
     }
-    return time;
+    long advance = Math.min(time, OrderKey.reachFrom(earliest)) - draft.clock();
+    return Math.max(0, Math.min(advance, WireReader.VARLONG_MAX));
   }
 
   /**
-   * The hints of the needs that are neither waiting nor placed. The room is among them if nothing
-   * has its hint, so that it need not be found by way of the whole chain.
+   * The hints of the needs that are neither waiting, placed nor void. The room is among them if
+   * nothing has its hint, so that it need not be found by way of the whole chain.
    */
   public Set<Integer> missingNeeds(Event event) {
     Set<Integer> missing = new TreeSet<>();
-    for (EventId id : event.needs()) if (!store.holds(id)) missing.add(id.hint());
+    for (EventId id : event.needs()) {
+      if (!isVoid.test(id) && !store.holds(id)) missing.add(id.hint());
+    }
     if (event instanceof RoomEvent link
+        && link.sequence() > 0
         && link.roomHint() != EventId.VENUE.hint()
         && store.heldWithHint(link.roomHint()).isEmpty()) missing.add(link.roomHint());
     return missing;
   }
 
-  /** The waiting and placed events that it needs. */
-  public List<Event> heldNeeds(Event event) {
-    List<Event> needs = new ArrayList<>();
+  private int keyToWaitUnder(Event event) {
+    EventId previous = event instanceof RoomEvent link ? link.previous() : null;
     for (EventId id : event.needs()) {
-      for (Event each : store.heldWithHint(id.hint())) if (each.id().equals(id)) needs.add(each);
+      if ((!isVoid.test(id) || id.equals(previous)) && placed(id) == null) return keyOf(id);
     }
-    return needs;
+    return MISFIT;
   }
 
-  private Set<Integer> hintsToWaitFor(Event event) {
-    Set<Integer> hints = new TreeSet<>();
-    for (EventId id : event.needs()) if (store.placed(id) == null) hints.add(id.hint());
-    // It does not fit its predecessor, and so waits for ever: for itself.
-    if (hints.isEmpty()) hints.add(event.id().hint());
-    return hints;
-  }
-
-  public static List<Integer> hintsOfNeeds(Event event) {
-    List<Integer> hints = new ArrayList<>();
-    for (EventId id : event.needs()) hints.add(id.hint());
-    return hints;
+  private static int keyOf(EventId need) {
+    return need.hint() | 1;
   }
 }

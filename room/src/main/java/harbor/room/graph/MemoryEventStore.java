@@ -1,5 +1,6 @@
 package harbor.room.graph;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -7,11 +8,11 @@ import harbor.room.graph.WaitingEvents.Waiter;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ public final class MemoryEventStore implements EventStore {
   private final WaitingEvents waiting;
   private final Map<EventId, RoomIndex> rooms = new HashMap<>();
   private final SortedEvents<UserId> bySubject;
-  private final SortedEvents<EventId> annotations;
+  private final SortedEvents<EventId> amendments;
+  private final SortedEvents<EventId> reactions;
   private final SortedEvents<Kind> landmarks;
   private long heldBytes;
   private @Nullable Map<EventId, Placed> placedByKin;
@@ -39,7 +41,8 @@ public final class MemoryEventStore implements EventStore {
     placed = new HintTable();
     waiting = new WaitingEvents();
     bySubject = new SortedEvents<>(Placed::subject);
-    annotations = new SortedEvents<>(each -> each.kind() == Kind.MESSAGE ? null : each.target());
+    amendments = new SortedEvents<>(each -> each.kind().amends() ? each.target() : null);
+    reactions = new SortedEvents<>(each -> each.kind() == Kind.REACTION ? each.target() : null);
     landmarks =
         new SortedEvents<>(
             each ->
@@ -51,7 +54,8 @@ public final class MemoryEventStore implements EventStore {
     waiting = new WaitingEvents(original.waiting);
     original.rooms.forEach((id, index) -> rooms.put(id, index.copy()));
     bySubject = new SortedEvents<>(original.bySubject);
-    annotations = new SortedEvents<>(original.annotations);
+    amendments = new SortedEvents<>(original.amendments);
+    reactions = new SortedEvents<>(original.reactions);
     landmarks = new SortedEvents<>(original.landmarks);
     heldBytes = original.heldBytes;
     placedByKin = original.placedByKin;
@@ -76,7 +80,8 @@ public final class MemoryEventStore implements EventStore {
     placed.freeze();
     rooms.values().forEach(RoomIndex::freeze);
     bySubject.freeze();
-    annotations.freeze();
+    amendments.freeze();
+    reactions.freeze();
     landmarks.freeze();
     this.placedByKin = placedByKin;
   }
@@ -101,11 +106,25 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
-  public void putWaiting(Event event, Set<Integer> hints) {
-    if (holds(event.id())) return;
-    waiting.add(new Waiter(event, Set.copyOf(hints)));
-    count(event);
+  public void putWaiting(Event event, int key) {
+    if (placed.get(event.id()) != null) return;
+    Waiter before = waiting.remove(event.id());
+    if (before == null) count(event);
+    else undoLog.add(store -> store.waiting.add(before));
+    waiting.add(new Waiter(event, key));
     undoLog.add(store -> store.waiting.remove(event.id()));
+  }
+
+  @Override
+  public boolean moveWaiting(int from, int to) {
+    List<Event> events = waiting.under(from, Integer.MAX_VALUE);
+    for (Event event : events) putWaiting(event, to);
+    return !events.isEmpty();
+  }
+
+  @Override
+  public void moveAllWaiting(int to) {
+    for (int key : waiting.keys()) if (key != to) moveWaiting(key, to);
   }
 
   @Override
@@ -128,7 +147,8 @@ public final class MemoryEventStore implements EventStore {
     placed.add(event);
     rooms.computeIfAbsent(event.room(), unused -> new RoomIndex()).add(event);
     bySubject.add(event);
-    annotations.add(event);
+    amendments.add(event);
+    reactions.add(event);
     landmarks.add(event);
     undoLog.add(store -> store.unplace(event));
   }
@@ -137,7 +157,8 @@ public final class MemoryEventStore implements EventStore {
     placed.remove(event);
     index(event.room()).remove(event);
     bySubject.remove(event);
-    annotations.remove(event);
+    amendments.remove(event);
+    reactions.remove(event);
     landmarks.remove(event);
   }
 
@@ -184,8 +205,8 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
-  public List<Event> waitingFor(int hint) {
-    return waiting.waitingFor(hint);
+  public List<Event> waitingUnder(int key, int limit) {
+    return waiting.under(key, limit);
   }
 
   @Override
@@ -236,8 +257,24 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
-  public List<Placed> annotationsOf(EventId target) {
-    return annotations.all(target);
+  public List<Enrolment> enrolmentsOf(UserId user) {
+    List<Enrolment> found = new ArrayList<>();
+    // An enrolment's time is 0.
+    for (Placed each : bySubject.before(user, new OrderKey(1, EventId.VENUE), Integer.MAX_VALUE)) {
+      if (each.event() instanceof Enrolment enrolment) found.add(enrolment);
+    }
+    found.sort(Comparator.comparing(Event::id));
+    return found;
+  }
+
+  @Override
+  public List<Placed> pageOfAmendments(EventId target, @Nullable OrderKey after, int limit) {
+    return amendments.after(target, after, limit);
+  }
+
+  @Override
+  public List<Placed> reactionsTo(EventId target) {
+    return reactions.all(target);
   }
 
   @Override

@@ -18,21 +18,20 @@ public final class Pages implements Iterator<Placed> {
   private Iterator<Placed> page = Collections.emptyIterator();
   private boolean ended;
 
-  private Pages(@Nullable OrderKey start, Function<@Nullable OrderKey, List<Placed>> pageFrom) {
-    this.last = start;
+  private Pages(Function<@Nullable OrderKey, List<Placed>> pageFrom) {
     this.pageFrom = pageFrom;
   }
 
-  public static Iterable<Placed> after(EventStore store, EventId room, OrderKey start) {
-    return () -> new Pages(start, key -> store.pageAfter(room, key, PAGE_EVENTS));
-  }
-
-  public static Iterable<Placed> latestFirst(EventStore store, EventId room) {
-    return () -> new Pages(null, key -> store.pageBefore(room, key, PAGE_EVENTS));
+  public static Iterable<Placed> ofRoom(EventStore store, EventId room) {
+    return () -> new Pages(key -> store.pageAfter(room, key, PAGE_EVENTS));
   }
 
   public static Iterable<Placed> ofSender(EventStore store, EventId room, UserId sender) {
-    return () -> new Pages(null, key -> store.pageOfSender(room, sender, key, PAGE_EVENTS));
+    return () -> new Pages(key -> store.pageOfSender(room, sender, key, PAGE_EVENTS));
+  }
+
+  public static Iterable<Placed> amendmentsOf(EventStore store, EventId target) {
+    return () -> new Pages(key -> store.pageOfAmendments(target, key, PAGE_EVENTS));
   }
 
   @Override

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The events in memory that wait for a need. They are few, so plain maps will do. */
 final class WaitingEvents {
-  record Waiter(Event event, Set<Integer> hints) {}
+  record Waiter(Event event, int key) {}
 
   private final NavigableMap<EventId, Waiter> byId = new TreeMap<>();
-  private final Map<Integer, Set<Event>> byNeed = new HashMap<>();
+  private final Map<Integer, Set<Event>> byKey = new HashMap<>();
 
   WaitingEvents() {}
 
@@ -29,19 +29,15 @@ final class WaitingEvents {
 
   void add(Waiter waiter) {
     byId.put(waiter.event().id(), waiter);
-    for (int hint : waiter.hints()) {
-      byNeed.computeIfAbsent(hint, unused -> new LinkedHashSet<>()).add(waiter.event());
-    }
+    byKey.computeIfAbsent(waiter.key(), unused -> new LinkedHashSet<>()).add(waiter.event());
   }
 
   @Nullable Waiter remove(EventId id) {
     Waiter waiter = byId.remove(id);
     if (waiter == null) return null;
-    for (int hint : waiter.hints()) {
-      Set<Event> others = Objects.requireNonNull(byNeed.get(hint));
-      others.remove(waiter.event());
-      if (others.isEmpty()) byNeed.remove(hint);
-    }
+    Set<Event> others = Objects.requireNonNull(byKey.get(waiter.key()));
+    others.remove(waiter.event());
+    if (others.isEmpty()) byKey.remove(waiter.key());
     return waiter;
   }
 
@@ -49,8 +45,13 @@ final class WaitingEvents {
     return byId.containsKey(id);
   }
 
-  List<Event> waitingFor(int hint) {
-    return new ArrayList<>(byNeed.getOrDefault(hint, Set.of()));
+  List<Event> under(int key, int limit) {
+    Set<Event> events = byKey.get(key);
+    return events == null ? List.of() : events.stream().limit(limit).toList();
+  }
+
+  List<Integer> keys() {
+    return new ArrayList<>(byKey.keySet());
   }
 
   List<Event> withHint(int hint) {

@@ -2,8 +2,8 @@ package harbor.room.limit;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.graph.EventStore;
-import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,8 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** What each badge's held events weigh. More events never make an overdrawn badge sound again. */
-final class Accounts {
+/**
+ * What each badge's held events weigh: section 3.1 of the protocol.
+ *
+ * <p>Nodes that stop storing a badge's events stop at different ones, so all of them are void.
+ * Nothing is ever removed. What was stored up to the limit is the proof, which brings any other
+ * node to the limit too, and more events never make an overdrawn badge sound again.
+ */
+public final class Accounts {
   private static final int PAGE_USERS = 256;
 
   private final Allowance allowance;
@@ -27,14 +33,14 @@ final class Accounts {
   /** Of those who have signed enough for it to matter. */
   private final Set<UserId> knownOrdinary = new HashSet<>();
 
-  Accounts(Allowance allowance, EventStore store) {
+  public Accounts(Allowance allowance, EventStore store) {
     this.allowance = allowance;
     this.store = store;
     store.weigh(this::charge);
   }
 
   /** For an event that was just stored. Returns whether it is the one that overdraws its badge. */
-  boolean charge(Event event) {
+  public boolean charge(Event event) {
     UserId user = event.author();
     return user != null && charge(user, event.weight());
   }
@@ -48,20 +54,20 @@ final class Accounts {
   }
 
   /** Whether an honest device may add this to what its badge has signed. */
-  boolean affords(Event event) {
+  public boolean affords(Event event) {
     UserId user = event.author();
     if (user == null) return true;
     long total = (long) pageOf(user)[slotOf(user)] + event.weight();
     return allows(user, total * Allowance.HONEST_DIVISOR);
   }
 
-  Set<UserId> overdrawn() {
+  public Set<UserId> overdrawn() {
     return Collections.unmodifiableSet(overdrawn);
   }
 
-  boolean isOverdrawn(Event event) {
-    UserId user = overdrawn.isEmpty() ? null : event.author();
-    return user != null && overdrawn.contains(user);
+  /** Whether the author that the id names is overdrawn. The event need not be held. */
+  public boolean isVoid(EventId id) {
+    return !overdrawn.isEmpty() && overdrawn.contains(id.author()) && !id.equals(EventId.VENUE);
   }
 
   private boolean allows(UserId user, long weight) {
@@ -71,9 +77,8 @@ final class Accounts {
 
   private boolean isOrdinary(UserId user) {
     if (knownOrdinary.contains(user)) return true;
-    for (Placed each : store.about(user)) {
-      if (each.event() instanceof Enrolment enrolment
-          && !Allowance.isStaff(enrolment.badge().role())) {
+    for (Enrolment enrolment : store.enrolmentsOf(user)) {
+      if (!Allowance.isStaff(enrolment.badge().role())) {
         knownOrdinary.add(user);
         return true;
       }

@@ -8,11 +8,21 @@ import harbor.room.event.Kind;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
 final class Authorization {
+  /**
+   * How many of its sender's removals, or demotions, can keep one event. A later one takes it
+   * whatever its cut says, as its author could have chosen to. So no verdict reads more cuts.
+   */
+  private static final int CUTS_READ_MAX = 32;
+
+  /** Each join is held against every later closing, so after this many the room stays closed. */
+  private static final int CLOSINGS_MAX = 32;
+
   private final StateGraph graph;
   private final Walk walk;
   private final Cuts cuts;
@@ -36,8 +46,13 @@ final class Authorization {
   /** Judges a contender against the walk so far. */
   Verdict ofContender(Placed placed) {
     Verdict objection = byCuts(placed, anyCut -> true);
-    if (objection == null) objection = membershipCheck(placed);
+    if (objection == null) objection = membershipCheck(placed, anyCut -> true);
     if (objection != null) return objection;
+    if (placed.kind() == Kind.SET_JOIN_RULE
+        && StateGraph.ruleSetBy(placed) == JoinRule.PUBLIC
+        && walk.closings().size() >= CLOSINGS_MAX) {
+      return Verdict.OVERRULED;
+    }
     return walk.levels().allow(placed.roomEvent()) ? Verdict.ACCEPTED : Verdict.OVERRULED;
   }
 
@@ -49,14 +64,26 @@ final class Authorization {
     return isDemoted(placed, required, counts) ? Verdict.DEMOTED : null;
   }
 
-  /** Judges any but a power event against the finished walk. */
+  /** Judges any but a power event against the finished walk. A void target is null. */
   Verdict ofOther(Placed placed, @Nullable Placed target) {
+    return ofOther(placed, target, anyCut -> true);
+  }
+
+  /** Whether a join or an invitation that was accepted before the latest step still is. */
+  boolean survives(Placed placed, Step latest) {
+    return ofOther(placed, null, step -> step.position() == latest.position()).isAccepted();
+  }
+
+  private Verdict ofOther(Placed placed, @Nullable Placed target, Predicate<Step> counts) {
     if (revocations.revokes(placed)) return Verdict.REVOKED;
     if (placed.kind() == Kind.OPAQUE) return Verdict.UNKNOWN_KIND;
     if (isInWrongRoom(placed, target)) return Verdict.WRONG_ROOM;
-    Verdict objection = removalCheck(placed, anyCut -> true);
-    if (objection == null) objection = membershipCheck(placed);
-    if (objection == null) objection = levelCheck(placed, target);
+    if (target == null && placed.target() != null && placed.kind() != Kind.MESSAGE) {
+      return Verdict.BAD_TARGET;
+    }
+    Verdict objection = removalCheck(placed, counts);
+    if (objection == null) objection = membershipCheck(placed, counts);
+    if (objection == null) objection = levelCheck(placed, target, counts);
     if (objection != null) return objection;
     if (placed.kind() == Kind.INVITE && walk.footing(graph.replacedBy(placed)).banned()) {
       return Verdict.SUBJECT_BANNED;
@@ -77,34 +104,34 @@ final class Authorization {
   private @Nullable Verdict removalCheck(Placed placed, Predicate<Step> counts) {
     Step anchor = walk.footing(graph.membershipOf(placed));
     if (anchor.banned()) return Verdict.BANNED;
-    for (Step step : walk.sanctionsOf(senderOf(placed))) {
-      if (step.removes()
-          && step.isAfter(anchor)
-          && !cuts.keeps(step.cut(), placed)
-          && counts.test(step)) {
+    List<Step> removals = anchor.laterOf(walk.removalsOf(senderOf(placed)));
+    for (int i = 0; i < removals.size(); i++) {
+      Step step = removals.get(i);
+      if (counts.test(step) && (i >= CUTS_READ_MAX || !step.keeps(placed, cuts))) {
         return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
       }
     }
     return null;
   }
 
-  private @Nullable Verdict membershipCheck(Placed placed) {
+  private @Nullable Verdict membershipCheck(Placed placed, Predicate<Step> counts) {
     Placed membership = graph.membershipOf(placed);
     Kind held = membership != null && isAccepted.test(membership) ? membership.kind() : null;
     boolean joined = held == Kind.CREATE || held == Kind.JOIN;
     boolean welcome = joined || held == Kind.INVITE;
     return switch (placed.kind()) {
-      case JOIN -> welcome || cameThroughOpenDoor(placed) ? null : Verdict.NOT_INVITED;
+      case JOIN -> welcome || cameThroughOpenDoor(placed, counts) ? null : Verdict.NOT_INVITED;
       case LEAVE -> welcome ? null : Verdict.NOT_JOINED;
       default -> joined ? null : Verdict.NOT_JOINED;
     };
   }
 
-  private boolean cameThroughOpenDoor(Placed join) {
+  private boolean cameThroughOpenDoor(Placed join, Predicate<Step> counts) {
     Step rule = walk.footing(graph.ruleOf((Body.Join) join.roomEvent().body()));
     if (StateGraph.ruleSetBy(rule.event()) != JoinRule.PUBLIC) return false;
     for (Closing closing : walk.closings()) {
-      if (closing.step().isAfter(rule) && !keeps(closing, join)) return false;
+      Step step = closing.step();
+      if (step.isAfter(rule) && counts.test(step) && !keeps(closing, join)) return false;
     }
     return true;
   }
@@ -130,12 +157,13 @@ final class Authorization {
         : closing.keepsFirstJoin(join, membership == null);
   }
 
-  private @Nullable Verdict levelCheck(Placed placed, @Nullable Placed target) {
+  private @Nullable Verdict levelCheck(
+      Placed placed, @Nullable Placed target, Predicate<Step> counts) {
     if (placed.kind() == Kind.REDACTION && shareSender(placed, requireNonNull(target))) return null;
     Levels levels = graph.levelsSetBy(walk.standingPower(placed).event());
     long required = levels.requiredFor(placed.roomEvent());
     if (levels.of(senderOf(placed)) < required && !isLicensed(placed)) return Verdict.LEVEL_TOO_LOW;
-    return isDemoted(placed, required, anyCut -> true) ? Verdict.DEMOTED : null;
+    return isDemoted(placed, required, counts) ? Verdict.DEMOTED : null;
   }
 
   private boolean isLicensed(Placed placed) {
@@ -153,10 +181,14 @@ final class Authorization {
   }
 
   private boolean isDemoted(Placed placed, long required, Predicate<Step> counts) {
-    for (Step demotion : walk.demotionsOf(senderOf(placed))) {
+    if (required == Levels.NOTHING_REQUIRED) return false;
+    List<Step> demotions = demotionsAfter(placed);
+    for (int i = 0; i < demotions.size(); i++) {
+      Step demotion = demotions.get(i);
+      if (!counts.test(demotion)) continue;
+      if (i >= CUTS_READ_MAX) return true;
       if (leaveTooLow(graph.levelsSetBy(demotion.event()), placed, required)
-          && reaches(demotion, placed)
-          && counts.test(demotion)) {
+          && !demotion.keeps(placed, cuts)) {
         return true;
       }
     }
@@ -166,16 +198,20 @@ final class Authorization {
   /** The lowest that a demotion which counts, and does not keep this event, leaves its sender. */
   long levelLeft(Placed placed, Predicate<Step> counts) {
     long level = graph.citedLevel(placed);
-    for (Step demotion : walk.demotionsOf(senderOf(placed))) {
-      if (reaches(demotion, placed) && counts.test(demotion)) {
+    List<Step> demotions = demotionsAfter(placed);
+    for (int i = 0; i < demotions.size(); i++) {
+      Step demotion = demotions.get(i);
+      if (!counts.test(demotion)) continue;
+      if (i >= CUTS_READ_MAX) return ResolvedOrder.BELOW_EVERY_LEVEL;
+      if (!demotion.keeps(placed, cuts)) {
         level = Math.min(level, graph.levelsSetBy(demotion.event()).of(senderOf(placed)));
       }
     }
     return level;
   }
 
-  private boolean reaches(Step demotion, Placed placed) {
-    return demotion.isAfter(walk.standingPower(placed)) && !cuts.keeps(demotion.cut(), placed);
+  private List<Step> demotionsAfter(Placed placed) {
+    return walk.standingPower(placed).laterOf(walk.demotionsOf(senderOf(placed)));
   }
 
   /** A power event's author may have made up the levels that it cites, to require nothing. */

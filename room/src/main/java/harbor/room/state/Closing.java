@@ -24,7 +24,7 @@ record Closing(Step step, Levels levels) {
 
   /** Whoever was thrown out is listed too, and could backdate a join. So these are named. */
   boolean keepsRejoin(Placed join, Cuts cuts) {
-    return cuts.keeps(body().rejoins(), join);
+    return cuts.keeps(step.event().event(), body().rejoins(), join);
   }
 
   boolean outranks(UserId user) {

@@ -21,49 +21,67 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>State events are in memory, and are all compared. The verdict on any other event depends on
  * its sender's revocations, sanctions, demotions and membership, and on its standing power. So only
- * the users for whom one of those differs are read. The exception is levels that start or stop
- * standing, or being a licence: anyone may have cited them, so all that came after them is read.
+ * the users for whom one of those differs are read. The exceptions are levels that start or stop
+ * standing, or being a licence, and events that turn void. Anyone may have cited those, so the
+ * whole room is read.
  */
 public final class Flips {
+  /** How many more events may be read from the store. Several rooms can share one. */
+  public static final class Budget {
+    private int reads;
+
+    public Budget(int reads) {
+      this.reads = reads;
+    }
+  }
+
+  private static final int BYTES_PER_READ = 512;
+
   private final RoomState before;
   private final RoomState now;
   private final Set<UserId> suspects;
+  private final Budget budget;
   private final SortedMap<OrderKey, Placed> flipped = new TreeMap<>();
 
-  private Flips(RoomState before, RoomState now, Set<UserId> newlyRevoked) {
+  private Flips(RoomState before, RoomState now, Set<UserId> newlyRevoked, Budget budget) {
     this.before = before;
     this.now = now;
     this.suspects = new TreeSet<>(newlyRevoked);
+    this.budget = budget;
   }
 
-  /** The events that both know and judge differently, in order. */
-  public static Collection<Placed> between(
-      RoomState before, RoomState now, Set<UserId> newlyRevoked, EventStore store) {
-    return new Flips(before, now, newlyRevoked).find(store);
+  /** The events that the two judge differently, in order; null if the budget ran out. */
+  public static @Nullable Collection<Placed> between(
+      RoomState before, RoomState now, Set<UserId> newlyRevoked, EventStore store, Budget budget) {
+    return new Flips(before, now, newlyRevoked, budget).find(store);
   }
 
-  private Collection<Placed> find(EventStore store) {
-    OrderKey unsettledSince = compareStateEvents();
+  private @Nullable Collection<Placed> find(EventStore store) {
+    boolean levelsDiffer = compareStateEvents();
+    EventId room = now.creation().id();
+    if (levelsDiffer || now.revocations().voidMoreThan(before.revocations())) {
+      return compareMessages(Pages.ofRoom(store, room)) ? flipped.values() : null;
+    }
     suspectSanctioned(before.walk(), now.walk());
     suspectSanctioned(now.walk(), before.walk());
     suspectDemoted(before.walk(), now.walk());
     suspectDemoted(now.walk(), before.walk());
-    EventId room = now.creation().id();
-    for (UserId user : suspects) compareMessages(Pages.ofSender(store, room, user));
-    if (unsettledSince != null) compareMessages(Pages.after(store, room, unsettledSince));
+    for (UserId user : suspects) {
+      if (!compareMessages(Pages.ofSender(store, room, user))) return null;
+    }
     return flipped.values();
   }
 
-  /** Returns the key of the first levels that count in only one of the two, if there are any. */
-  private @Nullable OrderKey compareStateEvents() {
-    TreeSet<OrderKey> unsettled = new TreeSet<>();
+  /** Returns whether some levels count in only one of the two. */
+  private boolean compareStateEvents() {
+    boolean levelsDiffer = false;
     for (Placed event : before.stateEvents()) {
-      if (event.kind() == Kind.SET_POWER && countsDifferently(event)) unsettled.add(event.key());
+      levelsDiffer |= event.kind() == Kind.SET_POWER && countsDifferently(event);
       if (before.verdict(event) == now.verdict(event)) continue;
       flipped.put(event.key(), event);
       if (event.subject() != null) suspects.add(event.subject());
     }
-    return unsettled.pollFirst();
+    return levelsDiffer;
   }
 
   private boolean countsDifferently(Placed levels) {
@@ -90,12 +108,16 @@ public final class Flips {
     suspects.addAll(one.demotedAfter(powers.get(shared - 1)));
   }
 
-  private void compareMessages(Iterable<Placed> events) {
+  private boolean compareMessages(Iterable<Placed> events) {
     for (Placed event : events) {
+      // A long event counts for several, since those that flip are all in memory at once.
+      budget.reads -= 1 + event.event().bytes().length / BYTES_PER_READ;
+      if (budget.reads < 0) return false;
       if (!event.kind().isState() && before.verdict(event) != now.verdict(event)) {
         flipped.put(event.key(), event);
       }
     }
+    return true;
   }
 
   private static List<EventId> ids(List<Step> steps) {

@@ -5,7 +5,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.UserId;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -60,12 +60,13 @@ record Levels(PowerLevels table, UserId creator) {
       if (!mayChange(level, table.neededFor(right), next.neededFor(right))) return false;
     }
     if (!mayChange(level, table.usersDefault(), next.usersDefault())) return false;
-    for (UserId user : listedHereOrIn(next)) {
-      Integer was = table.users().get(user);
-      Integer becomes = next.users().get(user);
-      if (Objects.equals(was, becomes)) continue;
-      if (was != null && !user.equals(sender) && was >= level) return false;
-      if (becomes != null && becomes > level) return false;
+    for (Map.Entry<UserId, Integer> was : table.users().entrySet()) {
+      if (was.getValue() >= level && !was.getKey().equals(sender) && differs(was, next)) {
+        return false;
+      }
+    }
+    for (Map.Entry<UserId, Integer> becomes : next.users().entrySet()) {
+      if (becomes.getValue() > level && differs(becomes, table)) return false;
     }
     return !next.users().containsKey(creator);
   }
@@ -74,17 +75,33 @@ record Levels(PowerLevels table, UserId creator) {
     return was == becomes || level >= Math.max(was, becomes);
   }
 
+  private static boolean differs(Map.Entry<UserId, Integer> entry, PowerLevels other) {
+    return !entry.getValue().equals(other.users().get(entry.getKey()));
+  }
+
   /** The listed users whose level falls. */
   Set<UserId> demotedBy(PowerLevels next) {
-    Set<UserId> users = listedHereOrIn(next);
-    users.removeIf(user -> user.equals(creator) || next.of(user) >= table.of(user));
+    Set<UserId> users = new TreeSet<>();
+    table
+        .users()
+        .forEach(
+            (user, was) -> {
+              if (next.of(user) < was) users.add(user);
+            });
+    next.users()
+        .forEach(
+            (user, becomes) -> {
+              if (becomes < table.of(user)) users.add(user);
+            });
+    users.remove(creator);
     return users;
   }
 
-  private Set<UserId> listedHereOrIn(PowerLevels next) {
-    Set<UserId> users = new TreeSet<>(table.users().keySet());
-    users.addAll(next.users().keySet());
-    return users;
+  /** Whether this user is among {@link #demotedBy}. */
+  boolean isLoweredBy(PowerLevels next, UserId user) {
+    return !user.equals(creator)
+        && (table.users().containsKey(user) || next.users().containsKey(user))
+        && next.of(user) < table.of(user);
   }
 
   private long needed(Right right) {

@@ -3,17 +3,13 @@ package harbor.room.state;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.EventId;
-import harbor.room.event.Kind;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -21,8 +17,7 @@ import java.util.function.Predicate;
  *
  * <p>An author picks the levels that rank its event, so a banned moderator who once ranked high can
  * always get in ahead of the ban. A cut therefore also strikes what stood before it, and then the
- * walk starts again without that. What is struck stays struck, so this ends: usually after one
- * walk.
+ * walk starts again without that. One walk is usual, and there are never more than four.
  *
  * <p>An old rank could also get an event, or a friend's that it follows, in ahead of whatever would
  * have stopped it. So once the cuts are known, what they did not keep is ranked as they left its
@@ -32,54 +27,64 @@ final class Resolution {
   /** The third gives back what a cut took that stood only by an old rank. More need not settle. */
   private static final int ROUNDS_MAX = 3;
 
-  private final StateGraph graph;
+  /** After this many walks the losers are struck too, or each walk could let in one more. */
+  private static final int WALKS_STRIKING_WINNERS = 1;
+
+  private static final int WALKS_MAX = 4;
+
+  /** What all the walks of one room have in common. */
+  private record Input(
+      StateGraph graph,
+      Contenders contenders,
+      Precedence precedence,
+      Cuts cuts,
+      Revocations revocations) {}
+
+  private final Input input;
   private final List<Placed> order;
+  private final List<Placed> contenders = new ArrayList<>();
   private final Walk walk;
+  private final Admissions admissions;
   private final Authorization authorization;
   private final Map<EventId, Verdict> rejections;
-  private final Set<EventId> refusedSoFar = new HashSet<>();
-  private final Map<EventId, Set<EventId>> followedByCut = new HashMap<>();
 
-  private Resolution(
-      StateGraph graph,
-      List<Placed> order,
-      Cuts cuts,
-      Revocations revocations,
-      Map<EventId, Verdict> struck) {
-    this.graph = graph;
+  /** One walk, which passes over what is struck. */
+  private Resolution(Input input, List<Placed> order, Map<EventId, Verdict> struck) {
+    this.input = input;
     this.order = order;
-    walk = new Walk(graph);
+    walk = new Walk(input.graph());
     rejections = new HashMap<>(struck);
-    authorization =
-        new Authorization(
-            graph, walk, cuts, revocations, event -> !refusedSoFar.contains(event.id()));
+    admissions = new Admissions(input.graph(), walk, input.cuts(), input.revocations());
+    authorization = admissions.authorization();
+    for (Placed event : order) giveTurn(event);
   }
 
   static Resolution of(
       StateGraph graph, Contenders contenders, Cuts cuts, Revocations revocations) {
+    Input input =
+        new Input(graph, contenders, new Precedence(graph, contenders), cuts, revocations);
     Map<EventId, Long> lowered = Map.of();
     for (int round = 1; ; round++) {
       Map<EventId, Long> ranks = lowered;
       List<Placed> order =
           ResolvedOrder.of(
               graph, contenders, event -> ranks.getOrDefault(event.id(), graph.citedLevel(event)));
-      Resolution result = along(order, graph, contenders, cuts, revocations);
+      Resolution result = along(order, input);
       if (round == ROUNDS_MAX) return result;
-      lowered = result.loweredRanks(contenders);
+      lowered = result.loweredRanks();
       if (lowered.equals(ranks)) return result;
     }
   }
 
   /** The contenders that, by this result, claim more than their senders had left. */
-  private Map<EventId, Long> loweredRanks(Contenders contenders) {
+  private Map<EventId, Long> loweredRanks() {
     Map<EventId, Long> lowered = new HashMap<>();
-    for (Placed event : order) {
-      if (!contenders.contains(event)) continue;
+    for (Placed event : contenders) {
       long left =
           isOutsiders(event)
               ? ResolvedOrder.BELOW_EVERY_LEVEL
-              : authorization.levelLeft(event, cut -> reachesBack(cut, event));
-      if (left < graph.citedLevel(event)) lowered.put(event.id(), left);
+              : authorization.levelLeft(event, reachingBack(event));
+      if (left < input.graph().citedLevel(event)) lowered.put(event.id(), left);
     }
     return lowered;
   }
@@ -88,17 +93,12 @@ final class Resolution {
     return !walk.stands(contender) && (authorization.isRemoved(contender) || !hasWayIn(contender));
   }
 
-  private static Resolution along(
-      List<Placed> order,
-      StateGraph graph,
-      Contenders contenders,
-      Cuts cuts,
-      Revocations revocations) {
+  private static Resolution along(List<Placed> order, Input input) {
     Map<EventId, Verdict> struck = new HashMap<>();
-    while (true) {
-      Resolution attempt = new Resolution(graph, order, cuts, revocations, struck);
-      for (Placed event : order) attempt.giveTurn(event, contenders.contains(event));
-      if (!attempt.strike(struck)) return attempt;
+    for (int walks = 1; ; walks++) {
+      Resolution attempt = new Resolution(input, order, struck);
+      if (walks == WALKS_MAX || !attempt.strikeWinners(struck)) return attempt;
+      if (walks > WALKS_STRIKING_WINNERS) attempt.strikeLosers(struck);
     }
   }
 
@@ -116,12 +116,13 @@ final class Resolution {
     return rejections;
   }
 
-  private void giveTurn(Placed event, boolean contends) {
+  private void giveTurn(Placed event) {
+    boolean contends = input.contenders().contains(event);
+    if (contends) contenders.add(event);
     if (contends && !rejections.containsKey(event.id())) {
-      judgeWayIn(event);
       Verdict verdict = authorization.ofContender(event);
       if (verdict.isAccepted()) {
-        walk.stand(event);
+        admissions.stand(event);
         return;
       }
       if (verdict == Verdict.OVERRULED) walk.overrule(event);
@@ -130,37 +131,19 @@ final class Resolution {
     walk.pass(event);
   }
 
-  /**
-   * Judges a contender's join by the walk so far, and first the invitations and joins behind it.
-   */
-  private void judgeWayIn(Placed contender) {
-    Deque<Placed> wayIn = new ArrayDeque<>();
-    Placed link = graph.membershipOf(contender);
-    while (link != null && (link.kind() == Kind.JOIN || link.kind() == Kind.INVITE)) {
-      wayIn.push(link);
-      link = graph.membershipOf(link);
-    }
-    refusedSoFar.clear();
-    for (Placed each : wayIn) {
-      if (!authorization.ofOther(each, null).isAccepted()) refusedSoFar.add(each.id());
-    }
-  }
-
   private boolean hasWayIn(Placed contender) {
-    judgeWayIn(contender);
-    return !refusedSoFar.contains(requireNonNull(graph.membershipOf(contender)).id());
+    return admissions.isAccepted(requireNonNull(input.graph().membershipOf(contender)));
   }
 
   /** From the end, so that a cut which is struck itself strikes nothing. */
-  private boolean strike(Map<EventId, Verdict> struck) {
+  private boolean strikeWinners(Map<EventId, Verdict> struck) {
     int struckBefore = struck.size();
-    for (int i = order.size() - 1; i > 0; i--) {
-      Placed event = order.get(i);
+    for (int i = contenders.size() - 1; i >= 0; i--) {
+      Placed event = contenders.get(i);
       if (!walk.stands(event)) continue;
-      Predicate<Step> counts =
-          cut -> !struck.containsKey(cut.event().id()) && reachesBack(cut, event);
+      Predicate<Step> counts = striking(event, struck);
       Verdict verdict = authorization.byCuts(event, counts);
-      if (verdict == null && authorization.isLeftOut(event, counts) && !hasWayIn(event)) {
+      if (verdict == null && !hasWayIn(event) && authorization.isLeftOut(event, counts)) {
         verdict = Verdict.NOT_JOINED;
       }
       if (verdict != null) struck.put(event.id(), verdict);
@@ -168,21 +151,23 @@ final class Resolution {
     return struck.size() > struckBefore;
   }
 
-  /** Else a cut could undo the acts that its author's own level rests on, or its author's past. */
-  private boolean reachesBack(Step cut, Placed event) {
-    Placed act = cut.event();
-    return !act.roomEvent().sender().equals(event.roomEvent().sender())
-        && !followedByCut.computeIfAbsent(act.id(), unused -> followedBy(act)).contains(event.id());
+  private void strikeLosers(Map<EventId, Verdict> struck) {
+    for (Placed event : contenders) {
+      if (walk.stands(event) || struck.containsKey(event.id())) continue;
+      Verdict verdict = authorization.byCuts(event, striking(event, struck));
+      if (verdict != null) struck.put(event.id(), verdict);
+    }
   }
 
-  private Set<EventId> followedBy(Placed event) {
-    Set<EventId> followed = new HashSet<>();
-    Queue<Placed> unread = new ArrayDeque<>(List.of(event));
-    while (!unread.isEmpty()) {
-      for (Placed cited : graph.citedBy(unread.remove())) {
-        if (followed.add(cited.id())) unread.add(cited);
-      }
-    }
-    return followed;
+  private Predicate<Step> striking(Placed event, Map<EventId, Verdict> struck) {
+    return reachingBack(event).and(cut -> !struck.containsKey(cut.event().id()));
+  }
+
+  /** Else a cut could undo the acts that its author's own level rests on, or its author's past. */
+  private Predicate<Step> reachingBack(Placed event) {
+    UserId sender = event.roomEvent().sender();
+    return cut ->
+        !cut.event().roomEvent().sender().equals(sender)
+            && !input.precedence().follows(cut.event(), event);
   }
 }

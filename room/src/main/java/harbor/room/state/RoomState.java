@@ -43,12 +43,19 @@ public final class RoomState {
   private final Map<EventId, Verdict> rejections;
   private final SortedMap<String, Placed> settings = new TreeMap<>();
 
-  /** {@code stateEvents} starts with the creation, and has each event after its needs. */
-  public RoomState(List<Placed> stateEvents, EventStore store, Cuts cuts, Revocations revocations) {
+  /** {@code stateEvents} are in any order. */
+  public RoomState(
+      Placed creation,
+      List<Placed> stateEvents,
+      EventStore store,
+      Cuts cuts,
+      Revocations revocations) {
     this.store = store;
     this.cuts = cuts;
     this.revocations = revocations;
-    graph = new StateGraph(stateEvents);
+    graph =
+        new StateGraph(
+            creation, stateEvents.stream().filter(each -> !revocations.voids(each)).toList());
     contenders = new Contenders(graph, revocations);
     Resolution resolution = Resolution.of(graph, contenders, cuts, revocations);
     order = resolution.order();
@@ -57,45 +64,46 @@ public final class RoomState {
     roster = new Roster(walk, revocations);
     authorization =
         new Authorization(graph, walk, cuts, revocations, event -> verdict(event).isAccepted());
-    for (Placed event : stateEvents) if (!contenders.contains(event)) settle(event);
+    for (Placed event : graph.all()) if (!contenders.contains(event)) settle(event);
   }
 
-  /** The state with one more placed event: this object, unless the event is a contender. */
-  public RoomState plus(Placed event) {
-    if (!event.kind().isState()) return this;
-    if (wouldContend(event)) return resolvedWith(event);
+  /** Takes in a placed event, unless it is a contender: that needs {@link #resolvedWith}. */
+  public boolean tryAdd(Placed event) {
+    if (!event.kind().isState() || revocations.voids(event)) return true;
+    if (wouldContend(event)) return false;
     graph.add(event);
     contenders.add(event);
     walk.pass(event);
     settle(event);
-    return this;
+    return true;
   }
 
-  public RoomState under(Revocations newer) {
-    return new RoomState(new ArrayList<>(graph.all()), store, cuts, newer);
+  /** A new resolution, with more placed events of any kind. */
+  public RoomState resolvedWith(List<Placed> more, Revocations newer) {
+    List<Placed> events = new ArrayList<>(graph.all());
+    for (Placed event : more) if (event.kind().isState()) events.add(event);
+    return new RoomState(creation(), events, store, cuts, newer);
   }
 
   /** The verdict that an event of this room has, or would have if it were added. */
   public Verdict verdict(Placed event) {
     if (graph.contains(event)) return rejections.getOrDefault(event.id(), Verdict.ACCEPTED);
-    return wouldContend(event) ? resolvedWith(event).verdict(event) : judgeUncontested(event);
+    return wouldContend(event)
+        ? resolvedWith(List.of(event), revocations).verdict(event)
+        : judgeUncontested(event);
   }
 
   private boolean wouldContend(Placed event) {
     return Contenders.mayContend(event) && contenders.admission(event).isAccepted();
   }
 
-  private RoomState resolvedWith(Placed contender) {
-    List<Placed> events = new ArrayList<>(graph.all());
-    events.add(contender);
-    return new RoomState(events, store, cuts, revocations);
-  }
-
   private Verdict judgeUncontested(Placed event) {
+    if (revocations.voids(event)) return Verdict.REVOKED;
     if (event.kind() == Kind.CREATE) return Verdict.ACCEPTED;
     if (event.kind().governs()) return contenders.admission(event);
     EventId target = event.target();
-    return authorization.ofOther(event, target == null ? null : store.placed(target));
+    return authorization.ofOther(
+        event, target == null || revocations.isVoid(target) ? null : store.placed(target));
   }
 
   /** Judges a state event that is no contender, and gives it its effect. */
@@ -181,6 +189,10 @@ public final class RoomState {
 
   boolean isLicence(Placed levels) {
     return authorization.isLicence(levels);
+  }
+
+  Revocations revocations() {
+    return revocations;
   }
 
   Walk walk() {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Each user's membership, given a finished walk. One user's events never touch another's. */
@@ -31,7 +30,7 @@ public final class Roster {
   /** For an accepted creation, join, leave or invitation, in any order. */
   void add(Placed event) {
     UserId user = requireNonNull(event.subject());
-    Step removal = lastSanction(user, Step::removes);
+    Step removal = last(walk.removalsOf(user));
     if (removal != null && removal.isAfter(walk.footing(event))) return;
     if (membership(user) == Membership.JOINED) joinedCount--;
     (event.kind() == Kind.INVITE ? lastInvitation : lastOwnAct).merge(user, event, Roster::later);
@@ -39,10 +38,7 @@ public final class Roster {
   }
 
   public @Nullable Member member(UserId user) {
-    if (walk.isBanned(user)) {
-      Step ban = lastSanction(user, step -> step.event().kind() == Kind.BAN);
-      return new Member(user, Membership.BANNED, requireNonNull(ban).event());
-    }
+    if (walk.isBanned(user)) return new Member(user, Membership.BANNED, walk.banOf(user));
     Placed since = decidingEvent(user);
     if (since == null) return null;
     Membership membership =
@@ -61,9 +57,9 @@ public final class Roster {
     if (own != null) {
       return own.kind() == Kind.LEAVE && invitation != null ? later(own, invitation) : own;
     }
-    if (invitation != null || lastSanction(user, Step::removes) == null) return invitation;
+    if (invitation != null || walk.removalsOf(user).isEmpty()) return invitation;
     // The user is not banned, so the last sanction is a kick or an unban.
-    return requireNonNull(lastSanction(user, step -> true)).event();
+    return requireNonNull(last(walk.sanctionsOf(user))).event();
   }
 
   public Membership membership(UserId user) {
@@ -88,10 +84,8 @@ public final class Roster {
     return joinedCount;
   }
 
-  private @Nullable Step lastSanction(UserId user, Predicate<Step> wanted) {
-    List<Step> steps = walk.sanctionsOf(user);
-    for (int i = steps.size() - 1; i >= 0; i--) if (wanted.test(steps.get(i))) return steps.get(i);
-    return null;
+  private static @Nullable Step last(List<Step> steps) {
+    return steps.isEmpty() ? null : steps.get(steps.size() - 1);
   }
 
   private static Placed later(Placed one, Placed other) {

@@ -7,8 +7,11 @@ import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +22,26 @@ final class StateGraph {
   private final Placed creation;
   private final Map<EventId, Placed> events = new LinkedHashMap<>();
 
-  /** The creation comes first, and each event after its needs. */
-  StateGraph(List<Placed> events) {
-    creation = events.get(0);
-    events.forEach(this::add);
+  StateGraph(Placed creation, List<Placed> unordered) {
+    this.creation = creation;
+    add(creation);
+    Map<EventId, Placed> unadded = new HashMap<>();
+    for (Placed event : unordered) if (!contains(event)) unadded.put(event.id(), event);
+    // A depth-first topological sort, with its own stack since chains are long.
+    Deque<Placed> path = new ArrayDeque<>();
+    for (Placed start : unordered) {
+      if (unadded.remove(start.id()) != null) path.push(start);
+      while (!path.isEmpty()) {
+        Placed cited = null;
+        for (EventId id : citationsOf(path.element()))
+          if (cited == null) cited = unadded.remove(id);
+        if (cited != null) path.push(cited);
+        else add(path.pop());
+      }
+    }
   }
 
+  /** After all that it cites. */
   void add(Placed event) {
     events.put(event.id(), event);
   }
@@ -33,7 +50,7 @@ final class StateGraph {
     return events.containsKey(event.id());
   }
 
-  /** Each after its needs. */
+  /** Each after what it cites. */
   Collection<Placed> all() {
     return events.values();
   }
@@ -73,6 +90,16 @@ final class StateGraph {
 
   /** The state events that one cites, of whatever sort. A cut's tips are not among them. */
   List<Placed> citedBy(Placed event) {
+    List<@Nullable EventId> ids = citationsOf(event);
+    List<Placed> cited = new ArrayList<>(ids.size());
+    for (EventId id : ids) {
+      Placed other = events.get(id);
+      if (other != null && !other.id().equals(event.id())) cited.add(other);
+    }
+    return cited;
+  }
+
+  private static List<@Nullable EventId> citationsOf(Placed event) {
     List<@Nullable EventId> ids = new ArrayList<>(event.roomEvent().citations().after());
     ids.add(event.power());
     ids.add(event.membership());
@@ -80,12 +107,7 @@ final class StateGraph {
     if (body instanceof Body.SetMembership change) ids.add(change.prior());
     if (body instanceof Body.SetJoinRule rule) ids.add(rule.prior());
     if (body instanceof Body.Join join) ids.add(join.rule());
-    List<Placed> cited = new ArrayList<>(ids.size());
-    for (EventId id : ids) {
-      Placed other = events.get(id);
-      if (other != null && !other.id().equals(event.id())) cited.add(other);
-    }
-    return cited;
+    return ids;
   }
 
   /** Of a {@code CREATE} or {@code SET_POWER}. */

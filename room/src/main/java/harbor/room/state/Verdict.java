@@ -3,7 +3,9 @@ package harbor.room.state;
 /** Whether a placed event counts, and if not, why. It can change as other events arrive. */
 public enum Verdict {
   ACCEPTED,
-  /** Beyond the cut of a revoked badge or device, or signed by an overdrawn badge. */
+  /**
+   * Beyond the cut of a revoked badge or device, or signed by an overdrawn badge or in its room.
+   */
   REVOKED,
   /** Its kind does not belong in this room, or its target is in another. */
   WRONG_ROOM,
@@ -18,7 +20,9 @@ public enum Verdict {
   OVERRULED,
   /** An invitation of someone who is banned. */
   SUBJECT_BANNED,
-  /** An edit of someone else's message, or an edit or redaction of what cannot have one. */
+  /**
+   * An edit of someone else's message, or an edit or redaction of what is void or cannot have one.
+   */
   BAD_TARGET,
   /** This version cannot read it. */
   UNKNOWN_KIND;

@@ -1,5 +1,7 @@
 package harbor.room.state;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -24,6 +26,8 @@ final class Walk {
   private final List<Step> powers = new ArrayList<>();
   private final List<Closing> closings = new ArrayList<>();
   private final Map<UserId, List<Step>> sanctions = new HashMap<>();
+  private final Map<UserId, List<Step>> removals = new HashMap<>();
+  private final Map<UserId, Placed> lastBans = new HashMap<>();
   private final Map<UserId, List<Step>> demotions = new HashMap<>();
   private final Set<EventId> nearMisses = new HashSet<>();
   private Placed ruleEvent;
@@ -36,22 +40,32 @@ final class Walk {
     ruleEvent = graph.creation();
   }
 
-  /** Gives a power event the next position, and its effect. */
-  void stand(Placed event) {
+  /**
+   * Gives a power event the next position, and its effect. Returns the users whom it removes or
+   * demotes.
+   */
+  Set<UserId> stand(Placed event) {
     Step step = new Step(event, ++position, leavesSubjectBanned(event));
     footings.put(event.id(), step);
     Body body = event.roomEvent().body();
     if (body instanceof Body.SetMembership change) {
       append(sanctions, change.subject(), step);
-    } else if (body instanceof Body.SetPower power) {
-      for (UserId user : demotedBy(event, power.levels())) append(demotions, user, step);
-      powers.add(step);
-    } else if (body instanceof Body.SetJoinRule next) {
-      if (rule() == JoinRule.PUBLIC && next.rule() == JoinRule.INVITE) {
-        closings.add(new Closing(step, levels()));
-      }
-      ruleEvent = event;
+      if (change.kind() == Kind.UNBAN) return Set.of();
+      if (change.kind() == Kind.BAN) lastBans.put(change.subject(), event);
+      append(removals, change.subject(), step);
+      return Set.of(change.subject());
     }
+    if (body instanceof Body.SetPower power) {
+      Set<UserId> demoted = demotedBy(event, power.levels());
+      for (UserId user : demoted) append(demotions, user, step);
+      powers.add(step);
+      return demoted;
+    }
+    if (rule() == JoinRule.PUBLIC && StateGraph.ruleSetBy(event) == JoinRule.INVITE) {
+      closings.add(new Closing(step, levels()));
+    }
+    ruleEvent = event;
+    return Set.of();
   }
 
   /**
@@ -61,9 +75,9 @@ final class Walk {
    */
   private Set<UserId> demotedBy(Placed event, PowerLevels next) {
     UserId author = event.roomEvent().sender();
-    Set<UserId> falling = levels().demotedBy(next);
+    Levels now = levels();
     Set<UserId> meant = graph.levelsSetBy(graph.powerOf(event)).demotedBy(next);
-    meant.removeIf(user -> !falling.contains(user) && !levels().outranks(author, user));
+    meant.removeIf(user -> !now.isLoweredBy(next, user) && !now.outranks(author, user));
     return meant;
   }
 
@@ -129,6 +143,16 @@ final class Walk {
   /** The user's bans, kicks and unbans. */
   List<Step> sanctionsOf(UserId user) {
     return sanctions.getOrDefault(user, List.of());
+  }
+
+  /** The user's bans and kicks. */
+  List<Step> removalsOf(UserId user) {
+    return removals.getOrDefault(user, List.of());
+  }
+
+  /** For a user who is banned. */
+  Placed banOf(UserId user) {
+    return requireNonNull(lastBans.get(user));
   }
 
   Set<UserId> sanctioned() {

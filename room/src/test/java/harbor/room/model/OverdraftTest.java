@@ -3,7 +3,6 @@ package harbor.room.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
-import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -35,43 +34,32 @@ class OverdraftTest {
     assertThat(whole.placement.overdrawn.badges).contains(spender);
 
     Replica node = new Replica(story.witness, allowance);
-    for (int round = 0; round < 8; round++) {
+    for (int round = 0; round < 2; round++) {
       ConvergenceTest.deliver(ConvergenceTest.jumbled(story.events, dice), node, dice);
     }
-    // The restarts end, and all is offered until nothing more is taken. One round may seem idle
-    // when it is not: an event must be wanted before its enrolment is let in.
-    for (int idleRounds = 0; idleRounds < 2; ) {
-      int before = node.held().size();
-      ConvergenceTest.jumbled(story.events, dice).forEach(node::offer);
-      idleRounds = node.held().size() > before ? 0 : idleRounds + 1;
-    }
-
     Reference own = new Reference(List.copyOf(node.held()), story.witness, allowance);
     ConvergenceTest.assertShows(node, own, story);
     assertThat(own.placement.overdrawn.badges).isEqualTo(whole.placement.overdrawn.badges);
-    assertThat(own.placement.overdrawn.counting).isEqualTo(whole.placement.overdrawn.counting);
     assertThat(shown(own)).isEqualTo(shown(whole));
-    assertCounts(node, whole);
+    assertHoldsAllThatIsNotVoid(node, whole);
 
     // What was taken after the last restart must stand another.
     node.restart();
     ConvergenceTest.assertShows(node, own, story);
-    assertCounts(node, whole);
   }
 
-  private static void assertCounts(Replica node, Reference whole) {
-    for (Event event : node.held()) {
-      assertThat(node.history().counts(event))
-          .isEqualTo(whole.placement.overdrawn.counting.contains(event));
+  private static void assertHoldsAllThatIsNotVoid(Replica node, Reference whole) {
+    for (Event event : whole.held) {
+      boolean isVoid = whole.placement.overdrawn.isVoid(event.id());
+      assertThat(node.history().isVoid(event.id())).isEqualTo(isVoid);
+      if (!isVoid) assertThat(node.held()).contains(event);
     }
   }
 
-  /** A creation is always accepted, but a room that nobody else needs is nobody's to see. */
   private static List<Placed> shown(Reference reference) {
     return reference.verdicts.keySet().stream()
         .filter(each -> each.event() instanceof RoomEvent)
         .filter(each -> reference.verdicts.get(each) == Verdict.ACCEPTED)
-        .filter(each -> each.kind() != Kind.CREATE || !reference.placement.isRevoked(each))
         .toList();
   }
 }

@@ -55,7 +55,7 @@ final class Placement {
     do {
       before = placed.size();
       for (Event event : held) {
-        if (!placed.containsKey(event.id()) && placed.keySet().containsAll(event.namedNeeds())) {
+        if (!placed.containsKey(event.id()) && event.namedNeeds().stream().allMatch(this::isMet)) {
           tryToPlace(event);
         }
       }
@@ -75,6 +75,7 @@ final class Placement {
 
   boolean keeps(Cut cut, Placed event) {
     for (EventId tip : cut.tips()) {
+      if (overdrawn.isVoid(tip)) continue;
       for (EventId link = tip; link != null; link = get(link).previous()) {
         if (link.equals(event.id())) return true;
       }
@@ -82,8 +83,16 @@ final class Placement {
     return false;
   }
 
+  private boolean isMet(EventId need) {
+    return placed.containsKey(need) || overdrawn.isVoid(need);
+  }
+
+  boolean isVoid(Placed event) {
+    return overdrawn.isVoid(event.id()) || overdrawn.isVoid(event.room());
+  }
+
   boolean isRevoked(Placed event) {
-    if (overdrawn.withdraws(event.event())) return true;
+    if (isVoid(event)) return true;
     return placed.values().stream()
         .anyMatch(
             other ->
@@ -98,11 +107,11 @@ final class Placement {
     } else if (event.kind() == Kind.CREATE) {
       placed.put(
           event.id(), new Placed(event, event.id(), event.clock(), null, null, event.id(), null));
-    } else if (signed.target() == null || placed.containsKey(signed.target())) {
+    } else if (signed.target() == null || isMet(signed.target())) {
       EventId room = signed.room();
       if (room == null && placed.containsKey(signed.previous()))
         room = get(requireNonNull(signed.previous())).room();
-      boolean known = room != null && (room.equals(EventId.VENUE) || placed.containsKey(room));
+      boolean known = room != null && (room.equals(EventId.VENUE) || isMet(room));
       if (known && requireNonNull(room).hint() == signed.roomHint())
         tryToLink(signed, room, signed.previous(), signed.target());
     }
@@ -110,7 +119,8 @@ final class Placement {
 
   private void tryToLink(
       RoomEvent event, EventId room, @Nullable EventId previous, @Nullable EventId target) {
-    if (!room.equals(EventId.VENUE) && get(room).kind() != Kind.CREATE) return;
+    boolean hasCreation = !room.equals(EventId.VENUE) && !overdrawn.isVoid(room);
+    if (hasCreation && get(room).kind() != Kind.CREATE) return;
     EventId power = room;
     EventId membership = null;
     if (previous != null) {
@@ -138,14 +148,21 @@ final class Placement {
       @Nullable EventId target,
       EventId power,
       @Nullable EventId membership) {
-    List<EventId> needs = new ArrayList<>(event.namedNeeds());
-    if (!room.equals(EventId.VENUE)) needs.add(room);
-    if (previous != null) needs.add(previous);
-    if (target != null) needs.add(target);
     long time = event.clock();
-    for (EventId need : needs) time = Math.max(time, get(need).time() + 1);
-    if (event instanceof RoomEvent signed)
-      time = Math.min(time + signed.advance(), Math.max(time, 1L << 50) + (1L << 31));
+    if (event instanceof RoomEvent signed) {
+      time += signed.advance();
+      EventId predecessor = previous != null ? previous : room;
+      if (previous != null || !(room.equals(EventId.VENUE) || overdrawn.isVoid(room))) {
+        time = Math.max(time, get(predecessor).time() + 1);
+      }
+      if (event.needs().stream().noneMatch(overdrawn::isVoid)) {
+        long base = 1L << 50;
+        for (EventId need : event.needs()) {
+          if (get(need).room().equals(room)) base = Math.max(base, get(need).time() + 1);
+        }
+        if (time > base + (1L << 31)) return;
+      }
+    }
     placed.put(event.id(), new Placed(event, room, time, previous, target, power, membership));
   }
 }

@@ -72,6 +72,9 @@ final class Promises {
   private static void followsWhatItAnswers(Outcome outcome, Placed event) {
     for (EventId earlier : Arrays.asList(event.previous(), event.target())) {
       if (earlier == null) continue;
+      // Only its author's word puts an event after another badge's.
+      boolean isHonest = outcome.story.sights.containsKey(event.event());
+      if (!isHonest && !earlier.equals(event.previous())) continue;
       outcome.require(outcome.get(earlier).key().compareTo(event.key()) < 0, event, "is too early");
     }
   }

@@ -81,6 +81,11 @@ final class Reference {
     List<Placed> all = placement.inOrder();
     Map<EventId, Walk> walks = new HashMap<>();
     for (Placed event : all) {
+      if (placement.overdrawn.isVoid(event.room())) {
+        // Its time depends on whether it was placed before the overdraft, and nobody sees it.
+        facts.put(Topic.VERDICT, event.event(), REVOKED);
+        continue;
+      }
       if (event.kind() == CREATE) walks.put(event.id(), new Walk(new Terms(placement, event)));
       Walk walk = walks.get(event.room());
       verdicts.put(event, walk == null ? verdictInVenue(event) : walk.verdict(event));

@@ -112,6 +112,7 @@ final class Replica implements History.Observer {
     List<EventId> needs = new ArrayList<>(event.event().namedNeeds());
     if (event.previous() != null) needs.add(event.previous());
     if (event.target() != null) needs.add(event.target());
+    needs.removeIf(history::isVoid);
     if (!placed.keySet().containsAll(needs) || placed.put(event.id(), event) != null) {
       throw new AssertionError(event + " was announced twice, or before its needs");
     }
@@ -133,8 +134,9 @@ final class Replica implements History.Observer {
       facts.put(Topic.HELD, event, store.holds(event.id()));
       Placed at = history.placed(event.id());
       if (at == null) continue;
-      facts.put(Topic.PLACEMENT, event, at);
       facts.put(Topic.VERDICT, event, history.verdict(at));
+      if (history.isVoid(at.room())) continue;
+      facts.put(Topic.PLACEMENT, event, at);
       if (event.kind() == Kind.CREATE) describe(requireNonNull(history.room(event.id())), facts);
     }
     for (UserId user : Cast.USERS) facts.put(Topic.NAME, user, history.displayName(user));
@@ -146,6 +148,10 @@ final class Replica implements History.Observer {
   private void describe(Room room, Facts facts) {
     Event create = room.creation().event();
     List<Entry> timeline = room.pageAfter(null, Integer.MAX_VALUE);
+    List<Entry> accepted = timeline.stream().filter(each -> each.verdict().isAccepted()).toList();
+    if (!room.acceptedPage(false, null, Integer.MAX_VALUE).equals(accepted)) {
+      throw new AssertionError("the accepted page of " + create + " is not its accepted events");
+    }
     facts.put(Topic.ORDER, create, timeline.stream().map(Entry::placed).toList());
     facts.put(Topic.LEVELS, create, List.of(room.levelsEvent(), room.levels()));
     facts.put(Topic.JOIN_RULE, create, List.of(room.joinRuleEvent(), room.joinRule()));

@@ -90,15 +90,17 @@ final class Walk {
     if (!isIn && !standing.contains(event)) return Integer.MIN_VALUE;
     return demotionsReaching(event)
         .filter(act -> !sender(act).equals(sender(event)) && !contest.follows(act, event))
-        .mapToInt(act -> room.level(sender(event), levels(act)))
+        .mapToInt(act -> levelLeft(act, event))
         .reduce(citedLevel(event), Math::min);
   }
 
   private void resolve(List<Placed> order) {
     struck.clear();
-    do {
+    walk(order);
+    for (int walks = 1; walks < 4 && strike(); walks++) {
+      if (walks >= 2) strikeLosers(order);
       walk(order);
-    } while (strike());
+    }
   }
 
   private void walk(List<Placed> order) {
@@ -116,6 +118,8 @@ final class Walk {
     Verdict cut = cutCheck(event, act -> true);
     if (cut != null) return cut;
     if (!isAccepted(room.membership(event), CREATE, JOIN)) return NOT_JOINED;
+    boolean opens = is(event, SET_JOIN_RULE) && rule(event) == JoinRule.PUBLIC;
+    if (opens && closingsAfter(0).count() >= 32) return OVERRULED;
     return room.meetsLevelRule(event, levels(lastBefore(standing.size(), SET_POWER)))
         ? ACCEPTED
         : OVERRULED;
@@ -125,11 +129,7 @@ final class Walk {
     boolean any = false;
     for (int at = standing.size() - 1; at > 0; at--) {
       Placed event = standing.get(at);
-      Predicate<Placed> counts =
-          act ->
-              !struck.containsKey(act)
-                  && !sender(act).equals(sender(event))
-                  && !contest.follows(act, event);
+      Predicate<Placed> counts = striking(event);
       Verdict verdict = cutCheck(event, counts);
       if (verdict == null && isClosedOut(at, counts)) verdict = NOT_JOINED;
       if (verdict == null) continue;
@@ -137,6 +137,21 @@ final class Walk {
       any = true;
     }
     return any;
+  }
+
+  private void strikeLosers(List<Placed> order) {
+    for (Placed event : order) {
+      if (standing.contains(event) || struck.containsKey(event)) continue;
+      Verdict verdict = cutCheck(event, striking(event));
+      if (verdict != null) struck.put(event, verdict);
+    }
+  }
+
+  private Predicate<Placed> striking(Placed event) {
+    return act ->
+        !struck.containsKey(act)
+            && !sender(act).equals(sender(event))
+            && !contest.follows(act, event);
   }
 
   private boolean isClosedOut(int position, Predicate<Placed> counts) {
@@ -175,7 +190,11 @@ final class Walk {
     if (room.placement.isRevoked(event)) return REVOKED;
     if (is(event, Kind.OPAQUE)) return Verdict.UNKNOWN_KIND;
     if (is(event, PROFILE, HOME_RECEIPT)) return WRONG_ROOM;
-    if (event.target() != null && room.inRoom(event.target()) == null) return WRONG_ROOM;
+    if (room.placement.overdrawn.isVoid(event.target())) {
+      if (!is(event, MESSAGE)) return BAD_TARGET;
+    } else if (event.target() != null && room.inRoom(event.target()) == null) {
+      return WRONG_ROOM;
+    }
     Verdict removal = removalCheck(event, act -> true);
     if (removal != null) return removal;
     Placed membership = room.membership(event);
@@ -251,11 +270,10 @@ final class Walk {
   private @Nullable Verdict removalCheck(Placed event, Predicate<Placed> counts) {
     int anchor = anchor(room.membership(event));
     if (isBannedAfter(sender(event), anchor)) return BANNED;
+    int removals = 0;
     for (Placed act : standing.subList(anchor + 1, standing.size())) {
-      if (is(act, BAN, KICK)
-          && subject(act).equals(sender(event))
-          && !room.placement.keeps(cut(act), event)
-          && counts.test(act)) {
+      if (!is(act, BAN, KICK) || !subject(act).equals(sender(event))) continue;
+      if ((++removals > 32 || !room.placement.keeps(cut(act), event)) && counts.test(act)) {
         return act.kind() == BAN ? BANNED : KICKED;
       }
     }
@@ -271,21 +289,34 @@ final class Walk {
     boolean isPower = POWER_KINDS.contains(event.kind());
     return demotionsReaching(event)
         .filter(counts)
-        .map(Terms::levels)
         .anyMatch(
-            next ->
-                room.level(sender(event), next)
-                    < (isPower ? Math.max(required, room.required(event, next)) : required));
+            act ->
+                levelLeft(act, event)
+                    < (isPower ? Math.max(required, room.required(event, levels(act))) : required));
+  }
+
+  private int levelLeft(Placed demotion, Placed event) {
+    return isBeyondTheLimit(demotion, event)
+        ? Integer.MIN_VALUE
+        : room.level(sender(event), levels(demotion));
+  }
+
+  private boolean isBeyondTheLimit(Placed demotion, Placed event) {
+    return demotionsAfter(event).skip(32).anyMatch(demotion::equals);
   }
 
   /** Those of its sender that come after its standing power, and do not keep it. */
   private Stream<Placed> demotionsReaching(Placed event) {
+    return demotionsAfter(event)
+        .filter(act -> !room.placement.keeps(cut(act), event) || isBeyondTheLimit(act, event));
+  }
+
+  private Stream<Placed> demotionsAfter(Placed event) {
     UserId user = sender(event);
     return standing.stream()
         .skip(standing.indexOf(standingPower(event)) + 1L)
         .filter(act -> is(act, SET_POWER) && lowers(user, levels(room.power(act)), levels(act)))
-        .filter(act -> lowers(user, levelsBefore(act), levels(act)) || outranks(act, user))
-        .filter(act -> !room.placement.keeps(cut(act), event));
+        .filter(act -> lowers(user, levelsBefore(act), levels(act)) || outranks(act, user));
   }
 
   private boolean lowers(UserId user, PowerLevels old, PowerLevels next) {

@@ -1,6 +1,7 @@
 package harbor.room.story;
 
 import static harbor.room.event.Citations.INHERITED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -12,6 +13,7 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.state.Membership;
@@ -86,7 +88,7 @@ class AllowanceTest extends Story {
     Body create = new Body.Create(JoinRule.PUBLIC, levels);
 
     assertThat(storedOf(i -> ben.sign(draft(EventId.VENUE, 0, null, i, create))))
-        .isBetween(900, 1_024);
+        .isBetween(600, 700);
     assertThat(hall.history.directory()).containsExactly(hall.room);
   }
 
@@ -96,20 +98,39 @@ class AllowanceTest extends Story {
   }
 
   @Test
-  void anOverdrawnBadgeLosesItsTalkButNotWhatOthersRelyOn() throws Refused {
+  void anOverdrawnBadgeLosesAllItsActsAndWhatRestsOnThemButAReplyStays() throws Refused {
     hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
     RoomEvent invitation = hall.act(mod, new Action.Invite(stranger.user()));
     RoomEvent welcome = hall.post(mod, "Welcome");
     hall.join(stranger);
-    hall.act(stranger, new Action.Post("Thanks", welcome.id()));
+    hall.post(stranger, "Thanks");
+    hall.act(ben, new Action.Post("Hear, hear", welcome.id()));
+    RoomEvent applause = hall.act(ben, new Action.React(welcome.id(), "+1"));
     hall.act(mod, new Action.Ban(cy.user()));
 
     storedOf(i -> mod.sign(draft(hall.roomId, 0, null, i, ESSAY)));
 
-    assertThat(hall.texts()).containsExactly("Thanks");
-    assertThat(hall.verdict(invitation)).isEqualTo(Verdict.ACCEPTED);
+    assertThat(hall.texts()).containsExactly("Hear, hear");
+    assertThat(hall.verdict(invitation)).isEqualTo(Verdict.REVOKED);
     assertThat(hall.verdict(welcome)).isEqualTo(Verdict.REVOKED);
+    assertThat(hall.verdict(applause)).isEqualTo(Verdict.BAD_TARGET);
     assertThat(hall.membership(cy)).isEqualTo(Membership.JOINED);
+    hall.act(ana, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.post(stranger, "Back again");
+  }
+
+  @Test
+  void theMembersOfAnOverdrawnBadgesRoomAreOutOfIt() throws Refused {
+    EventId den =
+        hall.actIn(EventId.VENUE, ben, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL)).id();
+    hall.actIn(den, cy, new Action.Join());
+
+    storedOf(i -> ben.sign(draft(hall.roomId, 0, null, i, ESSAY)));
+
+    assertThat(requireNonNull(hall.history.room(den)).members()).isEmpty();
+    assertThat(hall.history.directory()).containsExactly(hall.room);
+    assertRefused(Verdict.REVOKED, () -> hall.actIn(den, cy, new Action.Post("Hello?", null)));
   }
 
   @Test
@@ -122,22 +143,22 @@ class AllowanceTest extends Story {
     assertThat(annex.membership(ben)).isEqualTo(Membership.BANNED);
   }
 
-  /** A known limit, in SECURITY.md. */
   @Test
-  void oneEventOfASecondBadgeLetsInAChainOfAnyLength() throws Refused {
+  void aSecondBadgeCannotMakeANodeStoreMoreOfTheFirst() throws Refused {
     int allowed = storedOf(i -> ben.sign(draft(hall.roomId, 0, null, i, ESSAY)));
     List<Event> chain = new ArrayList<>();
     EventId tip = null;
-    for (int i = 0; i < 2 * allowed; i++) {
+    for (int i = 0; i < 100; i++) {
       chain.add(ben.sign(draft(hall.roomId, i, tip, allowed + 9, ESSAY)));
       tip = chain.get(i).id();
     }
 
-    hall.forge(cy, INHERITED, tip, new Body.Message("Quite"));
-    hall.act(mod, new Action.Ban(cy.user()));
+    Event reply = hall.forge(cy, INHERITED, tip, new Body.Message("Quite"));
 
     Collections.reverse(chain);
-    assertThat(chain).extracting(hall.history::add).containsOnly(Admission.STORED);
+    assertThat(chain).extracting(hall.history::add).containsOnly(Admission.OVERDRAWN);
+    assertThat(hall.history.missingNeeds(reply)).isEmpty();
+    assertThat(hall.texts()).containsExactly("Quite");
   }
 
   /** How many of an endless supply the hall takes. */

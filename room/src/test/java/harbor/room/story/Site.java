@@ -145,6 +145,11 @@ final class Site implements History.Observer {
     assertThat(change.before()).isEqualTo(lastHeard).isNotEqualTo(change.now());
   }
 
+  @Override
+  public void reset(EventId id) {
+    for (Entry each : timeline()) reported.replace(each.placed().id(), each.verdict());
+  }
+
   Placed placed(Event event) {
     return requireNonNull(history.placed(event.id()));
   }

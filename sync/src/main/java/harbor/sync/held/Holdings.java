@@ -14,17 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What sync may read of its node. All of it is durable. */
 public interface Holdings {
-  /** The events that every node must hold: of an overdrawn badge, only those that are needed. */
+  /** The events that every node must hold: all but those of overdrawn badges. */
   void forEach(EventStore.Visitor visitor);
 
   /** All the held events of overdrawn badges. */
-  void forEachOverdrawn(Consumer<Event> action);
+  void forEachOverdrawn(Consumer<EventId> action);
 
   /** Whether the event's badge has signed more than it may. */
   boolean isOverdrawn(Event event);
-
-  /** Whether an overdrawn badge's event with this hint would be stored, since it may be needed. */
-  boolean awaits(int hint);
 
   boolean holds(EventId id);
 

@@ -37,7 +37,7 @@ public final class Local {
     this.holdings = holdings;
     this.held = new HeldSet(holdings, timers);
     this.inDemand = new InDemand(holdings, held);
-    this.spurned = new Spurned(holdings, timers);
+    this.spurned = new Spurned(timers);
     this.proofs = new Proofs(holdings, held, spurned);
     this.rates = new Rates(timers);
     this.timers = timers;

@@ -1,6 +1,5 @@
 package harbor.sync.held;
 
-import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireWriter;
@@ -44,13 +43,13 @@ public final class Proofs {
     holdings.forEachOverdrawn(this::add);
   }
 
-  public void add(Event event) {
-    int hint = event.id().hint();
-    EventId marker = markerOf(Objects.requireNonNull(event.author()));
+  public void add(EventId id) {
+    int hint = id.hint();
+    EventId marker = markerOf(id.author());
     if (!hintsByMarker.containsKey(marker.hint())) held.addMarker(marker);
     hintsByMarker.computeIfAbsent(marker.hint(), unused -> new ArrayDeque<>()).add(hint);
     held.addUnlisted(hint);
-    spurned.add(event);
+    spurned.add(id);
   }
 
   /** Their hints. */

@@ -1,7 +1,6 @@
 package harbor.sync.held;
 
-import harbor.room.event.Event;
-import harbor.room.event.Kind;
+import harbor.room.event.EventId;
 import harbor.sync.time.Timers;
 
 /**
@@ -12,28 +11,24 @@ public final class Spurned {
   private static final long GENERATION_MILLIS = 300_000;
   private static final int GENERATION_HINTS = 32_768;
 
-  private final Holdings holdings;
   private final Timers timers;
   private HintSet newer = new HintSet();
   private HintSet older = new HintSet();
   private long turnedAt;
 
-  Spurned(Holdings holdings, Timers timers) {
-    this.holdings = holdings;
+  Spurned(Timers timers) {
     this.timers = timers;
     this.turnedAt = timers.now();
   }
 
-  public void add(Event event) {
-    // Nothing names an enrolment as a need, so there is no telling when one is wanted after all.
-    if (event.kind() == Kind.ENROLMENT) return;
+  public void add(EventId id) {
     turnIfDue();
-    newer.add(event.id().hint());
+    newer.add(id.hint());
   }
 
   public boolean contains(int hint) {
     turnIfDue();
-    return (newer.contains(hint) || older.contains(hint)) && !holdings.awaits(hint);
+    return newer.contains(hint) || older.contains(hint);
   }
 
   private void turnIfDue() {

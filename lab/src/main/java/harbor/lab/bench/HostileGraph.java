@@ -1,0 +1,162 @@
+package harbor.lab.bench;
+
+import static harbor.lab.bench.HostileGraph.Trait.ABOUT_SELF;
+import static harbor.lab.bench.HostileGraph.Trait.ABOUT_VICTIM;
+import static harbor.lab.bench.HostileGraph.Trait.BACKDATED;
+import static harbor.lab.bench.HostileGraph.Trait.CITES_FIRST_LEVELS;
+import static harbor.lab.bench.HostileGraph.Trait.CITES_MEMBERSHIP;
+import static harbor.lab.bench.HostileGraph.Trait.FOLLOWS;
+import static harbor.lab.bench.HostileGraph.Trait.FORK;
+import static harbor.lab.bench.HostileGraph.Trait.IN_HONEST_ROOM;
+import static harbor.lab.bench.HostileGraph.Trait.IN_VENUE;
+import static harbor.lab.bench.HostileGraph.Trait.KEEPS;
+import static harbor.lab.bench.HostileGraph.Trait.LARGE;
+import static harbor.lab.bench.HostileGraph.Trait.NEXT_YEAR;
+import static harbor.room.event.Kind.CREATE;
+import static harbor.room.event.Kind.HOME_RECEIPT;
+import static harbor.room.event.Kind.INVITE;
+import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KICK;
+import static harbor.room.event.Kind.LEAVE;
+import static harbor.room.event.Kind.MESSAGE;
+import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.SET_JOIN_RULE;
+import static harbor.room.event.Kind.SET_POWER;
+
+import harbor.room.event.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * A recipe for the events of some hostile badges. In each phase every badge repeats a few steps
+ * until it has spent that phase's share of its allowance. Costs that grow faster than the events
+ * come from repetition, so a random recipe is a few random loops, and not random events.
+ *
+ * @param backwards whether the events are delivered last first, so that all wait for one
+ */
+record HostileGraph(List<Phase> phases, boolean backwards) {
+  /**
+   * Without any, an event is small, continues its chain in the attackers' room, and names nothing.
+   */
+  enum Trait {
+    IN_HONEST_ROOM,
+    IN_VENUE,
+    /** It starts a new chain. */
+    FORK,
+    NEXT_YEAR,
+    BACKDATED,
+    /** A long text, or a long list of users. */
+    LARGE,
+    /** Its subject is its sender, and not the next badge. */
+    ABOUT_SELF,
+    /** Its subject, or its target, is an honest user's. */
+    ABOUT_VICTIM,
+    /** It cites the last event about its sender as its membership. */
+    CITES_MEMBERSHIP,
+    /** It cites the room's first levels, whatever has happened since. */
+    CITES_FIRST_LEVELS,
+    /** It names the last event of the room, and of its subject, in {@code after}. */
+    FOLLOWS,
+    /** Its cut keeps its subject's chain, or its closing keeps all the attackers. */
+    KEEPS,
+    /** Its cut has tips all over its subject's events. */
+    MANY_TIPS
+  }
+
+  record Step(Kind kind, Set<Trait> traits) {
+    boolean is(Trait trait) {
+      return traits.contains(trait);
+    }
+  }
+
+  /**
+   * @param share of an allowance; the phases' shares may add up to more than 1
+   */
+  record Phase(double share, List<Step> steps) {}
+
+  /** The worst that were found, by hand or by the fuzzer. */
+  static final Map<String, HostileGraph> KNOWN = known();
+
+  private static Map<String, HostileGraph> known() {
+    Map<String, HostileGraph> known = new LinkedHashMap<>();
+    Phase deepJoins =
+        phase(
+            0.5,
+            step(INVITE, ABOUT_SELF),
+            step(INVITE, ABOUT_SELF, CITES_MEMBERSHIP),
+            step(JOIN, CITES_MEMBERSHIP));
+    known.put("deep-joins", of(deepJoins, phase(0.49, step(SET_JOIN_RULE, KEEPS))));
+    known.put(
+        "kicks",
+        of(
+            phase(0.005, step(SET_POWER, KEEPS)),
+            phase(0.49, step(LEAVE)),
+            phase(0.005, step(JOIN)),
+            phase(0.49, step(KICK, FOLLOWS))));
+    known.put("invitations", of(phase(0.99, step(INVITE, IN_VENUE, FORK, ABOUT_VICTIM))));
+    known.put("buried", of(phase(0.99, step(MESSAGE, IN_HONEST_ROOM, FORK, NEXT_YEAR))));
+    known.put("redactions", of(phase(0.99, step(REDACTION, IN_HONEST_ROOM, ABOUT_VICTIM))));
+    known.put("kept-talk", of(phase(0.7, step(MESSAGE)), phase(0.29, step(KICK, KEEPS))));
+    known.put("levels", of(phase(0.99, step(SET_POWER, LARGE, CITES_FIRST_LEVELS, BACKDATED))));
+    known.put(
+        "everything",
+        of(
+            deepJoins,
+            phase(
+                0.49,
+                step(KICK, KEEPS),
+                step(SET_JOIN_RULE, KEEPS),
+                step(SET_POWER, KEEPS, CITES_FIRST_LEVELS, BACKDATED))));
+    known.put("rooms", of(phase(0.99, step(CREATE))));
+    known.put("backwards", new HostileGraph(List.of(phase(0.99, step(MESSAGE))), true));
+    known.put("overdrawn", of(phase(1.01, step(MESSAGE, FOLLOWS))));
+    return Collections.unmodifiableMap(known);
+  }
+
+  /** By its name among the known ones, or by a seed. */
+  static HostileGraph named(String name) {
+    HostileGraph known = KNOWN.get(name);
+    return known != null ? known : random(Long.parseLong(name));
+  }
+
+  private static HostileGraph random(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    List<Kind> kinds = List.copyOf(EnumSet.range(CREATE, HOME_RECEIPT));
+    List<Kind> stateKinds = List.copyOf(EnumSet.range(SET_POWER, LEAVE));
+    List<Phase> phases = new ArrayList<>();
+    int count = 1 + random.nextInt(3);
+    double spent = random.nextInt(8) == 0 ? 1.01 : 0.99;
+    while (phases.size() < count) {
+      List<Step> steps = new ArrayList<>();
+      for (int i = random.nextInt(3); i >= 0; i--) {
+        Set<Trait> traits = EnumSet.noneOf(Trait.class);
+        for (Trait trait : Trait.values()) {
+          if (random.nextInt(trait.compareTo(ABOUT_SELF) < 0 ? 7 : 3) == 0) traits.add(trait);
+        }
+        List<Kind> choice = random.nextBoolean() ? kinds : stateKinds;
+        steps.add(new Step(choice.get(random.nextInt(choice.size())), traits));
+      }
+      phases.add(new Phase(spent / count, steps));
+    }
+    return new HostileGraph(phases, random.nextInt(6) == 0);
+  }
+
+  private static HostileGraph of(Phase... phases) {
+    return new HostileGraph(List.of(phases), false);
+  }
+
+  private static Phase phase(double share, Step... steps) {
+    return new Phase(share, List.of(steps));
+  }
+
+  private static Step step(Kind kind, Trait... traits) {
+    return new Step(kind, Set.of(traits));
+  }
+}

@@ -1,0 +1,94 @@
+package harbor.room;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Pages;
+import harbor.room.graph.Placed;
+import harbor.room.state.Verdict;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the edit and the redaction that decide how an event of one room reads. */
+final class Amendments {
+  /** An event with more than this many, accepted or not, has the outcome remembered. */
+  private static final int FEW = 16;
+
+  /** Of the accepted ones: all edits, the last that is not redacted, and the first redaction. */
+  private record Outcome(
+      List<EventId> edits, @Nullable EventId edit, @Nullable EventId redaction) {}
+
+  private final EventStore store;
+  private final EventId room;
+  private final Function<Placed, Verdict> verdicts;
+  private final Map<EventId, Outcome> remembered = new HashMap<>();
+
+  Amendments(EventStore store, EventId room, Function<Placed, Verdict> verdicts) {
+    this.store = store;
+    this.room = room;
+    this.verdicts = verdicts;
+  }
+
+  Entry entry(Placed placed) {
+    Verdict verdict = verdicts.apply(placed);
+    if (!placed.isRedactable()) return new Entry(placed, verdict, null, null);
+    Outcome outcome = outcomeOf(placed.id());
+    EventId redaction = outcome.redaction();
+    if (redaction == null && placed.kind() == Kind.EDIT) {
+      redaction = outcomeOf(requireNonNull(placed.target())).redaction();
+    }
+    return new Entry(
+        placed, verdict, redaction == null ? load(outcome.edit()) : null, load(redaction));
+  }
+
+  List<EventId> editsOf(EventId message) {
+    return outcomeOf(message).edits();
+  }
+
+  private Outcome outcomeOf(EventId target) {
+    Outcome known = remembered.get(target);
+    if (known != null) return known;
+    List<EventId> edits = new ArrayList<>();
+    EventId edit = null;
+    EventId redaction = null;
+    int count = 0;
+    for (Placed each : Pages.amendmentsOf(store, target)) {
+      count++;
+      // One from another room is never accepted, and this room could not judge it.
+      if (!each.room().equals(room) || !verdicts.apply(each).isAccepted()) continue;
+      if (each.kind() == Kind.EDIT) edits.add(each.id());
+      if (each.kind() == Kind.REDACTION && redaction == null) redaction = each.id();
+    }
+    for (int i = edits.size() - 1; i >= 0 && edit == null; i--) {
+      if (outcomeOf(edits.get(i)).redaction() == null) edit = edits.get(i);
+    }
+    Outcome outcome = new Outcome(List.copyOf(edits), edit, redaction);
+    if (count > FEW) remembered.put(target, outcome);
+    return outcome;
+  }
+
+  /** Must hear of every change in the room, or else be told to {@link #forget}. */
+  void note(Change change) {
+    Placed placed = change.placed();
+    if (remembered.isEmpty() || !placed.kind().amends()) return;
+    if (!change.shows() && !change.withdraws()) return;
+    remembered.remove(placed.target());
+    // A redaction of an edit changes how the edited message reads.
+    Placed target = load(placed.target());
+    if (target != null && target.kind() == Kind.EDIT) remembered.remove(target.target());
+  }
+
+  void forget() {
+    remembered.clear();
+  }
+
+  private @Nullable Placed load(@Nullable EventId id) {
+    return id == null ? null : store.placed(id);
+  }
+}

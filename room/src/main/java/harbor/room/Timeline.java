@@ -1,0 +1,184 @@
+package harbor.room;
+
+import harbor.room.event.EventId;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
+import harbor.room.state.Verdict;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a room's accepted events. Verdicts are not stored, and anyone with a badge can put tens of
+ * thousands of rejected events anywhere in a room. So this remembers each long run of them, and
+ * later reads jump over it. Runs are found as they arrive, or by the first read after a start.
+ */
+final class Timeline {
+  private static final int RUN_MIN = 16;
+  private static final int STEP_EVENTS = 64;
+  private static final int TAIL_EVENTS = 2;
+
+  /** More than one badge can sign, and under a second of a node's time. */
+  private static final int REJECTED_READ_MAX = 50_000;
+
+  private final EventStore store;
+  private final EventId room;
+  private final Function<Placed, Verdict> verdicts;
+
+  /** From the first key of each run to its last. No event from the one to the other is accepted. */
+  private final NavigableMap<OrderKey, OrderKey> runs = new TreeMap<>();
+
+  private @Nullable List<Placed> tail;
+  private int rejectedArrivals;
+
+  Timeline(EventStore store, EventId room, Function<Placed, Verdict> verdicts) {
+    this.store = store;
+    this.room = room;
+    this.verdicts = verdicts;
+  }
+
+  /** As {@link Room#acceptedPage}. */
+  List<Placed> page(boolean backwards, @Nullable OrderKey from, int limit) {
+    return page(backwards, from, limit, REJECTED_READ_MAX);
+  }
+
+  private List<Placed> page(boolean backwards, @Nullable OrderKey from, int limit, int readMax) {
+    List<Placed> page = new ArrayList<>();
+    Scan scan = new Scan(backwards, from, limit);
+    for (int rejected = 0; page.size() < limit; ) {
+      Placed next = scan.next();
+      if (next == null) break;
+      if (verdicts.apply(next).isAccepted()) {
+        scan.endRun();
+        page.add(next);
+      } else {
+        scan.extendRun(next.key());
+        if (++rejected < readMax) continue;
+        page.add(next);
+        break;
+      }
+    }
+    scan.endRun();
+    return page;
+  }
+
+  /** The last two accepted events, the latest first. Null if the search must go on another time. */
+  @Nullable List<Placed> tail() {
+    if (tail == null) {
+      List<Placed> page = page(true, null, TAIL_EVENTS);
+      if (page.stream().allMatch(each -> verdicts.apply(each).isAccepted())) tail = page;
+    }
+    return tail;
+  }
+
+  /** Must hear of every change in the room, or else be told to {@link #forget}. */
+  void note(Change change) {
+    Placed placed = change.placed();
+    if (change.shows()) {
+      splitRunAt(placed.key());
+      if (tail == null || tail.contains(placed)) return;
+      tail.add(placed);
+      tail.sort(Comparator.comparing(Placed::key).reversed());
+      if (tail.size() > TAIL_EVENTS) tail.remove(TAIL_EVENTS);
+    } else if (tail != null && tail.contains(placed)) {
+      tail = null;
+    } else if (++rejectedArrivals % STEP_EVENTS == 0) {
+      page(true, placed.key(), 1, 2 * STEP_EVENTS);
+    }
+  }
+
+  void forget() {
+    runs.clear();
+    tail = null;
+  }
+
+  private Map.@Nullable Entry<OrderKey, OrderKey> runAt(OrderKey key) {
+    Map.Entry<OrderKey, OrderKey> run = runs.floorEntry(key);
+    return run != null && run.getValue().compareTo(key) >= 0 ? run : null;
+  }
+
+  private void splitRunAt(OrderKey key) {
+    Map.Entry<OrderKey, OrderKey> run = runAt(key);
+    if (run == null) return;
+    OrderKey first = run.getKey();
+    OrderKey last = run.getValue();
+    runs.remove(first);
+    List<Placed> before = store.pageBefore(room, key, RUN_MIN);
+    if (before.size() == RUN_MIN && before.get(RUN_MIN - 1).key().compareTo(first) >= 0) {
+      runs.put(first, before.get(0).key());
+    }
+    List<Placed> after = store.pageAfter(room, key, RUN_MIN);
+    if (after.size() == RUN_MIN && after.get(RUN_MIN - 1).key().compareTo(last) <= 0) {
+      runs.put(after.get(0).key(), last);
+    }
+  }
+
+  /** Goes through the store in one direction, and records the runs that it passes. */
+  private final class Scan {
+    private final boolean backwards;
+    private final Deque<Placed> unread = new ArrayDeque<>();
+    private @Nullable OrderKey at;
+    private int step;
+    private boolean ended;
+
+    /** The ends of the run that it is in, if any. */
+    private final NavigableSet<OrderKey> bounds = new TreeSet<>();
+
+    private int runLength;
+
+    Scan(boolean backwards, @Nullable OrderKey from, int limit) {
+      this.backwards = backwards;
+      this.at = from;
+      this.step = Math.min(limit, 4 * STEP_EVENTS);
+    }
+
+    @Nullable Placed next() {
+      if (unread.isEmpty() && !ended) {
+        unread.addAll(
+            backwards ? store.pageBefore(room, at, step) : store.pageAfter(room, at, step));
+        ended = unread.size() < step;
+        step = Math.max(step, RUN_MIN);
+      }
+      Placed next = unread.poll();
+      if (next != null) at = next.key();
+      return next;
+    }
+
+    /** Adds a rejected event to the run. If it is in a known one, the scan jumps over that. */
+    void extendRun(OrderKey key) {
+      Map.Entry<OrderKey, OrderKey> known = runAt(key);
+      runLength += known == null ? 1 : RUN_MIN;
+      include(key);
+      if (known == null) return;
+      at = backwards ? known.getKey() : known.getValue();
+      include(known.getKey());
+      include(known.getValue());
+      runs.remove(known.getKey());
+      unread.removeIf(
+          each ->
+              each.key().compareTo(bounds.first()) >= 0
+                  && each.key().compareTo(bounds.last()) <= 0);
+    }
+
+    private void include(OrderKey key) {
+      bounds.add(key);
+      if (bounds.size() > 2) bounds.remove(bounds.higher(bounds.first()));
+    }
+
+    void endRun() {
+      if (runLength >= RUN_MIN) runs.put(bounds.first(), bounds.last());
+      runLength = 0;
+      bounds.clear();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package harbor.room.state;
+
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.Cuts;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts, by the walk so far, on the joins and invitations that contenders rest on.
+ *
+ * <p>A join may cite an invitation, which cites the inviter's join, and so on to any depth. Judging
+ * that chain anew for each contender would be cubic. But as a walk goes on, such a verdict can only
+ * turn from accepted to rejected, and only by a new cut or closing. So each event is judged when it
+ * is first asked about, and then held against each new step that concerns it.
+ */
+final class Admissions {
+  private final StateGraph graph;
+  private final Walk walk;
+  private final Authorization authorization;
+  private final Map<EventId, Boolean> accepted = new HashMap<>();
+
+  // Of the judged events. Those that are rejected are dropped when next met.
+  private final Map<UserId, List<Placed>> joinsBySender = new HashMap<>();
+  private final Map<UserId, List<Placed>> invitationsBySender = new HashMap<>();
+  private final Map<EventId, List<Placed>> byMembership = new HashMap<>();
+
+  Admissions(StateGraph graph, Walk walk, Cuts cuts, Revocations revocations) {
+    this.graph = graph;
+    this.walk = walk;
+    authorization = new Authorization(graph, walk, cuts, revocations, this::isAccepted);
+  }
+
+  /** The rules, with memberships judged by the walk so far. */
+  Authorization authorization() {
+    return authorization;
+  }
+
+  /** For a membership event that the walk has passed. Only joins and invitations can fail. */
+  boolean isAccepted(Placed membership) {
+    if (!admits(membership)) return true;
+    Boolean known = accepted.get(membership.id());
+    if (known != null) return known;
+    Deque<Placed> unjudged = new ArrayDeque<>();
+    for (Placed link = membership;
+        link != null && admits(link) && !accepted.containsKey(link.id());
+        link = graph.membershipOf(link)) {
+      unjudged.push(link);
+    }
+    unjudged.forEach(this::judge);
+    return isAccepted(membership);
+  }
+
+  private static boolean admits(Placed event) {
+    return event.kind() == Kind.JOIN || event.kind() == Kind.INVITE;
+  }
+
+  private void judge(Placed link) {
+    accepted.put(link.id(), authorization.ofOther(link, null).isAccepted());
+    (link.kind() == Kind.JOIN ? joinsBySender : invitationsBySender)
+        .computeIfAbsent(link.roomEvent().sender(), unused -> new ArrayList<>())
+        .add(link);
+    Placed membership = graph.membershipOf(link);
+    if (membership != null) {
+      byMembership.computeIfAbsent(membership.id(), unused -> new ArrayList<>()).add(link);
+    }
+  }
+
+  /** Lets a contender stand, and rejects what that withdraws. */
+  void stand(Placed event) {
+    int closings = walk.closings().size();
+    Set<UserId> cut = walk.stand(event);
+    Step step = walk.footing(event);
+    for (UserId user : cut) {
+      review(invitationsBySender.get(user), step);
+      // A join requires no level.
+      if (event.kind() != Kind.SET_POWER) review(joinsBySender.get(user), step);
+    }
+    if (walk.closings().size() > closings) {
+      for (List<Placed> joins : joinsBySender.values()) review(joins, step);
+    }
+  }
+
+  private void review(@Nullable List<Placed> links, Step step) {
+    if (links == null) return;
+    links.removeIf(link -> !isAccepted(link));
+    for (Placed link : links)
+      if (isAccepted(link) && !authorization.survives(link, step)) reject(link);
+  }
+
+  private void reject(Placed first) {
+    accepted.put(first.id(), false);
+    Queue<Placed> fallen = new ArrayDeque<>(List.of(first));
+    while (!fallen.isEmpty()) {
+      for (Placed link : byMembership.getOrDefault(fallen.remove().id(), List.of())) {
+        if (isAccepted(link) && !authorization.ofOther(link, null).isAccepted()) {
+          accepted.put(link.id(), false);
+          fallen.add(link);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package harbor.room.story;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.Entry;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Cut;
+import harbor.room.event.Device;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Notary;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.MemoryEventStore;
+import harbor.room.graph.OrderKey;
+import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The limits of section 3.2 of the protocol: where they bind, and that honest use is far from it.
+ */
+class LimitsTest extends Story {
+  private static final int CUTS_READ = 32;
+
+  @Test
+  void talkSurvivesThirtyTwoKicksButNotOneMore() throws Refused {
+    hall.post(ben, "first");
+    for (int i = 0; i < CUTS_READ; i++) {
+      hall.act(mod, new Action.Kick(ben.user()));
+      hall.join(ben);
+    }
+    hall.post(ben, "last");
+    assertThat(hall.texts()).containsExactly("first", "last");
+
+    hall.act(mod, new Action.Kick(ben.user()));
+
+    assertThat(hall.texts()).containsExactly("last");
+  }
+
+  @Test
+  void talkSurvivesThirtyTwoDemotionsButNotOneMore() throws Refused {
+    hall.post(ben, "first");
+    for (int i = 0; i < CUTS_READ; i++) {
+      hall.setLevel(admin, ben, 10);
+      hall.setLevel(admin, ben, 0);
+    }
+    hall.setLevel(admin, ben, 10);
+    hall.post(ben, "last");
+    assertThat(hall.texts()).containsExactly("first", "last");
+
+    hall.setLevel(admin, ben, 0);
+
+    assertThat(hall.texts()).containsExactly("last");
+  }
+
+  @Test
+  void afterThirtyTwoClosingsARoomStaysClosedAndKeepsItsTalk() throws Refused {
+    hall.post(ben, "first");
+    for (int i = 0; i < CUTS_READ; i++) {
+      hall.act(admin, new Action.SetJoinRule(JoinRule.PUBLIC));
+      hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
+    }
+
+    assertRefused(Verdict.OVERRULED, () -> hall.act(ana, new Action.SetJoinRule(JoinRule.PUBLIC)));
+    assertThat(hall.texts()).containsExactly("first");
+  }
+
+  /** Each of these stands only once the one before it is struck, so each would take a walk. */
+  @Test
+  void aBannedSeniorCannotOutlastTheWalks() throws Refused {
+    RoomEvent high = hall.setLevel(ana, cy, 200);
+    hall.setLevel(ana, cy, 0);
+    hall.act(mod, new Action.Ban(cy.user()));
+    PowerLevels then = ((Body.SetPower) high.body()).levels();
+    Citations old = new Citations(high.id(), null, List.of());
+    List<RoomEvent> backdated = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      Body stepDown = new Body.SetPower(then.with(cy.user(), i), Cut.KEEPS_NOTHING);
+      backdated.add(hall.forge(cy, old, null, stepDown));
+    }
+
+    assertThat(backdated).extracting(hall::verdict).doesNotContain(Verdict.ACCEPTED);
+    assertThat(hall.membership(cy)).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void threeThousandJoinAndAModeratorWithAnAttendeesBadgeBansAHundredAndFifty() throws Refused {
+    List<Device> guests = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      Device guest = conference.attendee("Guest");
+      guests.add(guest);
+      hall.history.add(guest.enrolment());
+      hall.history.add(hall.history.compose(guest, hall.roomId, new Action.Join(), i));
+    }
+    conference.enrolments.clear();
+
+    for (Device each : guests.subList(0, 150)) hall.act(mod, new Action.Ban(each.user()));
+
+    assertThat(hall.room.joinedCount()).isEqualTo(5 + 3_000 - 150);
+  }
+
+  @Test
+  void aBacklogOfReleasedEventsIsPlacedInSlicesAndSurvivesARestart() throws Refused {
+    Site garden = hall.split();
+    Event first = garden.post(ben, "first");
+    Event last = first;
+    hall.store.commit();
+    MemoryEventStore store = hall.store.copy();
+    History node = historyOver(store);
+    for (int i = 0; i < 5_000; i++) {
+      last = garden.post(ben, "more");
+      node.add(last);
+    }
+
+    node.addUnsettled(first);
+    node.settle();
+    assertThat(node.placed(last.id())).isNull();
+    History restarted = historyOver(store);
+    while (restarted.hasBacklog()) {
+      restarted.placeBacklog();
+      restarted.settle();
+    }
+
+    assertThat(restarted.placed(last.id())).isNotNull();
+  }
+
+  /** Runs of rejected events form, grow, merge and are split, and each page must still be right. */
+  @Test
+  void pagesHoldExactlyTheAcceptedEventsHoweverTheRejectedLie() {
+    Random random = new Random(1);
+    long start = hall.room.creation().time();
+    Citations joined =
+        new Citations(null, requireNonNull(hall.room.member(ben.user())).since().id(), List.of());
+    for (int i = 0; i < 3_000; i++) {
+      Citations cited = random.nextInt(40) == 0 ? joined : Citations.INHERITED;
+      long clock = start + random.nextInt(1_000_000);
+      hall.add(
+          ben.sign(
+              new Draft(
+                  hall.roomId, 0, null, clock, null, cited, List.of(), new Body.Message("" + i))));
+      if (i % 10 != 0) continue;
+
+      boolean backwards = random.nextBoolean();
+      OrderKey from = new OrderKey(start + random.nextInt(1_000_000), EventId.VENUE);
+      List<Entry> all =
+          backwards ? hall.room.pageBefore(from, 9_999) : hall.room.pageAfter(from, 9_999);
+      assertThat(hall.room.acceptedPage(backwards, from, 5))
+          .isEqualTo(all.stream().filter(each -> each.verdict().isAccepted()).limit(5).toList());
+    }
+  }
+
+  private History historyOver(EventStore store) {
+    return new History(conference.venue, store, Notary.PLAIN, new History.Observer() {});
+  }
+}
