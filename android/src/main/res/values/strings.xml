@@ -4,6 +4,7 @@
 
   <string name="channel_status">Harbor is running</string>
   <string name="channel_mentions">Mentions, replies and announcements</string>
+  <string name="channel_urgent">Urgent announcements</string>
   <string name="channel_messages">Other messages</string>
   <string name="sender_in_room">%1$s in %2$s</string>
   <string name="nothing_unsent">No messages are waiting</string>

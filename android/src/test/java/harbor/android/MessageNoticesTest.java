@@ -98,6 +98,25 @@ public class MessageNoticesTest {
   }
 
   @Test
+  public void tellsOfAnUrgentAnnouncementWhateverTheSettingUntilItIsEnded() {
+    new Preferences(phone.app).setInterest("nothing");
+    String pin = "pin." + receive(ben.say(room, "Not the announcements yet")).substring(1);
+    ben.set(room, pin, "urgent");
+    receive(ben.say(room, "Chatter"));
+    assertThat(told()).isEmpty();
+
+    ben.set(room, "announcements", "true");
+    pin = "pin." + ben.say(room, "Evacuate").substring(1);
+    ben.set(room, pin, "urgent");
+    receive(ben.say(room, "Later news"));
+    assertThat(told()).containsExactly("urgent: Ben in Hall A | Evacuate");
+
+    ben.set(room, pin, "");
+    receive(ben.say(room, "All clear"));
+    assertThat(told()).isEmpty();
+  }
+
+  @Test
   public void tellsOfAMentionAfterARebootThoughNoClientHasAskedAnything() {
     phone.destroyService();
     ben.say(room, "@Ana, call me");

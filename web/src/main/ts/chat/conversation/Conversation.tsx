@@ -5,6 +5,7 @@ import { Composer } from "./Composer";
 import { History } from "./History";
 import type { Row } from "./rows";
 import type { RowWindow } from "./RowWindow";
+import { Pins } from "./Pins";
 
 const UNREAD_PAGE = 250;
 
@@ -18,6 +19,7 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   const obstacle = obstacleIn(room);
   return (
     <div class="conversation">
+      <Pins room={room} />
       {opened ? <History room={room} list={list} /> : <div class="history" />}
       {obstacle ? (
         <p class="no-composer">{obstacle}</p>

@@ -1,8 +1,10 @@
 import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
-import { FormDialog } from "../ui/FormDialog";
+import { FormDialog, reasonOf } from "../ui/FormDialog";
 import { Menu } from "../ui/Menu";
 import { attempt, toggleReaction } from "./Reactions";
+import { mayPin, pinsIn, setPin } from "../model/pins";
+import { toast } from "../ui/Toasts";
 
 const REACTIONS = ["👍", "❤️", "😂", "🎉", "😮", "🙏"];
 
@@ -20,6 +22,11 @@ export function MessageMenu({ room, message, anchor, onDelete, onClose }: Props)
   const own = message.sender === user;
   const joined = room.membership.value === "join";
   const mayPost = room.mayPost.value;
+  const pinned = pinsIn(room).some((pin) => pin.message === message.id);
+  const togglePin = () =>
+    setPin(room, message.id, pinned ? undefined : "pinned").catch((failure) =>
+      toast(reasonOf(failure), { danger: true }),
+    );
   const then = (action: () => void) => () => {
     onClose();
     action();
@@ -33,6 +40,7 @@ export function MessageMenu({ room, message, anchor, onDelete, onClose }: Props)
         mayPost && { label: "Reply", icon: "reply", onSelect: () => room.draft.reply(message.id) },
         mayPost && own && { label: "Edit", icon: "edit", onSelect: () => room.draft.edit(message) },
         { label: "Copy text", icon: "copy", onSelect: () => copy(message.text) },
+        mayPin(room) && { label: pinned ? "Unpin" : "Pin", icon: "pin", onSelect: togglePin },
         joined &&
           (own || room.state.may(user, "redact")) && {
             label: "Delete",

@@ -48,6 +48,13 @@ export class RoomState {
     return this.text("chat.harbor.setting", key, "value");
   }
 
+  /** The events that hold the settings whose keys begin so. */
+  settingsUnder(prefix: string): StateEvent[] {
+    return [...this.settings.value.values()].filter(
+      ({ type, state_key }) => type === "chat.harbor.setting" && state_key!.startsWith(prefix),
+    );
+  }
+
   nameOf(user: string): string {
     return this.roll.nameOf(user);
   }

@@ -15,6 +15,7 @@ import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
+import { UrgentButton } from "./Urgent";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
 const wide = signal(roomForThree.matches);
@@ -77,6 +78,7 @@ function Heading({ room }: { room: Room }) {
       {joined && !isAnnouncements(room) && (
         <IconLink icon="votes" label="By votes" href={hrefOf("room", room.id, "votes")} />
       )}
+      <UrgentButton room={room} />
       {joined && (
         <IconLink icon="search" label="Search this room" href={hrefOf("room", room.id, "search")} />
       )}

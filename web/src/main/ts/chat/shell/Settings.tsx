@@ -18,7 +18,7 @@ import { StockPassword } from "./StockPassword";
 const INTERESTS: [Interest, string][] = [
   ["everything", "Every message"],
   ["mentions", "Mentions, replies and announcements"],
-  ["nothing", "Nothing"],
+  ["nothing", "Nothing but urgent announcements"],
 ];
 
 export function Settings({ session, signOut }: { session: Session; signOut(): void }) {

@@ -12,6 +12,7 @@ import { Blank } from "../ui/Pane";
 import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
 import { Settings } from "./Settings";
+import { UrgentBanners } from "./Urgent";
 
 interface Props {
   session: Session;
@@ -30,6 +31,7 @@ export function Shell({ session, signOut }: Props) {
   };
   return (
     <div class={route.value.length === 0 ? "shell at-list" : "shell"}>
+      <UrgentBanners session={session} />
       <Reach session={session} />
       <RoomList session={session} />
       <main>

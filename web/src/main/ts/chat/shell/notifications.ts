@@ -67,6 +67,23 @@ function tell(room: Room, message: Message) {
   }
 }
 
+/** Whatever the user's choice of notifications. Returns the way to take it back. */
+export function notifyUrgently({ id, text }: Message): (() => void) | undefined {
+  if (!document.hidden || systemPermission() !== "granted") return undefined;
+  try {
+    const notification = new Notification("Urgent", {
+      body: text,
+      tag: id,
+      requireInteraction: true,
+    });
+    notification.onclick = () => focus();
+    return () => notification.close();
+  } catch {
+    // As in `tell`.
+    return undefined;
+  }
+}
+
 function titleOf(session: Session): string {
   let count = 0;
   for (const { membership, reading, unwanted } of session.rooms.value) {

@@ -34,6 +34,7 @@ const PATHS = {
   compass: ring(12, 12, 9) + "M16 8l-2.5 5.5L8 16l2.5-5.5z",
   chat: "M5 4h14a2 2 0 0 1 2 2v9a2 2 0 0 1-2 2H9l-6 4V6a2 2 0 0 1 2-2z",
   megaphone: "M3 9v6h4l11 5V4L7 9zM7 15l1 6h3l-1-4.5M21 10v4",
+  pin: "M8 3h8M9.5 3v6L6 14h12l-3.5-5V3M12 14v7",
   bell: "M4 17h16l-2-3v-4a6 6 0 0 0-12 0v4zM10 21h4",
   lock: "M5 11h14v10H5zM8 11V7a4 4 0 0 1 8 0v4",
   key: ring(8, 15, 4) + "M11 12l9-9M16 7l3 3",

@@ -1,5 +1,9 @@
 package harbor.android.notice;
 
+import java.util.regex.Matcher;
+import harbor.room.event.EventId;
+import harbor.room.Entry;
+import harbor.android.notice.MessageNotices.Importance;
 import harbor.android.Preferences;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
@@ -21,6 +25,8 @@ import java.util.regex.Pattern;
 public final class Mailbox implements harbor.node.Listener {
   private static final String NO_LETTER_BEFORE = "(?<![\\p{L}\\p{N}])";
   private static final String NO_LETTER_AFTER = "(?![\\p{L}\\p{N}])";
+
+  private static final Pattern PIN = Pattern.compile("pin\\.([0-9a-f]{40})");
 
   private final Replica replica;
   private final Names names;
@@ -50,6 +56,25 @@ public final class Mailbox implements harbor.node.Listener {
     if (placed.kind() == Kind.REDACTION && placed.target() != null)
       notices.retract(placed.target());
     if (placed.kind() == Kind.MESSAGE) consider(placed);
+    if (placed.kind() == Kind.SETTING) considerPin(placed);
+  }
+
+  /** An urgent announcement is told whatever the owner's choice of notifications. */
+  private void considerPin(Placed setting) {
+    String key = ((Body.Setting) setting.roomEvent().body()).key();
+    Matcher pin = PIN.matcher(key);
+    Room room = replica.room(setting.room());
+    if (!pin.matches() || room == null || !RoomView.isAnnouncements(room, replica)) return;
+    Placed message = replica.history().placed(EventId.parse(pin.group(1)));
+    if (message == null || message.kind() != Kind.MESSAGE || !message.room().equals(room.id())) {
+      return;
+    }
+    notices.retract(message.id());
+    Entry entry = room.entry(message);
+    boolean shown = entry.verdict().isAccepted() && entry.redaction() == null;
+    if (shown && "urgent".equals(room.setting(key)) && !message.roomEvent().sender().equals(owner)) {
+      tell(message, room, Importance.URGENT);
+    }
   }
 
   private void consider(Placed placed) {
@@ -59,13 +84,22 @@ public final class Mailbox implements harbor.node.Listener {
     if (room == null || sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room))
       return;
     String text = ((Body.Message) placed.roomEvent().body()).text();
-    boolean urgent =
-        isAnswer(placed) || mentionsOwner(text) || RoomView.isAnnouncements(room, replica);
-    if (!urgent && !interest.equals("everything")) return;
-    String roomName = Objects.toString(room.setting(Body.Setting.NAME), "");
+    if (isAnswer(placed) || mentionsOwner(text) || RoomView.isAnnouncements(room, replica)) {
+      tell(placed, room, Importance.MENTION);
+    } else if (interest.equals("everything")) {
+      tell(placed, room, Importance.USUAL);
+    }
+  }
+
+  private void tell(Placed message, Room room, Importance importance) {
     notices.tell(
         new MessageNotices.Message(
-            placed.id(), Ids.room(room.id()), roomName, nameOf(sender), text, urgent));
+            message.id(),
+            Ids.room(room.id()),
+            Objects.toString(room.setting(Body.Setting.NAME), ""),
+            nameOf(message.roomEvent().sender()),
+            ((Body.Message) message.roomEvent().body()).text(),
+            importance));
   }
 
   /** What was said before the owner joined is history, whenever it arrives. */

@@ -14,20 +14,31 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One notification for each room's mentions, and one for its other messages. A catch-up brings
+ * One notification for each room's urgent news, one for its mentions, and one for the rest. A catch-up brings
  * hundreds at once, and Android drops notifications that come too fast, so they are gathered.
  */
 public final class MessageNotices {
   public static final long GATHER_MILLIS = 2_000;
   private static final String MENTIONS = "mentions";
   private static final String MESSAGES = "messages";
-  private static final int MENTION_ID = StatusNotice.ID + 1;
-  private static final int MESSAGE_ID = StatusNotice.ID + 2;
+  private static final String URGENT = "urgent";
+
+  enum Importance {
+    USUAL(MESSAGES),
+    MENTION(MENTIONS),
+    URGENT(MessageNotices.URGENT);
+
+    final String channel;
+
+    Importance(String channel) {
+      this.channel = channel;
+    }
+  }
 
   record Message(
-      EventId id, String room, String roomName, String sender, String text, boolean urgent) {
+      EventId id, String room, String roomName, String sender, String text, Importance importance) {
     int noticeId() {
-      return urgent ? MENTION_ID : MESSAGE_ID;
+      return StatusNotice.ID + 1 + importance.ordinal();
     }
   }
 
@@ -40,6 +51,9 @@ public final class MessageNotices {
   public MessageNotices(Context context) {
     this.context = context;
     manager = context.getSystemService(NotificationManager.class);
+    manager.createNotificationChannel(
+        new NotificationChannel(
+            URGENT, context.getString(R.string.channel_urgent), NotificationManager.IMPORTANCE_HIGH));
     manager.createNotificationChannel(
         new NotificationChannel(
             MENTIONS,
@@ -83,7 +97,7 @@ public final class MessageNotices {
   }
 
   private Notification notice(Message message) {
-    return new Notification.Builder(context, message.urgent() ? MENTIONS : MESSAGES)
+    return new Notification.Builder(context, message.importance().channel)
         .setSmallIcon(R.drawable.anchor)
         .setContentTitle(
             context.getString(R.string.sender_in_room, message.sender(), message.roomName()))
@@ -91,7 +105,7 @@ public final class MessageNotices {
         .setStyle(new Notification.BigTextStyle().bigText(message.text()))
         .setCategory(Notification.CATEGORY_MESSAGE)
         .setContentIntent(MainActivity.opening(context, message.room()))
-        .setOnlyAlertOnce(!message.urgent())
+        .setOnlyAlertOnce(message.importance() == Importance.USUAL)
         .setShowWhen(true)
         .setAutoCancel(true)
         .build();

@@ -3,9 +3,14 @@ package harbor.cli.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.DIALOG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
+import static com.microsoft.playwright.options.AriaRole.MENUITEM;
+import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static harbor.cli.role.SmallVenue.ANA;
 import static harbor.cli.role.SmallVenue.BEN;
+import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import harbor.cli.role.RunningNode;
 import com.microsoft.playwright.Locator;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,13 +18,16 @@ import org.junit.jupiter.api.Test;
 
 /** Olga is an organiser. She, Ana and Ben have a phone each, and there is no internet. */
 class StaffIT extends BrowserTest {
+  private String announcements;
   private Host olgasPhone;
   private Host anasPhone;
   private Host bensPhone;
 
   @BeforeEach
   void gather() throws Exception {
-    olgasPhone = start(venue.addOrganiser("Olga"));
+    String olga = venue.addOrganiser("Olga");
+    announcements = venue.addAnnouncements();
+    olgasPhone = start(olga);
     anasPhone = start(ANA);
     bensPhone = start(BEN);
   }
@@ -47,5 +55,73 @@ class StaffIT extends BrowserTest {
     assertThat(candidates).containsText("lga (u4)");
     assertThat(ana.tab().button("^Invite Olga, staff$")).isVisible();
     ana.tab().audit("staff-invite");
+  }
+
+  @Test
+  void anUrgentAnnouncementStaysOnEveryScreenUntilItIsDismissedOrEnded() throws Exception {
+    anasPhone.node().join(announcements);
+    bensPhone.node().join(announcements);
+    Chat ana = enter(anasPhone, venue.room);
+    Chat olga = enter(olgasPhone, announcements);
+    olga.tab().button("Send an urgent announcement").click();
+    olga.tab().find(TEXTBOX, "^Announcement$").fill("Evacuate by the north doors");
+    olga.tab().audit("urgent-writing");
+    olga.tab().button("Send to everyone").click();
+
+    assertThat(banner(ana.tab())).containsText("Evacuate by the north doors");
+    assertThat(ana.tab().button("End for everyone")).hasCount(0);
+    ana.tab().audit("urgent");
+    // Someone who was not looking, and whose first sync no longer reaches back to the message.
+    olgasPhone.sayMany(announcements, "Detail", 55);
+    bensPhone.awaitText(announcements, "Detail 55.");
+    Tab ben = signIn(bensPhone);
+    assertThat(banner(ben)).containsText("Evacuate");
+
+    ana.page().reload();
+    ana.tab().button("Dismiss this announcement").click();
+    ana.page().reload();
+    assertThat(ana.composer()).isVisible();
+    assertThat(banner(ana.tab())).hasCount(0);
+    assertThat(banner(ben)).isVisible();
+
+    olga.tab().button("End for everyone").click();
+    assertThat(banner(ben)).hasCount(0);
+  }
+
+  @Test
+  void pinsFromBothSidesOfASplitSurviveItAndAnAttendeesAreNeverUrgent() throws Exception {
+    String room = bensPhone.createRoom("Workshop");
+    Chat ben = enter(bensPhone, room);
+    Chat ana = enter(anasPhone, room);
+    ben.send("Slides are online");
+    ben.send("Bring a laptop");
+    ana.openMenuOf(ana.message("Bring a laptop"));
+    assertThat(ana.tab().find(MENUITEM, "Reply")).isVisible();
+    assertThat(ana.tab().find(MENUITEM, "Pin")).hasCount(0);
+    ana.page().keyboard().press("Escape");
+    String state = "rooms/" + RunningNode.id(room) + "/state/";
+    bensPhone.call("PUT", state + "m.room.power_levels", Map.of("users", Map.of("@u3:harbor", 50)));
+    ben.send("Ana moderates");
+    assertThat(ana.message("Ana moderates")).isVisible();
+
+    bensPhone.leaveHall();
+    ana.choose(ana.message("Slides are online"), "Pin");
+    assertThat(ana.tab().button("^Pinned:.*Slides")).isVisible();
+    String laptop = requireNonNull(ben.message("Bring a laptop").getAttribute("data-event-id")).substring(1);
+    String setting = state + "chat.harbor.setting/";
+    bensPhone.call("PUT", setting + "announcements", Map.of("value", "true"));
+    bensPhone.call("PUT", setting + "pin." + laptop, Map.of("value", "urgent"));
+    bensPhone.enterHall();
+
+    for (Chat each : List.of(ana, ben)) assertThat(each.tab().button("1 more$")).isVisible();
+    assertThat(banner(ana.tab())).hasCount(0);
+    ana.tab().button("^Pinned:").click();
+    ana.tab().audit("pins");
+    ana.tab().button("^Unpin$").first().click();
+    assertThat(ben.tab().button("^Pinned:")).not().containsText("more");
+  }
+
+  private static Locator banner(Tab tab) {
+    return tab.page().locator(".urgent-banner");
   }
 }

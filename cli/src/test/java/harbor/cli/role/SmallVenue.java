@@ -39,6 +39,11 @@ public final class SmallVenue {
     return "phone --data organiser --badge v/badges/u6.badge";
   }
 
+  /** Returns the room's id. Only the organisers who were added before it may post there. */
+  public String addAnnouncements() {
+    return harbor("venue", "room", path, "Announcements", "--kind", "announcements");
+  }
+
   /** In this JVM: starting five others would take longer than most tests do. */
   private static String harbor(String... arguments) {
     StringWriter said = new StringWriter();

@@ -1,0 +1,36 @@
+import { useEffect, useState } from "preact/hooks";
+import { loneMessage, type Message } from "../model/messages";
+import type { Room } from "../model/Room";
+import { whyWithdrawn } from "./words";
+
+const GIST_MAX = 200;
+
+/** A message as it reads now, fetched if it is not loaded. Undefined while it is on its way. */
+export function useMessage(room: Room, id: string): Message | "missing" | undefined {
+  const loaded = room.message(id);
+  const [fetched, setFetched] = useState<Message | "missing">();
+  const live = room.session.connection.value === "live";
+  // A sync replaces, withdraws, edits or deletes it even when it lies before what is shown.
+  const copy = room.timeline.get(id);
+  const changes = loaded
+    ? 0
+    : room.timeline.events.value.filter(
+        (event) => (event.redacts ?? event.unsigned["chat.harbor.edits"]) === id,
+      ).length;
+  useEffect(() => {
+    if (loaded || !live) return;
+    room.timeline.fetch(id).then(
+      (event) => setFetched(event ? loneMessage(event) : "missing"),
+      () => {},
+    );
+  }, [id, !loaded, live, copy, changes]);
+  return loaded ?? (fetched === "missing" || fetched?.id === id ? fetched : undefined);
+}
+
+export function gistOf(message: Message | "missing" | undefined, room: Room): string {
+  if (!message) return "…";
+  if (message === "missing") return "Not available";
+  if (room.session.blocked.has(message.sender)) return "Blocked";
+  if (message.withdrawn) return `Withdrawn: ${whyWithdrawn(message.withdrawn, "its sender")}`;
+  return message.deletion ? "Deleted" : message.text.slice(0, GIST_MAX);
+}

@@ -1,0 +1,38 @@
+/**
+ * Each pin is a setting of its own, so that pins made on both sides of a split all survive it.
+ * An urgent pin, in the announcements, is shown on every screen. See docs/client-api.md.
+ */
+import { orderOf, type RoomEvent } from "./events";
+import { roomPath } from "./requests";
+import type { Room } from "./Room";
+
+export type PinKind = "pinned" | "urgent";
+
+export interface Pin {
+  /** The id of the message. */
+  message: string;
+  urgent: boolean;
+}
+
+const PREFIX = "pin.";
+
+/** The latest first. */
+export function pinsIn(room: Room): Pin[] {
+  if (room.membership.value !== "join") return [];
+  return (room.state.settingsUnder(PREFIX) as RoomEvent[])
+    .filter(({ content }) => content.value === "pinned" || content.value === "urgent")
+    .sort((a, b) => (orderOf(a) < orderOf(b) ? 1 : -1))
+    .map(({ state_key, content }) => ({
+      message: `$${state_key!.slice(PREFIX.length)}`,
+      urgent: content.value === "urgent",
+    }));
+}
+
+export const mayPin = (room: Room) =>
+  room.membership.value === "join" && room.state.may(room.session.user, "state_default");
+
+/** Without a kind, it unpins. */
+export function setPin(room: Room, message: string, kind?: PinKind) {
+  const path = roomPath(room.id, "state", "chat.harbor.setting", PREFIX + message.slice(1));
+  return room.session.request("PUT", path, { value: kind ?? "" });
+}
