@@ -14,5 +14,6 @@ The folder `1-without-weights` is the saved folder of schema 1 with that table d
 - Migrating PostgreSQL on connecting. An upgrade starts the new server as a standby, and it would change the tables beneath the old writer. So the holder of the lease migrates.
 
 **What cannot be migrated.** Events are signed, so a store in an older event format cannot be converted. It is refused as too old, untouched, with a count of its unsent events.
+Schemas 1 and 2 hold events of version 1, so the step that added the weights went when the format changed, and their saved folders now test the refusal.
 
 **Known weakness.** A step that locks the `events` table in PostgreSQL for over 4 s blocks the renewal of the lease. A second standby would then take over and begin again.

@@ -90,7 +90,13 @@ public final class DataFolder implements Closeable {
   /** Null until the node is enrolled. */
   public @Nullable Device device() throws IOException {
     Path file = path.resolve(DEVICE);
-    return Files.exists(file) ? DeviceFile.read(file) : null;
+    try {
+      return Files.exists(file) ? DeviceFile.read(file) : null;
+    } catch (IOException unreadable) {
+      // If an older Harbor left the folder, the store's refusal says more: what is still unsent.
+      if (Files.exists(path.resolve(DATABASE))) openStore(Sqlite.NO_QUOTA).close();
+      throw unreadable;
+    }
   }
 
   public void enrol(Device device) throws IOException {

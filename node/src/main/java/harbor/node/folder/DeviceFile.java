@@ -38,7 +38,9 @@ public final class DeviceFile {
       }
       throw new Malformed(Flaw.BAD_KEY);
     } catch (Malformed e) {
-      throw new IOException("the key file " + file + " is damaged", e);
+      String problem =
+          e.flaw() == Flaw.UNKNOWN_VERSION ? " is damaged, or of another version" : " is damaged";
+      throw new IOException("the key file " + file + problem, e);
     }
   }
 }

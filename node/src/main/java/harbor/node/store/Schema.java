@@ -2,6 +2,7 @@ package harbor.node.store;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.function.Consumer;
 import harbor.node.store.StorageException.Reason;
 import java.util.List;
 import java.util.Set;
@@ -82,16 +83,20 @@ final class Schema {
    * @param verify runs on the final tables, before any commit, and throws to refuse them
    */
   static void migrate(Database database, Runnable verify) {
-    int version = checkSupported(database, Migrations.OLDEST);
+    migrate(database, Migrations.STEPS, verify);
+  }
+
+  /** The last of the steps leads to the current version. */
+  static void migrate(Database database, List<Consumer<Database>> steps, Runnable verify) {
+    int oldest = VERSION - steps.size();
+    int version = checkSupported(database, oldest);
     if (version == VERSION) {
       verify.run();
       return;
     }
     database.begin();
     try {
-      for (int from = version; from < VERSION; from++) {
-        Migrations.STEPS.get(from - Migrations.OLDEST).accept(database);
-      }
+      for (var step : steps.subList(version - oldest, steps.size())) step.accept(database);
       verify.run();
       database.setSchemaVersion(VERSION);
       database.commit();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.function.Consumer;
 import harbor.node.folder.DataFolder;
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
@@ -98,20 +100,49 @@ class SavedStoresTest {
     }
   }
 
-  @Test
-  void aFolderThatCannotBeMigratedIsToldSoAndKept(@TempDir Path other) throws IOException {
-    for (SavedFolder saved : SavedFolder.all()) {
-      if (saved.schema() >= Migrations.OLDEST) continue;
-      Path file = saved.unpackInto(folder.resolve(saved.zip().getFileName()));
-      byte[] before = Files.readAllBytes(file);
-      assertFails(Reason.TOO_OLD, () -> Sqlite.open(file, Sqlite.NO_QUOTA));
-      assertThat(file).hasBinaryContent(before);
-    }
-    Path file = SavedFolder.ofSchema(1).unpackInto(other);
-    try (Database database = new JdbcSqlite.Driver().open(file)) {
-      assertThatThrownBy(() -> Schema.checkSupported(database, 2))
+  static Stream<SavedFolder> unsupported() throws IOException {
+    return SavedFolder.all().stream().filter(saved -> saved.schema() < Migrations.OLDEST);
+  }
+
+  @ParameterizedTest
+  @MethodSource("unsupported")
+  void aFolderThatCannotBeMigratedIsToldSoAndKept(SavedFolder saved) throws IOException {
+    Path file = saved.unpackInto(folder);
+    byte[] before = Files.readAllBytes(file);
+    try (DataFolder data = new DataFolder(folder)) {
+      // In the order in which a node starts.
+      ThrowingCallable start =
+          () -> {
+            requireNonNull(data.device());
+            data.openStore(Sqlite.NO_QUOTA).close();
+          };
+      assertFails(Reason.TOO_OLD, start);
+      assertThatThrownBy(start)
           .hasMessageContaining("not damaged")
           .hasMessageContaining("3 of its events have never left");
+    }
+    assertThat(file).hasBinaryContent(before);
+  }
+
+  @Test
+  void onlyThePendingStepsRunAndEitherAllOfThemCountOrNone() throws IOException {
+    Path file = SavedFolder.ofSchema(Schema.VERSION).unpackInto(folder);
+    List<Consumer<Database>> steps =
+        List.of(
+            database -> database.update("DROP TABLE notes"),
+            database -> database.update("ALTER TABLE old_notes RENAME TO notes"));
+    Runnable refusal =
+        () -> {
+          throw StorageException.damaged("refused");
+        };
+    try (Database database = new JdbcSqlite.Driver().open(file)) {
+      database.update("ALTER TABLE notes RENAME TO old_notes");
+      database.setSchemaVersion(Schema.VERSION - 1);
+
+      assertFails(Reason.DAMAGED, () -> Schema.migrate(database, steps, refusal));
+      assertThat(database.schemaVersion()).isEqualTo(Schema.VERSION - 1);
+      Schema.migrate(database, steps, () -> {});
+      assertThat(Ledger.audit(new SqlStore(database))).isEqualTo(SavedFolder.GROUPS);
     }
   }
 
