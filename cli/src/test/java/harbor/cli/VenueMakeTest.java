@@ -58,7 +58,8 @@ class VenueMakeTest {
     assertThat(sheet(1))
         .extracting(each -> each.badge().name())
         .hasSize(6)
-        .containsSubsequence("Ana Souza", "Dee Marsh, PhD", "Olga Lindqvist", "陈静");
+        .containsSubsequence("Olga Lindqvist", "Dee Marsh, PhD", "Ben Okafor", "Ana Souza", "陈静");
+    assertThat(fest.resolve("badges-1.html")).content().contains("Wi-Fi <b>HarborDays</b>");
   }
 
   @Test
@@ -72,6 +73,50 @@ class VenueMakeTest {
         .containsExactly("=<b>\"A\"; B");
     assertThat(fest.resolve("badges-1.html")).content().doesNotContain("<b>", "<i>");
     assertThat(fest.resolve("badges.csv")).content().contains("u1,\"'=<b>\"\"A\"\"; B\",");
+  }
+
+  @Test
+  void aTicketShopsExportIsTakenAsItIs() throws Exception {
+    Files.writeString(conf, "name = Fest\naddress = http://192.168.1.2:8008");
+    Files.writeString(
+        csv,
+        """
+        Order #,Name,E-mail,Attendee first name,Attendee last name,Attendee email,Role,Notes
+        1,Acme Ltd,office@acme.example,Ana,Zamora,,Speaker,"Vegan, ""strictly""
+        and no nuts"
+        1,Acme Ltd,office@acme.example,Zoe,Álvarez Ruiz,,Sponsor,
+        2,Li Wei,li@a.example,Li,Wei,li@a.example,Organizer,
+        3,Li Wei,li@b.example,Li,Wei,li@b.example,,
+        4,Li Wei,li@b.example,Li,Wei,li@b.example,,workshop
+        """);
+
+    assertThat(make(0))
+        .contains("4 badges", "attendee's badge: speaker, sponsor.", "line 7: Li Wei is on line 6");
+    assertThat(sheet(1))
+        .extracting(each -> each.badge().name() + " " + each.badge().role())
+        .containsExactly(
+            "Zoe Álvarez Ruiz ATTENDEE",
+            "Li Wei ORGANISER",
+            "Li Wei ATTENDEE",
+            "Ana Zamora ATTENDEE");
+    assertThat(fest.resolve("badges-1.html"))
+        .content()
+        .contains("li@a.example", "li@b.example")
+        .doesNotContain("office@");
+  }
+
+  @Test
+  void thoseWhoShareAnEmailKeepTheirOwnBadgesAsOthersComeAndGo() throws Exception {
+    Files.writeString(conf, "name = Fest");
+    for (String people : List.of("Ana", "Ben Ana", "Ben", "Cy Ana Ben")) {
+      Files.writeString(csv, "name,email\n" + (people + " ").replace(" ", ",we@a.example\n"));
+      make(0);
+    }
+    assertThat(fest.resolve("badges.csv")).content().contains("u1,Ana,", "u2,Ben,", "u3,Cy,");
+
+    venue(0, "revoke", "u1", "--keep-nothing");
+    assertThat(make(0)).contains("Ana gets u4, since u1 is revoked", "(1 new)");
+    assertThat(make(0)).contains("3 badges (0 new)");
   }
 
   @Test
@@ -286,11 +331,11 @@ class VenueMakeTest {
           venue.conf    | name = A/[room B]/moderators = Zed  | 3: nobody in
           attendees.csv | Ana,ana@example.org                 | 1: the first line must name
           attendees.csv | name/Ana//ana                       | 4: ana is on line 2 too
-          attendees.csv | name,email/Ana,a@b/Ben,A@b          | 3: A@b is on line 2 too
+          attendees.csv | name,email,role/A,a@b/A,A@b,organiser | 3: A is on line 2 too, with another
           attendees.csv | name,email/,a@b                     | 2: the name is empty
           attendees.csv | name/Marsh, Dee                     | 2: more cells than columns
           attendees.csv | name/"Ana/Ben                       | 2: a cell that begins with a
-          attendees.csv | name,note,role/A,"b/c",/Ben,,king   | 4: the role is attendee or
+          attendees.csv | name,note,role/A,"b/c",/,,king      | 4: the name is empty
           attendees.csv | name/Ana/Zoë                        | 3: this is not UTF-8
           """)
   void aMistakeGetsOneLineAndNothingIsMade(String file, String lines, String complaint)

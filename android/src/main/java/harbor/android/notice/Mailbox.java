@@ -1,24 +1,24 @@
 package harbor.android.notice;
 
-import java.util.regex.Matcher;
-import harbor.room.event.EventId;
-import harbor.room.Entry;
-import harbor.android.notice.MessageNotices.Importance;
 import harbor.android.Preferences;
+import harbor.android.notice.MessageNotices.Importance;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Change;
+import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.Body;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Picks the messages that are worth a notification, by the same rules as the web app. */
@@ -72,7 +72,9 @@ public final class Mailbox implements harbor.node.Listener {
     notices.retract(message.id());
     Entry entry = room.entry(message);
     boolean shown = entry.verdict().isAccepted() && entry.redaction() == null;
-    if (shown && "urgent".equals(room.setting(key)) && !message.roomEvent().sender().equals(owner)) {
+    if (shown
+        && "urgent".equals(room.setting(key))
+        && !message.roomEvent().sender().equals(owner)) {
       tell(message, room, Importance.URGENT);
     }
   }

@@ -14,8 +14,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One notification for each room's urgent news, one for its mentions, and one for the rest. A catch-up brings
- * hundreds at once, and Android drops notifications that come too fast, so they are gathered.
+ * One notification for each room's urgent news, one for its mentions, and one for the rest. A
+ * catch-up brings hundreds at once, and Android drops notifications that come too fast, so they are
+ * gathered.
  */
 public final class MessageNotices {
   public static final long GATHER_MILLIS = 2_000;
@@ -53,7 +54,9 @@ public final class MessageNotices {
     manager = context.getSystemService(NotificationManager.class);
     manager.createNotificationChannel(
         new NotificationChannel(
-            URGENT, context.getString(R.string.channel_urgent), NotificationManager.IMPORTANCE_HIGH));
+            URGENT,
+            context.getString(R.string.channel_urgent),
+            NotificationManager.IMPORTANCE_HIGH));
     manager.createNotificationChannel(
         new NotificationChannel(
             MENTIONS,

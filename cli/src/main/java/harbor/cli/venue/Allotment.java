@@ -1,16 +1,22 @@
 package harbor.cli.venue;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import harbor.cli.venue.plan.Holder;
 import harbor.matrix.view.Ids;
 import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which badge is whose. All keep the one that they have, unless it is revoked.
@@ -24,15 +30,22 @@ record Allotment(Map<Holder, Register.Entry> badges, List<Register.Entry> fresh)
       throws IOException {
     Register register = venue.register();
     Set<UserId> revoked = venue.revokedBadges();
-    Map<String, Register.Entry> unclaimed = new LinkedHashMap<>();
+    Set<Register.Entry> unclaimed = new LinkedHashSet<>();
+    Map<String, List<Register.Entry>> latestFirst = new HashMap<>();
     for (Register.Entry each : register.entries()) {
-      if (!each.holder().isEmpty()) unclaimed.put(each.holder(), each);
+      if (each.holder().isEmpty()) continue;
+      unclaimed.add(each);
+      latestFirst.computeIfAbsent(each.holder(), key -> new ArrayList<>()).add(0, each);
     }
+    Map<String, Long> sharers = holders.stream().collect(groupingBy(Holder::key, counting()));
     int nextSheet = register.sheets() + 1;
     Map<Holder, Register.Entry> badges = new LinkedHashMap<>();
     List<Register.Entry> fresh = new ArrayList<>();
     for (Holder holder : holders) {
-      Register.Entry held = unclaimed.remove(holder.key());
+      List<Register.Entry> issued = latestFirst.getOrDefault(holder.key(), List.of());
+      Register.Entry held =
+          heldBy(holder, issued, sharers.getOrDefault(holder.key(), 0L) > 1, revoked);
+      unclaimed.remove(held);
       if (held != null && !revoked.contains(held.user())) {
         compare(holder, held, notes);
         badges.put(holder, held);
@@ -49,9 +62,26 @@ record Allotment(Map<Holder, Register.Entry> badges, List<Register.Entry> fresh)
       fresh.add(entry);
       badges.put(holder, entry);
     }
-    unclaimed.values().removeIf(each -> revoked.contains(each.user()));
-    if (!unclaimed.isEmpty()) notes.accept(aboutTheUnlisted(List.copyOf(unclaimed.values())));
+    unclaimed.removeIf(each -> revoked.contains(each.user()));
+    if (!unclaimed.isEmpty()) notes.accept(aboutTheUnlisted(List.copyOf(unclaimed)));
     return new Allotment(badges, fresh);
+  }
+
+  /**
+   * Of the badges issued under the holder's key, the latest first, the one with the holder's name.
+   * Someone who has an email to themselves also keeps their badge when their name is corrected.
+   */
+  private static Register.@Nullable Entry heldBy(
+      Holder holder, List<Register.Entry> issued, boolean isShared, Set<UserId> revoked) {
+    for (Register.Entry each : issued) {
+      if (each.name().equalsIgnoreCase(holder.name()) && !revoked.contains(each.user()))
+        return each;
+    }
+    long valid = issued.stream().filter(each -> !revoked.contains(each.user())).count();
+    for (Register.Entry each : issued) {
+      if (each.name().equalsIgnoreCase(holder.name()) || (!isShared && valid <= 1)) return each;
+    }
+    return null;
   }
 
   UserId userOf(Holder holder) {

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 /** The files that leave a venue's folder. Each run writes them all afresh. */
 record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) {
   void write(PrintWriter out) throws IOException {
-    Map<Integer, List<PrintedBadge>> sheets = new TreeMap<>();
+    Map<Integer, List<BadgeSheet.Card>> sheets = new TreeMap<>();
     for (int sheet = 1; sheet <= venue.register().sheets(); sheet++) {
       sheets.put(sheet, new ArrayList<>());
     }
@@ -32,13 +32,15 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
       Holder holder = each.getKey();
       PrintedBadge badge = venue.mint().badge(each.getValue());
       if (holder.isPerson()) {
-        sheets.computeIfAbsent(each.getValue().sheet(), unused -> new ArrayList<>()).add(badge);
+        sheets
+            .computeIfAbsent(each.getValue().sheet(), unused -> new ArrayList<>())
+            .add(new BadgeSheet.Card(holder, badge));
         table.append(row(holder, badge));
       } else {
         mention(out, setUp(holder, badge) + "/", "copy to " + holder.name() + ", and ./start");
       }
     }
-    for (Map.Entry<Integer, List<PrintedBadge>> sheet : sheets.entrySet()) {
+    for (Map.Entry<Integer, List<BadgeSheet.Card>> sheet : sheets.entrySet()) {
       print(sheet.getKey(), sheet.getValue(), out);
     }
     mention(out, write(folder.resolve("badges.csv"), table.toString()), "the same codes, to send");
@@ -61,7 +63,7 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
   }
 
   /** One sheet for each run that added people, so that only the last needs printing. */
-  private void print(int sheet, List<PrintedBadge> badges, PrintWriter out) throws IOException {
+  private void print(int sheet, List<BadgeSheet.Card> badges, PrintWriter out) throws IOException {
     Path file = folder.resolve("badges-" + sheet + ".html");
     if (badges.isEmpty()) {
       Files.deleteIfExists(file);

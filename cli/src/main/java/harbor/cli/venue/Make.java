@@ -25,10 +25,10 @@ final class Make extends Chore {
   /** What is handed out follows from what was saved before it, so a kill anywhere is harmless. */
   @Override
   void run(PrintWriter out) throws IOException {
-    Plan plan = Plan.read(venueFile, csv);
+    List<String> notes = new ArrayList<>();
+    Plan plan = Plan.read(venueFile, csv, notes::add);
     if (!VenueFolder.exists(path)) VenueFolder.create(path, VenueFolder.USUAL_FOUNDER_NAME);
     try (VenueFolder venue = new VenueFolder(path)) {
-      List<String> notes = new ArrayList<>();
       Allotment allotment = Allotment.of(plan.holders(), venue, notes::add);
       venue.enter(allotment.fresh());
       int newRooms = new RoomKeeper(venue, allotment, notes::add).follow(plan);

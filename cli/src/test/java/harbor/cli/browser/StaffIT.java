@@ -9,9 +9,9 @@ import static harbor.cli.role.SmallVenue.ANA;
 import static harbor.cli.role.SmallVenue.BEN;
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import harbor.cli.role.RunningNode;
 import com.microsoft.playwright.Locator;
+import harbor.cli.role.RunningNode;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,7 +107,8 @@ class StaffIT extends BrowserTest {
     bensPhone.leaveHall();
     ana.choose(ana.message("Slides are online"), "Pin");
     assertThat(ana.tab().button("^Pinned:.*Slides")).isVisible();
-    String laptop = requireNonNull(ben.message("Bring a laptop").getAttribute("data-event-id")).substring(1);
+    String laptop =
+        requireNonNull(ben.message("Bring a laptop").getAttribute("data-event-id")).substring(1);
     String setting = state + "chat.harbor.setting/";
     bensPhone.call("PUT", setting + "announcements", Map.of("value", "true"));
     bensPhone.call("PUT", setting + "pin." + laptop, Map.of("value", "urgent"));

@@ -2,10 +2,10 @@ package harbor.node.store;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.function.Consumer;
 import harbor.node.store.StorageException.Reason;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The tables. Events lie in the order of their arrival, so a group of them fills few pages. Each

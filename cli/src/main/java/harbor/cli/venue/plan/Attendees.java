@@ -7,22 +7,33 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
-/** The organiser's CSV. Its columns are name, and if wanted email and role. Others are ignored. */
+/** The organiser's CSV, as written by hand or as a ticket shop exports it. See {@link Column}. */
 public record Attendees(Path file, List<Holder> people) {
-  public static Attendees read(Path file) throws IOException {
+  private static final Set<String> ORGANISER_WORDS = Set.of("organiser", "organizer");
+
+  public static Attendees read(Path file, Consumer<String> notes) throws IOException {
     List<Csv.Row> rows = Csv.read(file);
     Csv.Row heading = rows.isEmpty() ? new Csv.Row(new Place(file, 1), List.of()) : rows.get(0);
-    List<String> columns =
-        heading.cells().stream().map(cell -> Holder.folded(cell).replace("-", "")).toList();
-    if (!columns.contains("name")) {
+    if (!Column.NAME.isIn(heading) && !Column.LAST_NAME.isIn(heading)) {
       throw heading.place().mistake("the first line must name the columns, like: name,email,role");
     }
-    Map<String, Holder> people = new LinkedHashMap<>();
+    Map<List<String>, Holder> people = new LinkedHashMap<>();
+    Set<String> otherRoles = new TreeSet<>();
     for (Csv.Row row : rows.subList(1, rows.size())) {
-      Holder person = person(row, columns);
-      Holder twin = people.putIfAbsent(person.key(), person);
-      if (twin != null) throw repeated(person, twin.place().line());
+      Holder person = person(row, heading);
+      if (person.role() == Role.ATTENDEE)
+        otherRoles.add(Holder.folded(Column.ROLE.in(row, heading)));
+      Holder first =
+          people.putIfAbsent(List.of(person.key(), Holder.folded(person.name())), person);
+      if (first != null) notes.accept(aboutRepeated(person, first));
+    }
+    otherRoles.removeAll(Set.of("", "attendee"));
+    if (!otherRoles.isEmpty()) {
+      notes.accept("These roles get an attendee's badge: " + String.join(", ", otherRoles) + ".");
     }
     return new Attendees(file, List.copyOf(people.values()));
   }
@@ -35,29 +46,38 @@ public record Attendees(Path file, List<Holder> people) {
     return found.get(0);
   }
 
-  private static Holder person(Csv.Row row, List<String> columns) throws IOException {
+  private static Holder person(Csv.Row row, Csv.Row heading) throws IOException {
     Place place = row.place();
-    if (row.cells().size() > columns.size()) {
+    if (row.cells().size() > heading.cells().size()) {
       throw place.mistake("more cells than columns: put quotation marks round one with a comma");
     }
-    String name = place.text("the name", row.cell(columns.indexOf("name")), Badge.NAME_BYTES_MAX);
-    String word = row.cell(columns.indexOf("role"));
-    Role role =
-        switch (Holder.folded(word)) {
-          case "", "attendee" -> Role.ATTENDEE;
-          case "organiser", "organizer" -> Role.ORGANISER;
-          default -> throw place.mistake("the role is attendee or organiser, not '" + word + "'");
-        };
-    return new Holder(place, role, name, row.cell(columns.indexOf("email")));
+    String surname = Column.LAST_NAME.in(row, heading);
+    String joined = (Column.FIRST_NAME.in(row, heading) + " " + surname).strip();
+    // Beside a first and a last name, a whole one may be the buyer's.
+    String whole = Column.NAME.in(row, heading);
+    String name =
+        whole.isEmpty() || (Column.FIRST_NAME.isIn(heading) && !joined.isEmpty()) ? joined : whole;
+    boolean organises = ORGANISER_WORDS.contains(Holder.folded(Column.ROLE.in(row, heading)));
+    return new Holder(
+        place,
+        organises ? Role.ORGANISER : Role.ATTENDEE,
+        place.text("the name", name, Badge.NAME_BYTES_MAX),
+        surname.isEmpty() ? lastWordOf(name) : surname,
+        Column.EMAIL.in(row, heading));
   }
 
-  private static IOException repeated(Holder person, int firstLine) {
-    String also = " is on line " + firstLine + " too";
-    return person
-        .place()
-        .mistake(
-            person.email().isEmpty()
-                ? person.name() + also + ": tell them apart in a column called email"
-                : person.email() + also + ": each person needs an email of their own");
+  /** What follows a comma is a title, or a first name. */
+  private static String lastWordOf(String name) {
+    return name.replaceFirst(",.*", "").replaceFirst(".*\\s", "");
+  }
+
+  /** Shops list someone with two tickets twice. Without an email, it may be two people. */
+  private static String aboutRepeated(Holder person, Holder first) throws IOException {
+    String also = person.name() + " is on line " + first.place().line() + " too";
+    if (person.email().isEmpty()) {
+      throw person.place().mistake(also + ": tell them apart in a column called email");
+    }
+    if (person.role() != first.role()) throw person.place().mistake(also + ", with another role");
+    return person.place() + ": " + also + ", and gets one badge.";
   }
 }

@@ -1,11 +1,15 @@
 package harbor.cli.venue.plan;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 
-/** RFC 4180, and the semicolons or tabs that spreadsheets write in some countries. */
+/** Reads a table with commas, or with the semicolons or tabs that some spreadsheets write. */
 final class Csv {
   record Row(Place place, List<String> cells) {
     String cell(int column) {
@@ -13,70 +17,33 @@ final class Csv {
     }
   }
 
-  private final Path file;
-  private final String text;
-  private final char separator;
-  private int at;
-  private int line = 1;
-
-  private Csv(Path file, String text) {
-    this.file = file;
-    this.text = text;
-    String heading = text.strip().lines().findFirst().orElse("").replaceAll("\"[^\"]*\"", "");
-    separator = (char) heading.chars().filter(c -> ",;\t".indexOf(c) >= 0).findFirst().orElse(',');
-  }
+  private Csv() {}
 
   /** Without the rows that are blank. */
   static List<Row> read(Path file) throws IOException {
-    return new Csv(file, String.join("\n", Place.linesOf(file)) + "\n").rows();
-  }
-
-  private List<Row> rows() throws IOException {
+    String text = String.join("\n", Place.linesOf(file));
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(separatorIn(text))
+            .setIgnoreSurroundingSpaces(true)
+            .get();
     List<Row> rows = new ArrayList<>();
-    while (at < text.length()) {
-      Place place = new Place(file, line);
-      List<String> cells = new ArrayList<>();
-      do {
-        cells.add(cell(place).strip());
-      } while (next() == separator);
-      if (!cells.stream().allMatch(String::isEmpty)) rows.add(new Row(place, cells));
+    Place place = new Place(file, 1);
+    try (CSVParser parser = CSVParser.parse(text, format)) {
+      for (CSVRecord record : parser) {
+        List<String> cells = record.stream().map(String::strip).toList();
+        if (!cells.stream().allMatch(String::isEmpty)) rows.add(new Row(place, cells));
+        place = new Place(file, (int) parser.getCurrentLineNumber() + 1);
+      }
+    } catch (UncheckedIOException e) {
+      throw place.mistake("a cell that begins with a quotation mark must end with one");
     }
     return rows;
   }
 
-  private String cell(Place place) throws IOException {
-    skipSpaces();
-    if (text.charAt(at) == '"') return quoted(place);
-    int from = at;
-    while (!isAtEndOfCell()) at++;
-    return text.substring(from, at);
-  }
-
-  private String quoted(Place place) throws IOException {
-    StringBuilder cell = new StringBuilder();
-    at++;
-    while (at < text.length()) {
-      char each = next();
-      if (each == '"' && text.charAt(at) != '"') {
-        skipSpaces();
-        if (isAtEndOfCell()) return cell.toString();
-        break;
-      }
-      cell.append(each == '"' ? next() : each);
-    }
-    throw place.mistake("a cell that begins with a quotation mark must end with one");
-  }
-
-  private void skipSpaces() {
-    while (text.charAt(at) == ' ') at++;
-  }
-
-  private boolean isAtEndOfCell() {
-    return text.charAt(at) == separator || text.charAt(at) == '\n';
-  }
-
-  private char next() {
-    if (text.charAt(at) == '\n') line++;
-    return text.charAt(at++);
+  private static char separatorIn(String text) {
+    String heading = text.strip().lines().findFirst().orElse("").replaceAll("\"[^\"]*\"", "");
+    return (char) heading.chars().filter(c -> ",;\t".indexOf(c) >= 0).findFirst().orElse(',');
   }
 }

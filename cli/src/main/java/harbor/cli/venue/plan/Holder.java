@@ -6,10 +6,15 @@ import java.util.Locale;
 /**
  * A person or a machine that is to have a badge.
  *
- * @param email may be empty
+ * @param surname what the badges are sorted by
+ * @param email may be empty, or shared with others
  */
-public record Holder(Place place, Role role, String name, String email) {
-  /** What it is known by from one run to the next. */
+public record Holder(Place place, Role role, String name, String surname, String email) {
+  static Holder machine(Place place, Role role, String name) {
+    return new Holder(place, role, name, "", "");
+  }
+
+  /** What it is known by from one run to the next, with its name if others share this. */
   public String key() {
     return switch (role) {
       case HOME -> "home";

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the venue file and the CSV ask for, checked whole before anything is made.
  *
+ * @param wifi the name of the venue's network, or empty
  * @param address where attendees' browsers find the app, without a closing slash
  * @param home the HOST:PORT that gateways dial, and after commas those of its standbys
  * @param gatewayAddresses the IPv4 addresses of the first gateways, on the venue's network
@@ -23,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Plan(
     String name,
+    String wifi,
     @Nullable URI address,
     @Nullable String home,
     List<String> gatewayAddresses,
     List<Holder> holders,
     List<RoomPlan> rooms) {
   private static final int NAME_BYTES_MAX = 100;
+  private static final int WIFI_BYTES_MAX = 32;
   private static final int PORT_MAX = 65_535;
   private static final String HOST_AND_PORT =
       "(?:[\\p{Alnum}]+(?:[.-]+[\\p{Alnum}]+)*|\\[[\\p{XDigit}:]+])(?::([1-9]\\d{0,4}))?";
@@ -36,22 +40,28 @@ public record Plan(
   private static final Pattern ADDRESS = Pattern.compile("https?://" + HOST_AND_PORT + "/?");
   private static final String USUAL_HOME_PORT = ":8428";
 
-  public static Plan read(Path venueFile, Path csv) throws IOException {
+  public static Plan read(Path venueFile, Path csv, Consumer<String> notes) throws IOException {
     List<Section> sections = Section.read(venueFile);
     Section top = sections.get(0);
-    top.allowOnly("name", "address", "home", "gateways", "gateway-addresses");
+    top.allowOnly("name", "wifi", "address", "home", "gateways", "gateway-addresses");
     String name = top.text("name", NAME_BYTES_MAX, "");
     if (name.isEmpty()) throw top.place().mistake("the venue needs a name, like: name = DevFest");
     URI address = address(top.get("address"));
     String home = home(top.get("home"));
     List<Holder> holders = new ArrayList<>();
     if (home != null)
-      holders.add(new Holder(top.get("home").place(), Role.HOME, "Home server", ""));
+      holders.add(Holder.machine(top.get("home").place(), Role.HOME, "Home server"));
     holders.addAll(gateways(top.get("gateways")));
-    Attendees attendees = Attendees.read(csv);
+    Attendees attendees = Attendees.read(csv, notes);
     holders.addAll(attendees.people());
     return new Plan(
-        name, address, home, gatewayAddresses(top), holders, rooms(sections, attendees));
+        name,
+        top.text("wifi", WIFI_BYTES_MAX, ""),
+        address,
+        home,
+        gatewayAddresses(top),
+        holders,
+        rooms(sections, attendees));
   }
 
   /** What a badge's QR code holds: a link if there can be one, since any camera opens that. */
@@ -112,7 +122,7 @@ public record Plan(
     List<Holder> gateways = new ArrayList<>();
     for (String name : value.items()) {
       value.place().text("a gateway's name", name, Badge.NAME_BYTES_MAX);
-      Holder gateway = new Holder(value.place(), Role.GATEWAY, name, "");
+      Holder gateway = Holder.machine(value.place(), Role.GATEWAY, name);
       if (gateways.stream().anyMatch(each -> each.key().equals(gateway.key()))) {
         throw value.place().mistake("two gateways are called '" + name + "'");
       }
