@@ -97,3 +97,8 @@ An engine that ignores licences was tried later, and was first caught by story 1
 
 The rarest in the table is caught by one story in 2,000, so 10,000 is not too many. The stories are small: they never reach 512 tips,
 are not made to reach long chains or a full `after`, and run on the store in memory.
+
+## Open: a creator's kick under a refused join
+
+At commit 6f88591, `ConvergenceTest` with `-Dstories.salt=13` fails on story 4432071479198319712; salts 0, 11 and 12 pass. The engine and the reference agree there, but the promise that an accepted act is a member's
+does not hold: a room's creator signs a kick that cites a join of theirs which is refused, and the kick stands. The creator could have cited the creation instead, and so gains nothing. The cause is not traced.

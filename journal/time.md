@@ -25,3 +25,6 @@ two cannot be known in time, so a fork is now harmless: the branches are ordered
 **Wrong guesses.**
 - We first followed only the rooms that a client had opened. A phone restored before its app had looked at the room then forked out of order.
 - With the wall clock left untouched, two events of one millisecond had equal clocks, and a restored phone was not told of the second. Events of one burst now differ by a millisecond.
+
+**Measured.** `wrong-clocks` has phones a day ahead, a year ahead and ten years behind, a split, and old disks. It held on 20 fresh seeds, simulated: times shown were exact, and no message stood more than 0.3 s
+out of turn, where 30 s is allowed. As processes the figures were 0.1 s and 0.8 s. The first run as processes was 31 s off on every message: the lab had taken its zero from before the nodes were up.
