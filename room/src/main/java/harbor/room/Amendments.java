@@ -7,6 +7,7 @@ import harbor.room.event.Kind;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ final class Amendments {
     EventId edit = null;
     EventId redaction = null;
     int count = 0;
-    for (Placed each : Pages.amendmentsOf(store, target)) {
+    for (Placed each : Pages.related(store, Relation.AMENDMENT, target)) {
       count++;
       // One from another room is never accepted, and this room could not judge it.
       if (!each.room().equals(room) || !verdicts.apply(each).isAccepted()) continue;

@@ -17,6 +17,7 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.Graph;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -258,17 +259,9 @@ public final class History {
     return store.placed(id);
   }
 
-  /** A room's messages that are in threads, whatever their verdict. */
-  public List<Placed> threadReplies(EventId room) {
-    return store.threadReplies(room);
-  }
-
-  /** The edits, reactions and redactions of an event, whatever their room or verdict. */
-  public List<Placed> annotationsOf(EventId target) {
-    List<Placed> found = new ArrayList<>(store.reactionsTo(target));
-    Pages.amendmentsOf(store, target).forEach(found::add);
-    found.sort(Comparator.comparing(Placed::key));
-    return found;
+  /** In order, whatever their room or verdict. There may be too many to hold in memory. */
+  public Iterable<Placed> related(Relation relation, EventId parent) {
+    return Pages.related(store, relation, parent);
   }
 
   /** All of a room's state events, whatever their verdict, in order. */

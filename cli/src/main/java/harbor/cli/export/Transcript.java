@@ -7,7 +7,9 @@ import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.UserId;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -93,7 +95,7 @@ final class Transcript {
 
   private Map<String, Integer> reactionsTo(Placed message) {
     Map<String, Set<UserId>> people = new HashMap<>();
-    for (Placed each : store.reactionsTo(message.id())) {
+    for (Placed each : Pages.related(store, Relation.REACTION, message.id())) {
       if (!each.room().equals(room.id())) continue;
       if (!(each.roomEvent().body() instanceof Body.Reaction reaction)) continue;
       Entry entry = room.entry(each);

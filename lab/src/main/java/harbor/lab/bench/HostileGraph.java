@@ -20,6 +20,7 @@ import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.LEAVE;
 import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
 
@@ -114,6 +115,7 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
                 step(KICK, KEEPS),
                 step(SET_JOIN_RULE, KEEPS),
                 step(SET_POWER, KEEPS, CITES_FIRST_LEVELS, BACKDATED))));
+    known.put("settings", of(phase(0.99, step(SETTING, LARGE))));
     known.put("rooms", of(phase(0.99, step(CREATE))));
     known.put("backwards", new HostileGraph(List.of(phase(0.99, step(MESSAGE))), true));
     known.put("overdrawn", of(phase(1.01, step(MESSAGE, FOLLOWS))));

@@ -8,6 +8,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,10 +85,14 @@ public final class Relations {
     if (matches(relation, THREAD) && matches(type, "m.room.message")) {
       for (OrderKey key : replies(parent)) children.put(key, key.id());
     }
-    for (Placed child : history.annotationsOf(parent)) {
-      String way = typeOf(child);
-      if (way != null && matches(relation, way) && matches(type, ClientEvent.typeOf(child, null)))
-        children.put(child.key(), child.id());
+    for (Relation sort : List.of(Relation.AMENDMENT, Relation.REACTION)) {
+      if (!matches(relation, sort == Relation.REACTION ? REACTION : EDIT)) continue;
+      for (Placed child : history.related(sort, parent)) {
+        if (typeOf(child) != null
+            && matches(type, ClientEvent.typeOf(child, null))
+            && child.room().equals(view.room().id())
+            && history.verdict(child).isAccepted()) children.put(child.key(), child.id());
+      }
     }
     return page(children, query, entry -> entry.redaction() == null);
   }

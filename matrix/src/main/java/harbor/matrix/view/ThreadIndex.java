@@ -9,6 +9,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.UserId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +30,9 @@ final class ThreadIndex {
   private final Set<EventId> unsure = new HashSet<>();
 
   ThreadIndex(History history, EventId room) {
-    for (Placed reply : history.threadReplies(room)) unsure.add(reply.id());
+    for (Placed reply : history.related(Relation.THREAD_REPLY, room)) {
+      if (history.verdict(reply).isAccepted()) unsure.add(reply.id());
+    }
   }
 
   /** For each event of the room that is new, or whose verdict has changed. */

@@ -1,6 +1,10 @@
 package harbor.node.store;
 
+import harbor.room.event.Event;
+import harbor.room.identity.UserId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -16,7 +20,25 @@ final class Migrations {
   static final int OLDEST = 4;
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
-  static final List<Consumer<Database>> STEPS = List.of();
+  static final List<Consumer<Database>> STEPS = List.of(Migrations::reweigh);
 
   private Migrations() {}
+
+  /** Reactions and messages in threads have come to weigh more. */
+  private static void reweigh(Database database) {
+    Map<Integer, Long> weights = new HashMap<>();
+    database.scan(
+        "events",
+        "id, bytes",
+        row -> {
+          Event event = EventRows.event(row);
+          UserId author = event.author();
+          if (author != null) weights.merge(author.number(), (long) event.weight(), Long::sum);
+        });
+    database.update("DELETE FROM weights");
+    weights.forEach(
+        (author, weight) ->
+            database.update(
+                "INSERT INTO weights VALUES (?, ?, ?)", author, weight, author - weight));
+  }
 }

@@ -8,6 +8,7 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.sync.tour.Visitor;
@@ -92,14 +93,18 @@ final class SqlEventStore implements EventStore {
         kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null);
   }
 
-  /** Amendments are filed under the complement, so that no flood of reactions is in their way. */
+  /** An event is in one relation at most, so one index serves them all. */
   private static @Nullable Integer annotatedHint(Placed placed) {
-    // Replies in threads are filed as if they annotated their room, which saves an index.
-    if (placed.threadRoot() != null) return placed.room().hint();
-    EventId target = placed.target();
-    if (target == null) return null;
-    if (placed.kind().amends()) return ~target.hint();
-    return placed.kind() == Kind.REACTION ? target.hint() : null;
+    for (Relation relation : Relation.values()) {
+      EventId parent = relation.parentOf(placed);
+      if (parent != null) return hintOf(relation, parent);
+    }
+    return null;
+  }
+
+  /** Amendments are filed under the complement, so that no flood of reactions is in their way. */
+  private static int hintOf(Relation relation, EventId parent) {
+    return relation == Relation.AMENDMENT ? ~parent.hint() : parent.hint();
   }
 
   @Override
@@ -221,39 +226,26 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
-  public List<Placed> pageOfAmendments(EventId target, @Nullable OrderKey after, int limit) {
+  public List<Placed> pageOfRelated(
+      Relation relation, EventId parent, @Nullable OrderKey after, int limit) {
     List<Placed> found = new ArrayList<>();
     for (OrderKey from = after == null ? START : after; ; ) {
       List<Placed> page =
           select(
               PLACED + "annotated_hint = ?" + AFTER + FORWARD + " LIMIT ?",
-              ~target.hint(),
+              hintOf(relation, parent),
               from.time(),
               from.time(),
               from.id().toBytes(),
               limit);
-      // Another target may share the hint.
+      // Another parent may share the hint.
       for (Placed each : page) {
-        if (each.kind().amends() && target.equals(each.target())) found.add(each);
+        if (parent.equals(relation.parentOf(each))) found.add(each);
         if (found.size() == limit) return found;
       }
       if (page.size() < limit) return found;
       from = page.get(limit - 1).key();
     }
-  }
-
-  @Override
-  public List<Placed> reactionsTo(EventId target) {
-    List<Placed> found = select(PLACED + "annotated_hint = ?" + FORWARD, target.hint());
-    found.removeIf(placed -> placed.kind() != Kind.REACTION || !target.equals(placed.target()));
-    return found;
-  }
-
-  @Override
-  public List<Placed> threadReplies(EventId room) {
-    List<Placed> found = select(PLACED + "annotated_hint = ?" + FORWARD, room.hint());
-    found.removeIf(placed -> placed.threadRoot() == null || !room.equals(placed.room()));
-    return found;
   }
 
   @Override

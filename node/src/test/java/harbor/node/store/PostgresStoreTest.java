@@ -13,6 +13,7 @@ import harbor.node.postgres.Postgres;
 import harbor.room.event.Device;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +86,7 @@ class PostgresStoreTest extends StoreContract {
     events.latestOf(HALL, ANA.id());
     events.stateEvents(HALL);
     events.about(ANA.user());
-    events.reactionsTo(middle.id());
-    events.pageOfAmendments(middle.id(), null, 1);
+    events.pageOfRelated(Relation.AMENDMENT, middle.id(), null, 1);
     events.enrolmentsOf(ANA.user());
     events.creations();
     store.own(middle.id());

@@ -5,6 +5,7 @@ import static harbor.node.store.Samples.HALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.graph.EventStore;
+import harbor.room.graph.Relation;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -37,10 +38,10 @@ class QueryPlanTest {
       assertPlan("(room=? AND sender=?)", () -> events.latestOf(HALL, ANA.id()));
       assertPlan("(state_room_hint=?)", () -> events.stateEvents(HALL));
       assertPlan("(subject=?)", () -> events.about(ANA.user()));
-      assertPlan("(annotated_hint=?)", () -> events.reactionsTo(HALL));
-      assertPlan("(annotated_hint=? AND time>?)", () -> events.pageOfAmendments(HALL, null, 1));
+      assertPlan(
+          "(annotated_hint=? AND time>?)",
+          () -> events.pageOfRelated(Relation.AMENDMENT, HALL, null, 1));
       assertPlan("(subject=? AND time=?)", () -> events.enrolmentsOf(ANA.user()));
-      assertPlan("(annotated_hint=?)", () -> events.threadReplies(HALL));
       assertPlan("(listing=?)", events::creations);
       assertPlan("own_underway", store::ownUnderway);
       assertPlan("(request=?)", () -> store.ownByTransaction("t1"));

@@ -22,6 +22,7 @@ import harbor.room.event.MessageOptions;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -187,10 +188,12 @@ public abstract class StoreContract {
     put(event(BEN, HALL, 6, target, new Body.Message("a reply")));
     put(event(BEN, HALL, 7, lookalike(target), new Body.Reaction("+1")));
 
-    assertThat(events.pageOfAmendments(target, null, 9)).containsExactly(edit, redaction);
-    assertThat(events.pageOfAmendments(target, null, 1)).containsExactly(edit);
-    assertThat(events.pageOfAmendments(target, edit.key(), 1)).containsExactly(redaction);
-    assertThat(events.reactionsTo(target)).isEmpty();
+    assertThat(events.pageOfRelated(Relation.AMENDMENT, target, null, 9))
+        .containsExactly(edit, redaction);
+    assertThat(events.pageOfRelated(Relation.AMENDMENT, target, null, 1)).containsExactly(edit);
+    assertThat(events.pageOfRelated(Relation.AMENDMENT, target, edit.key(), 1))
+        .containsExactly(redaction);
+    assertThat(events.pageOfRelated(Relation.REACTION, target, null, 9)).isEmpty();
   }
 
   @Test
@@ -201,8 +204,8 @@ public abstract class StoreContract {
     put(event(BEN, HALL, 6, root, new Body.Message("beside it")));
     put(event(BEN, HALL, 7, HALL, new Body.Reaction("+1")));
 
-    assertThat(events.threadReplies(HALL)).containsExactly(reply);
-    assertThat(events.reactionsTo(root)).isEmpty();
+    assertThat(events.pageOfRelated(Relation.THREAD_REPLY, HALL, null, 9)).containsExactly(reply);
+    assertThat(events.pageOfRelated(Relation.REACTION, root, null, 9)).isEmpty();
   }
 
   @Test

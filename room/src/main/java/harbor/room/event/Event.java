@@ -25,7 +25,7 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
   private static final int ROW_WEIGHT = 300;
   private static final int NAMED_NEED_WEIGHT = 80;
   private static final int STATE_BYTE_WEIGHT = 64;
-  private static final int AMENDMENT_WEIGHT = 2 << 10;
+  private static final int RELATION_WEIGHT = 2 << 10;
   private static final int POWER_WEIGHT = 16 << 10;
   private static final int ENROLMENT_WEIGHT = 32 << 10;
 
@@ -109,8 +109,14 @@ public abstract sealed class Event permits Enrolment, Revocation, RoomEvent {
     int weight = bytes.length + ROW_WEIGHT + NAMED_NEED_WEIGHT * namedNeeds().size();
     if (kind.isState() || kind == Kind.PROFILE) weight += STATE_BYTE_WEIGHT * bytes.length;
     if (kind.governs()) weight += POWER_WEIGHT;
-    if (kind.amends()) weight += AMENDMENT_WEIGHT;
+    if (kind.amends() || kind == Kind.REACTION || isInThread()) weight += RELATION_WEIGHT;
     return kind == Kind.ENROLMENT ? weight + ENROLMENT_WEIGHT : weight;
+  }
+
+  private boolean isInThread() {
+    return this instanceof RoomEvent event
+        && event.body() instanceof Body.Message message
+        && message.options().thread() != null;
   }
 
   /** The signer's own wall clock, in Unix milliseconds: the time to show. It may be anything. */

@@ -82,14 +82,9 @@ public interface EventStore {
   /** A user's enrolments, by id. */
   List<Enrolment> enrolmentsOf(UserId user);
 
-  /** As {@link #pageAfter}, of the edits and redactions of an event, from any room. */
-  List<Placed> pageOfAmendments(EventId target, @Nullable OrderKey after, int limit);
-
-  /** In order. */
-  List<Placed> reactionsTo(EventId target);
-
-  /** A room's messages that have a {@link Placed#threadRoot}, in order. */
-  List<Placed> threadReplies(EventId room);
+  /** As {@link #pageAfter}, of the events in any room that have this parent. */
+  List<Placed> pageOfRelated(
+      Relation relation, EventId parent, @Nullable OrderKey after, int limit);
 
   /** Every room's first event. */
   List<Placed> creations();

@@ -30,6 +30,7 @@ public final class Graph {
   private static final int MISFIT = 2;
 
   private static final int PAGE_EVENTS = 64;
+  private static final int BYTES_PER_LOOKUP = 512;
 
   private final EventStore store;
   private final Predicate<EventId> isVoid;
@@ -66,7 +67,8 @@ public final class Graph {
       List<Event> page = store.waitingUnder(QUEUED, PAGE_EVENTS);
       hasQueue = page.size() == PAGE_EVENTS;
       for (Event event : page) {
-        lookups += 1 + event.needs().size();
+        // A long event counts for several, since all that a batch places is in memory at once.
+        lookups += 1 + event.needs().size() + event.bytes().length / BYTES_PER_LOOKUP;
         add(event, onPlaced);
       }
     }

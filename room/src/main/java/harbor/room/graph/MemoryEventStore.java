@@ -28,8 +28,7 @@ public final class MemoryEventStore implements EventStore {
   private final WaitingEvents waiting;
   private final Map<EventId, RoomIndex> rooms = new HashMap<>();
   private final SortedEvents<UserId> bySubject;
-  private final SortedEvents<EventId> amendments;
-  private final SortedEvents<EventId> reactions;
+  private final List<SortedEvents<EventId>> related = new ArrayList<>();
   private final SortedEvents<Kind> landmarks;
   private long heldBytes;
   private @Nullable Map<EventId, Placed> placedByKin;
@@ -41,8 +40,7 @@ public final class MemoryEventStore implements EventStore {
     placed = new HintTable();
     waiting = new WaitingEvents();
     bySubject = new SortedEvents<>(Placed::subject);
-    amendments = new SortedEvents<>(each -> each.kind().amends() ? each.target() : null);
-    reactions = new SortedEvents<>(each -> each.kind() == Kind.REACTION ? each.target() : null);
+    for (Relation each : Relation.values()) related.add(new SortedEvents<>(each::parentOf));
     landmarks =
         new SortedEvents<>(
             each ->
@@ -54,8 +52,7 @@ public final class MemoryEventStore implements EventStore {
     waiting = new WaitingEvents(original.waiting);
     original.rooms.forEach((id, index) -> rooms.put(id, index.copy()));
     bySubject = new SortedEvents<>(original.bySubject);
-    amendments = new SortedEvents<>(original.amendments);
-    reactions = new SortedEvents<>(original.reactions);
+    for (SortedEvents<EventId> index : original.related) related.add(new SortedEvents<>(index));
     landmarks = new SortedEvents<>(original.landmarks);
     heldBytes = original.heldBytes;
     placedByKin = original.placedByKin;
@@ -80,8 +77,7 @@ public final class MemoryEventStore implements EventStore {
     placed.freeze();
     rooms.values().forEach(RoomIndex::freeze);
     bySubject.freeze();
-    amendments.freeze();
-    reactions.freeze();
+    for (SortedEvents<EventId> index : related) index.freeze();
     landmarks.freeze();
     this.placedByKin = placedByKin;
   }
@@ -147,8 +143,7 @@ public final class MemoryEventStore implements EventStore {
     placed.add(event);
     rooms.computeIfAbsent(event.room(), unused -> new RoomIndex()).add(event);
     bySubject.add(event);
-    amendments.add(event);
-    reactions.add(event);
+    for (SortedEvents<EventId> index : related) index.add(event);
     landmarks.add(event);
     undoLog.add(store -> store.unplace(event));
   }
@@ -157,8 +152,7 @@ public final class MemoryEventStore implements EventStore {
     placed.remove(event);
     index(event.room()).remove(event);
     bySubject.remove(event);
-    amendments.remove(event);
-    reactions.remove(event);
+    for (SortedEvents<EventId> index : related) index.remove(event);
     landmarks.remove(event);
   }
 
@@ -268,20 +262,9 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
-  public List<Placed> pageOfAmendments(EventId target, @Nullable OrderKey after, int limit) {
-    return amendments.after(target, after, limit);
-  }
-
-  @Override
-  public List<Placed> reactionsTo(EventId target) {
-    return reactions.all(target);
-  }
-
-  @Override
-  public List<Placed> threadReplies(EventId room) {
-    List<Placed> found = new ArrayList<>(pageAfter(room, null, Integer.MAX_VALUE));
-    found.removeIf(each -> each.threadRoot() == null);
-    return found;
+  public List<Placed> pageOfRelated(
+      Relation relation, EventId parent, @Nullable OrderKey after, int limit) {
+    return related.get(relation.ordinal()).after(parent, after, limit);
   }
 
   @Override

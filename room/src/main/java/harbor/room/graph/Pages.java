@@ -30,8 +30,8 @@ public final class Pages implements Iterator<Placed> {
     return () -> new Pages(key -> store.pageOfSender(room, sender, key, PAGE_EVENTS));
   }
 
-  public static Iterable<Placed> amendmentsOf(EventStore store, EventId target) {
-    return () -> new Pages(key -> store.pageOfAmendments(target, key, PAGE_EVENTS));
+  public static Iterable<Placed> related(EventStore store, Relation relation, EventId parent) {
+    return () -> new Pages(key -> store.pageOfRelated(relation, parent, key, PAGE_EVENTS));
   }
 
   @Override

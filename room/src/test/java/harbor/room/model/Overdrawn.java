@@ -1,9 +1,11 @@
 package harbor.room.model;
 
+import harbor.room.event.Body;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.HashSet;
@@ -30,7 +32,10 @@ final class Overdrawn {
       weight += event.bytes().length + 300 + 80 * event.namedNeeds().size();
       if (event.kind().isState() || event.kind() == Kind.PROFILE)
         weight += 64 * event.bytes().length;
-      if (event.kind() == Kind.EDIT || event.kind() == Kind.REDACTION) weight += 2_048;
+      if (Set.of(Kind.EDIT, Kind.REDACTION, Kind.REACTION).contains(event.kind())) weight += 2_048;
+      if (event instanceof RoomEvent signed
+          && signed.body() instanceof Body.Message message
+          && message.options().thread() != null) weight += 2_048;
       if (Terms.POWER_KINDS.contains(event.kind())) weight += 16_384;
       if (event.kind() == Kind.ENROLMENT) weight += 32_768;
     }
