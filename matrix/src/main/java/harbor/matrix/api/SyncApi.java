@@ -10,7 +10,10 @@ import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Json;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -18,6 +21,11 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the client through the answer.
 final class SyncApi {
   private static final int TIMEOUT_MILLIS_MAX = 300_000;
+
+  private static final int FILTERS_KEPT = 64;
+
+  /** A crowd of clients uses a few filters, and sends one with every sync. */
+  private final Map<String, SyncFilter> filters = new ConcurrentHashMap<>();
 
   private final Syncs syncs;
   private final SyncJson json = new SyncJson();
@@ -38,7 +46,7 @@ final class SyncApi {
         new SyncQuery(
             exchange.session().user(),
             call.query("since"),
-            SyncFilter.parse(call.query("filter")),
+            parsed(Objects.toString(call.query("filter"), "{}")),
             "true".equals(call.query("full_state")),
             clientKind(call));
     int askedMillis = query.fullState() ? 0 : call.count("timeout", 0, TIMEOUT_MILLIS_MAX);
@@ -51,6 +59,11 @@ final class SyncApi {
         syncs.sync(query, timeout, batch -> json.write(batch, exchange.session()), call.loop());
     call.hungUp().thenRun(() -> answer.complete(new byte[0])).thenRun(giveUp);
     return answer.whenComplete((bytes, failure) -> timer.cancel(false)).thenApply(Json::written);
+  }
+
+  private SyncFilter parsed(String filter) {
+    if (filters.size() > FILTERS_KEPT) filters.clear();
+    return filters.computeIfAbsent(filter, SyncFilter::parse);
   }
 
   private static ClientKind clientKind(Call call) {

@@ -16,7 +16,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The filter of a sync. Its id is its own JSON in base64, so the node stores nothing, and an id
@@ -38,8 +37,6 @@ public record SyncFilter(
 
   /** An id must fit into a request's first line, beside a token. */
   private static final int BYTES_MAX = 4_096;
-
-  private static final SyncFilter NONE = of(Fields.none());
 
   /** {@code event_fields} is not heeded, as Matrix allows. There is no presence to filter. */
   public static SyncFilter of(Fields filter) {
@@ -66,9 +63,8 @@ public record SyncFilter(
     return filter.has(name) ? new EventFilter(filter.object(name)) : EventFilter.ALL;
   }
 
-  /** From the query of a sync: nothing, an id, or JSON. */
-  public static SyncFilter parse(@Nullable String text) {
-    if (text == null) return NONE;
+  /** From the query of a sync: an id, or JSON. */
+  public static SyncFilter parse(String text) {
     return of(text.startsWith("{") ? Json.parse(text.getBytes(UTF_8)) : withId(text));
   }
 

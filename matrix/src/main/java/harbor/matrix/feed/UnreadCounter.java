@@ -57,6 +57,9 @@ final class UnreadCounter {
   private final Feed feed;
   private final Map<UserId, Account> accounts = new HashMap<>();
 
+  /** The same events are judged for every reader, so each is put into JSON once. */
+  private final Map<EventId, JsonNode> eventJson = new HashMap<>();
+
   UnreadCounter(Replica replica, ReadCache cache, Feed feed) {
     this.replica = replica;
     this.cache = cache;
@@ -196,9 +199,11 @@ final class UnreadCounter {
       boolean mayNotifyRoom =
           sender.equals(room.creation().roomEvent().sender())
               || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
+      if (eventJson.size() > 2 * EVENTS_MAX) eventJson.clear();
+      JsonNode json =
+          eventJson.computeIfAbsent(entry.placed().id(), id -> EventJson.bare(view.line(entry)));
       String name = Objects.toString(replica.history().displayName(user), "");
-      return new PushEvaluator.Facts(
-          EventJson.bare(view.line(entry)), room.joinedCount(), name, mayNotifyRoom);
+      return new PushEvaluator.Facts(json, room.joinedCount(), name, mayNotifyRoom);
     }
 
     private boolean isRead(OrderKey key, String thread) {
