@@ -1,5 +1,8 @@
 package harbor.lab.air;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
@@ -29,6 +32,11 @@ public final class Air {
   private final Map<String, Station> stations = new HashMap<>();
   private final List<String> nodeIds;
   private final Map<String, Cell> cells = new LinkedHashMap<>();
+  private final List<Station> byAddress = new ArrayList<>();
+
+  /** For each cell, whose addresses its nodes are told if it has no pairs. */
+  private final Map<String, List<String>> wellKnown = new HashMap<>();
+
   private @Nullable String home;
 
   public Air(Scenario scenario, Agenda agenda, SplittableRandom random) {
@@ -36,11 +44,13 @@ public final class Air {
     this.nodeIds = scenario.nodes().stream().map(NodeSpec::id).toList();
     for (NodeSpec node : scenario.nodes()) {
       stations.put(node.id(), new Station(node.id(), stations.size(), agenda));
+      byAddress.add(station(node.id()));
       station(node.id()).setScreenOn(!node.pocket());
       if (node.role() == NodeSpec.Role.HOME) home = node.id();
     }
     Places places = new Places(scenario);
     for (CellSpec cell : scenario.cells()) {
+      if (cell.medium() == Link.Medium.WIFI) wellKnown.put(cell.id(), wellKnownIn(cell, scenario));
       SplittableRandom own = random.split();
       open(
           cell.floor() == null
@@ -136,9 +146,32 @@ public final class Air {
 
   private Radio radio(Station station, CellSpec kind) {
     if (kind.medium() == Link.Medium.INTERNET) return new Modem(station, kind, agenda, home);
+    if (kind.medium() == Link.Medium.WIFI)
+      return new WifiRadio(station, kind, agenda, byAddress, cell -> toldTo(station, cell));
     return kind.mode() == Link.Mode.BROADCAST
         ? new BroadcastRadio(station, kind, agenda)
         : new UnicastRadio(station, kind, agenda);
+  }
+
+  private List<Station> toldTo(Station station, Cell cell) {
+    Collection<String> nodes =
+        cell.spec.pairs() != null
+            ? cell.partnersOf(station.id)
+            : wellKnown.getOrDefault(cell.spec.id(), List.of());
+    return nodes.stream().map(this::station).toList();
+  }
+
+  /** The gateways that ever stand in a cell, or else the first node that does. */
+  private static List<String> wellKnownIn(CellSpec cell, Scenario scenario) {
+    Set<String> nodes = new LinkedHashSet<>(cell.nodes());
+    for (Step.Enter step : scenario.steps(Step.Enter.class))
+      if (step.cell().equals(cell.id())) nodes.addAll(step.nodes());
+    List<String> gateways =
+        scenario.nodes().stream()
+            .filter(node -> node.role() == NodeSpec.Role.GATEWAY && nodes.contains(node.id()))
+            .map(NodeSpec::id)
+            .toList();
+    return gateways.isEmpty() ? nodes.stream().limit(1).toList() : gateways;
   }
 
   private Cell cell(String id) {

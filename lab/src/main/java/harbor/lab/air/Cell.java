@@ -78,10 +78,20 @@ sealed class Cell permits Floor {
     return seats.get(node);
   }
 
+  /** Null unless the node is on, here and in range of the seat. */
+  @Nullable Seat seatInRange(Seat seat, String node) {
+    boolean inRange = spec.pairs() == null || partnersOf(seat.radio.station.id).contains(node);
+    return inRange ? seats.get(node) : null;
+  }
+
+  Set<String> partnersOf(String node) {
+    return partners.getOrDefault(node, Set.of());
+  }
+
   /** Who is in range of a seat now. The seat itself may be among them. */
   List<Seat> around(Seat seat) {
     if (spec.pairs() != null) {
-      Set<String> names = partners.getOrDefault(seat.radio.station.id, Set.of());
+      Set<String> names = partnersOf(seat.radio.station.id);
       return names.stream().map(seats::get).filter(Objects::nonNull).toList();
     }
     if (everyone == null) everyone = List.copyOf(seats.values());
@@ -128,11 +138,11 @@ sealed class Cell permits Floor {
   }
 
   private void deliver(Seat sender, List<Seat> hearers, byte[] frame) {
-    long peer = spec.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : sender.radio.station.address;
+    long peer = sender.radio.nameOf(sender.radio.station);
     for (Seat hearer : hearers) {
       if (hearer == sender || !hearer.isTaken() || hearer.misses()) continue;
       if (!hearer.radio.station.canHear(sender.radio.station)) continue;
-      hearer.radio.station.carried(frame);
+      hearer.radio.station.carried(hearer.radio, frame);
       hearer.receiver.heard(hearer.radio, peer, frame);
     }
   }

@@ -1,5 +1,9 @@
 package harbor.lab.air;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import harbor.node.link.lan.Lan;
+import harbor.node.link.radio.EmulatedWifi;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Clock;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * agenda and never waits for the node's disk. It does freeze with the node.
  */
 public final class LinkStack implements Receiver, Executor, Clock {
+  /** About what a socket's buffer holds while nobody reads it. */
+  private static final int DATAGRAMS_QUEUED_MAX = 256;
+
   private final Station station;
   private final Agenda agenda;
   private final Device device;
@@ -30,11 +37,16 @@ public final class LinkStack implements Receiver, Executor, Clock {
   private final List<Link> links = new ArrayList<>();
   private final Queue<Runnable> frozen = new ArrayDeque<>();
   private @Nullable Bluetooth bluetooth;
+  private @Nullable EmulatedWifi wifi;
   private boolean paused;
   private boolean over;
 
-  /** Switches the station on. */
-  public LinkStack(Station station, Device device, Receiver node, Random random) {
+  /**
+   * Switches the station on.
+   *
+   * @param connects false to leave a phone's Bluetooth as a bare broadcast link
+   */
+  public LinkStack(Station station, Device device, Receiver node, Random random, boolean connects) {
     this.station = station;
     this.agenda = station.agenda;
     this.device = device;
@@ -42,8 +54,9 @@ public final class LinkStack implements Receiver, Executor, Clock {
     this.random = random;
     station.switchOn(this);
     for (Link link : station.links()) {
-      PhoneRadio radio = link.medium() == Link.Medium.BLUETOOTH ? station.bluetooth() : null;
+      PhoneRadio radio = connects && link.medium() == Link.Medium.BLUETOOTH ? station.bluetooth() : null;
       if (radio != null) startBluetooth(radio);
+      else if (link.medium() == Link.Medium.WIFI) startWifi(link);
       else links.add(link);
     }
   }
@@ -79,6 +92,13 @@ public final class LinkStack implements Receiver, Executor, Clock {
     every(Bluetooth.TICK_MILLIS, started::tick);
   }
 
+  private void startWifi(Link radio) {
+    EmulatedWifi started = new EmulatedWifi(radio, node, device, this, this, random);
+    wifi = started;
+    links.addAll(started.links());
+    every(Lan.TICK_MILLIS, started::tick);
+  }
+
   private void every(long millis, Runnable task) {
     long micros = millis * Micros.MILLISECOND;
     agenda.after(random.nextLong(micros), () -> repeat(micros, task));
@@ -100,17 +120,24 @@ public final class LinkStack implements Receiver, Executor, Clock {
 
   @Override
   public void heard(Link link, long peer, byte[] frame) {
-    node.heard(link, peer, frame);
+    if (link.medium() != Link.Medium.WIFI) node.heard(link, peer, frame);
+    else if (frozen.size() < DATAGRAMS_QUEUED_MAX) onWifi(it -> it.heard(link, peer, frame));
   }
 
   @Override
   public void peerCame(Link link, long peer) {
-    node.peerCame(link, peer);
+    if (link.medium() != Link.Medium.WIFI) node.peerCame(link, peer);
+    else onWifi(it -> it.peerCame(link, peer));
   }
 
   @Override
   public void peerLeft(Link link, long peer) {
-    node.peerLeft(link, peer);
+    if (link.medium() != Link.Medium.WIFI) node.peerLeft(link, peer);
+    else onWifi(it -> it.peerLeft(link, peer));
+  }
+
+  private void onWifi(Consumer<EmulatedWifi> report) {
+    execute(() -> report.accept(Objects.requireNonNull(wifi)));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package harbor.lab.air;
 
+import java.util.Arrays;
+import harbor.node.link.lan.Lan;
 import harbor.sync.frame.Traffic;
 import harbor.sync.link.Link;
 
@@ -30,8 +32,10 @@ record Load(int bytes, long[] bytesByKind) {
           case INTERNET -> 0;
         };
     long[] bytesByKind = new long[KINDS];
-    Traffic.tally(frame, bytesByKind);
-    bytesByKind[Traffic.HEADER.ordinal()] += overhead;
+    int offset = medium == Link.Medium.WIFI ? Lan.frameOffset(frame) : 0;
+    if (medium == Link.Medium.WIFI && offset == frame.length) return of(Traffic.UPKEEP, frame.length + overhead);
+    Traffic.tally(offset == 0 ? frame : Arrays.copyOfRange(frame, offset, frame.length), bytesByKind);
+    bytesByKind[Traffic.HEADER.ordinal()] += offset + overhead;
     return new Load(frame.length + overhead, bytesByKind);
   }
 }

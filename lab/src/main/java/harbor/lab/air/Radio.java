@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A node's one link of a kind, and its seats in the cells of that kind. */
-abstract sealed class Radio implements Link permits BroadcastRadio, UnicastRadio, Modem {
+abstract sealed class Radio implements Link permits BroadcastRadio, UnicastRadio, WifiRadio, Modem {
   final Station station;
   final Agenda agenda;
   private final CellSpec kind;
@@ -41,11 +41,21 @@ abstract sealed class Radio implements Link permits BroadcastRadio, UnicastRadio
       throw new IllegalArgumentException(frame.length + " bytes on a link with an MTU of " + mtu());
     }
     byte[] copy = frame.clone();
-    station.sent(medium(), peer, copy);
+    station.sent(this, peer, copy);
     transmit(peer, copy, Load.ofFrame(medium(), frame));
   }
 
   abstract void transmit(long peer, byte[] frame, Load load);
+
+  /** The peer that a frame from that station is said to come from. */
+  long nameOf(Station sender) {
+    return mode() == Mode.BROADCAST ? EVERYONE : sender.address;
+  }
+
+  /** Sync's frame within what this radio carries. It is empty if there is none. */
+  byte[] frameIn(byte[] carried) {
+    return carried;
+  }
 
   final void meter(Cell cell, Load load) {
     if (!station.standsIn()) cell.meter.count(station.id, load);

@@ -43,7 +43,7 @@ public final class Station {
   private final Map<Link.Medium, Radio> radios = new EnumMap<>(Link.Medium.class);
   private final Set<Cell> cells = new LinkedHashSet<>();
   private @Nullable Receiver receiver;
-  private Consumer<byte[]> tap = frame -> {};
+  private @Nullable Consumer<byte[]> tap;
   private @Nullable Witness witness;
   private boolean standsIn;
   private boolean paused;
@@ -162,17 +162,19 @@ public final class Station {
     Objects.requireNonNull(radios.get(medium)).send(peer, frame);
   }
 
-  void sent(Link.Medium medium, long peer, byte[] frame) {
-    carried(frame);
-    if (witness != null) witness.sent(medium, peer, frame);
+  void sent(Radio radio, long peer, byte[] frame) {
+    carried(radio, frame);
+    if (witness != null) witness.sent(radio.medium(), peer, frame);
   }
 
   void acted(RadioAct act) {
     if (witness != null) witness.acted(act);
   }
 
-  void carried(byte[] frame) {
-    tap.accept(frame);
+  void carried(Radio radio, byte[] bytes) {
+    if (tap == null) return;
+    byte[] frame = radio.frameIn(bytes);
+    if (frame.length > 0) tap.accept(frame);
   }
 
   boolean isPaused() {

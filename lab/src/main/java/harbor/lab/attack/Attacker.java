@@ -1,5 +1,6 @@
 package harbor.lab.attack;
 
+import harbor.lab.air.LinkStack;
 import harbor.lab.air.Receiver;
 import harbor.lab.air.Station;
 import harbor.lab.record.Line;
@@ -117,10 +118,14 @@ public final class Attacker implements Receiver {
   private void takeOver() {
     hostile = true;
     station.tap(frame -> {});
-    station.switchOn(this);
-    for (Link link : station.links()) {
-      if (link.mode() == Link.Mode.BROADCAST) transmitter.open(link, Link.EVERYONE);
+    // On Wi-Fi it must run discovery like anyone else, or nobody would listen.
+    for (Link link : new LinkStack(station, means.device(), this, means.random(), false).links()) {
+      if (link.mode() == Link.Mode.BROADCAST && carriesBroadcasts(link.medium())) transmitter.open(link, Link.EVERYONE);
     }
+  }
+
+  private boolean carriesBroadcasts(Link.Medium medium) {
+    return station.links().stream().anyMatch(it -> it.medium() == medium && it.mode() == Link.Mode.BROADCAST);
   }
 
   /** A strike waits for a link, and counts only if it went on the air. */

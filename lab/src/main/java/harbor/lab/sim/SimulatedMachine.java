@@ -75,7 +75,7 @@ final class SimulatedMachine implements Machine {
     Cable plugged = new Cable(berth);
     cable = plugged;
     LinkStack started =
-        new LinkStack(station, world.setup.cast().device(node), plugged, linkRandom);
+        new LinkStack(station, world.setup.cast().device(node), plugged, linkRandom, true);
     links = started;
     boolean screenOn = station.isScreenOn();
     berth.toNode(() -> boot(screen, plugged, started.links(), screenOn));

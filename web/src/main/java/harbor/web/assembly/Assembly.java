@@ -98,7 +98,7 @@ public final class Assembly implements AutoCloseable {
   }
 
   public LocalNetwork joinLocalNetwork(LocalNetwork.Settings settings) throws IOException {
-    LocalNetwork lan = new LocalNetwork(network, inbox(), device.venue(), settings);
+    LocalNetwork lan = new LocalNetwork(network, inbox(), device, settings);
     add(lan.links(), lan::start);
     return lan;
   }

@@ -5,20 +5,32 @@ import java.util.Random;
 
 /**
  * Makes this node known. Whoever announces itself puts off everyone else's turn, so a crowd of any
- * size makes about one announcement in two seconds.
+ * size makes one announcement every few seconds. A node that hears no announcements, as on a network
+ * that swallows them, doubles its pause after each of its own.
  */
 final class Announcer {
   private static final int AT_START = 3;
-  private static final int QUIET_MILLIS_MIN = 2_000;
-  private static final int QUIET_MILLIS_MAX = 4_000;
+
+  /** A pause lasts from this long to twice as long. */
+  private static final int PAUSE_MILLIS = 2_000;
+
+  /** Where multicast works, announcements only serve to notice that it has stopped. */
+  private static final int MULTICAST_PAUSE_MILLIS = 6_000;
+
+  private static final int UNHEARD_PAUSE_MILLIS_MAX = 128_000;
+
   // Otherwise one node that never stops announcing could keep all the others unknown.
-  private static final long SILENCE_MILLIS_MAX = 600_000;
+  private static final int SILENCE_MILLIS_MAX = 600_000;
+
+  private static final long MEMORY_MILLIS = 30_000;
 
   private final Wire wire;
   private final Random random;
   private int owed = AT_START;
+  private int pauseMillis = PAUSE_MILLIS;
   private long turnMillis;
-  private long announcedMillis;
+  private long latestMillis;
+  private long heardUntilMillis = Long.MIN_VALUE;
   private boolean beaconedThisTick;
 
   Announcer(Wire wire, Random random) {
@@ -26,24 +38,41 @@ final class Announcer {
     this.random = random;
   }
 
-  void tick(long nowMillis) {
+  void restart() {
+    owed = AT_START;
+    pauseMillis = PAUSE_MILLIS;
+  }
+
+  void tick(boolean hearsMulticast, long nowMillis) {
     beaconedThisTick = false;
     if (owed > 0) owed--;
-    else if (nowMillis < turnMillis && nowMillis - announcedMillis < SILENCE_MILLIS_MAX) return;
+    else if (nowMillis < turnMillis && nowMillis < latestMillis) return;
+    else pauseMillis = Math.min(2 * pauseMillis, UNHEARD_PAUSE_MILLIS_MAX);
     // Whoever hears the second and not the first has reason to try unicast.
     beacon();
     wire.broadcast(Kind.ANNOUNCE, new byte[Greeting.BYTES]);
-    announcedMillis = nowMillis;
-    putOff(nowMillis);
+    // In a crowd these turns add up, so they are rare unless they are what finds peers.
+    latestMillis = nowMillis + between(SILENCE_MILLIS_MAX * (hearsMulticast ? 6 : 1));
+    turnMillis = nowMillis + between(pauseMillis);
   }
 
-  void putOff(long nowMillis) {
-    turnMillis = nowMillis + QUIET_MILLIS_MIN + random.nextInt(QUIET_MILLIS_MAX - QUIET_MILLIS_MIN);
+  void heardAnother(boolean hearsMulticast, long nowMillis) {
+    heardUntilMillis = nowMillis + MEMORY_MILLIS;
+    pauseMillis = hearsMulticast ? MULTICAST_PAUSE_MILLIS : PAUSE_MILLIS;
+    turnMillis = nowMillis + between(pauseMillis);
+  }
+
+  boolean hearsOthers(long nowMillis) {
+    return nowMillis < heardUntilMillis;
   }
 
   /** Gives others a chance to hear this node's multicast; once a tick at most. */
   void beacon() {
     if (!beaconedThisTick) wire.multicast(Kind.BEACON, new byte[0]);
     beaconedThisTick = true;
+  }
+
+  private int between(int leastMillis) {
+    return leastMillis + random.nextInt(leastMillis);
   }
 }

@@ -1,26 +1,54 @@
 package harbor.node.link.lan;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
-/** Whose multicast this node has heard lately. */
+/** Whose multicast this node has heard lately, and whose it should have heard and did not. */
 final class Earshot {
   private static final int SENDERS_MAX = 1_024;
+  private static final int SUSPECTS_MAX = 8;
   private static final long MEMORY_MILLIS = 10_000;
 
+  /** Long enough for several of a crowd's beacons. */
+  private static final long ANYONE_MEMORY_MILLIS = 40_000;
+
   /** The longest silent first. */
-  private final Map<Integer, Long> heardAtMillis = new LinkedHashMap<>();
+  private final Map<Integer, Long> heardAtMillis = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Those whose last announcement came without their beacon, the oldest first. */
+  private final Set<Integer> suspects = new LinkedHashSet<>();
+
+  private long anyoneUntilMillis = Long.MIN_VALUE;
+  private int beaconsMissed;
 
   void heard(int sender, long nowMillis) {
-    heardAtMillis.remove(sender);
     heardAtMillis.put(sender, nowMillis);
-    if (heardAtMillis.size() > SENDERS_MAX) {
-      heardAtMillis.remove(heardAtMillis.keySet().iterator().next());
-    }
+    if (heardAtMillis.size() > SENDERS_MAX) removeOldest(heardAtMillis.keySet());
+    suspects.remove(sender);
+    beaconsMissed = 0;
+    anyoneUntilMillis = nowMillis + ANYONE_MEMORY_MILLIS;
+  }
+
+  /**
+   * Notes an announcement, which a beacon should have come just before. Where multicast works, one that is missing is only
+   * a lost packet. Three in a row, or two from one sender, are a reason to try unicast.
+   */
+  boolean isReasonToAsk(int announcer) {
+    if (hears(announcer)) return false;
+    if (++beaconsMissed >= 3) anyoneUntilMillis = Long.MIN_VALUE;
+    boolean again = !suspects.add(announcer);
+    if (suspects.size() > SUSPECTS_MAX) removeOldest(suspects);
+    return again || !hearsAnyone();
   }
 
   void forgetOld(long nowMillis) {
-    heardAtMillis.values().removeIf(atMillis -> nowMillis - atMillis > MEMORY_MILLIS);
+    Iterator<Long> oldestFirst = heardAtMillis.values().iterator();
+    while (oldestFirst.hasNext() && nowMillis - oldestFirst.next() > MEMORY_MILLIS)
+      oldestFirst.remove();
+    if (nowMillis > anyoneUntilMillis) anyoneUntilMillis = Long.MIN_VALUE;
   }
 
   boolean hears(int sender) {
@@ -28,6 +56,10 @@ final class Earshot {
   }
 
   boolean hearsAnyone() {
-    return !heardAtMillis.isEmpty();
+    return anyoneUntilMillis != Long.MIN_VALUE;
+  }
+
+  private static void removeOldest(Set<Integer> senders) {
+    senders.remove(senders.iterator().next());
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cookie for the receiver to echo, which proves that it really is at its address
  * @param hearsYou whether the sender has lately heard the receiver's multicast
  * @param peers in an ask, "let us be peers"; in an answer, "we are"
+ * @param configured in an ask, "I was given your address"
  * @param introduction in an answer, one of the sender's other peers
  */
 record Greeting(
@@ -22,18 +23,19 @@ record Greeting(
     long echo,
     boolean hearsYou,
     boolean peers,
+    boolean configured,
     @Nullable InetSocketAddress introduction) {
-  static final int BYTES = 24;
+  static final int BYTES = 25;
 
   static Greeting decode(byte[] bytes) {
     WireReader in = new WireReader(bytes);
-    Greeting greeting = new Greeting(in.fixed(8), in.fixed(8), in.bool(), in.bool(), address(in));
+    Greeting greeting = new Greeting(in.fixed(8), in.fixed(8), in.bool(), in.bool(), in.bool(), address(in));
     in.expectEnd();
     return greeting;
   }
 
   byte[] encode() {
-    WireWriter out = new WireWriter().fixed(8, cookie).fixed(8, echo).bool(hearsYou).bool(peers);
+    WireWriter out = new WireWriter().fixed(8, cookie).fixed(8, echo).bool(hearsYou).bool(peers).bool(configured);
     if (introduction == null || !(introduction.getAddress() instanceof Inet4Address host)) {
       return out.fixed(6, 0).toBytes();
     }

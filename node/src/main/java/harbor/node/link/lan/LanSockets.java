@@ -19,33 +19,27 @@ import org.slf4j.LoggerFactory;
  * Two sockets. Multicast and broadcast arrive on a port that all nodes share, even on one machine.
  * Everything is sent from the node's own port, so any packet tells where its sender can be asked.
  */
-final class LanSockets implements Wire {
+final class LanSockets implements Datagrams {
   private static final Logger LOG = LoggerFactory.getLogger(LanSockets.class);
   private static final int COMMON_PORT = 8427;
   private static final InetSocketAddress GROUP =
       new InetSocketAddress("239.255.72.66", COMMON_PORT);
-  private static final int DATAGRAM_BYTES_MAX = Packet.HEADER_BYTES + LocalNetwork.MTU;
 
-  private final int tag;
-  private final int self;
   private final UdpSocket common;
   private final UdpSocket own;
   private volatile List<String> interfaceNames;
   private Interfaces interfaces = Interfaces.NONE;
 
-  LanSockets(Network network, Venue venue, int self, LocalNetwork.Settings settings)
+  LanSockets(Network network, LocalNetwork.Settings settings)
       throws IOException {
-    this.tag = Packet.tagOf(venue);
-    this.self = self;
     this.interfaceNames = settings.interfaces();
-    common = new UdpSocket(network, anywhere(COMMON_PORT), true, DATAGRAM_BYTES_MAX);
-    own = new UdpSocket(network, anywhere(settings.port()), false, DATAGRAM_BYTES_MAX);
+    common = new UdpSocket(network, anywhere(COMMON_PORT), true, LocalNetwork.DATAGRAM_BYTES_MAX);
+    own = new UdpSocket(network, anywhere(settings.port()), false, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
-  void listen(
-      BiConsumer<InetSocketAddress, Packet> inCommon, BiConsumer<InetSocketAddress, Packet> alone) {
-    common.listen((from, bytes) -> inCommon.accept(from, Packet.decode(tag, bytes)));
-    own.listen((from, bytes) -> alone.accept(from, Packet.decode(tag, bytes)));
+  void listen(Lan lan) {
+    common.listen((from, bytes) -> lan.received(from, bytes, true));
+    own.listen((from, bytes) -> lan.received(from, bytes, false));
   }
 
   int port() {
@@ -60,8 +54,8 @@ final class LanSockets implements Wire {
     interfaceNames = names;
   }
 
-  /** Interfaces come and go, and change their addresses, as a phone is carried about. */
-  void followInterfaces() {
+  /** Interfaces come and go, and change their addresses, as a phone is carried about. Returns whether there is a new one. */
+  boolean followInterfaces() {
     Interfaces before = interfaces;
     try {
       interfaces = Interfaces.find(interfaceNames);
@@ -74,24 +68,24 @@ final class LanSockets implements Wire {
     for (NetworkInterface each : interfaces.all()) {
       if (!before.all().contains(each)) common.join(GROUP, each);
     }
+    return !before.all().containsAll(interfaces.all());
   }
 
   @Override
-  public void multicast(Kind kind, byte[] body) {
-    byte[] datagram = new Packet(kind, self, body).encode(tag);
+  public void multicast(byte[] datagram) {
     for (NetworkInterface each : interfaces.all()) own.multicast(GROUP, each, datagram);
   }
 
   @Override
-  public void broadcast(Kind kind, byte[] body) {
+  public void broadcast(byte[] datagram) {
     for (InetAddress subnet : interfaces.broadcasts()) {
-      send(new InetSocketAddress(subnet, COMMON_PORT), kind, body);
+      send(new InetSocketAddress(subnet, COMMON_PORT), datagram);
     }
   }
 
   @Override
-  public void send(InetSocketAddress to, Kind kind, byte[] body) {
-    own.send(to, new Packet(kind, self, body).encode(tag));
+  public void send(InetSocketAddress to, byte[] datagram) {
+    own.send(to, datagram);
   }
 
   private static InetSocketAddress anywhere(int port) {

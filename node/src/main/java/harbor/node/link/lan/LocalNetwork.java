@@ -1,24 +1,23 @@
 package harbor.node.link.lan;
 
 import harbor.node.Clock;
-import harbor.node.link.Inbox;
+import harbor.node.link.LinkListener;
 import harbor.node.link.Network;
-import harbor.room.identity.Venue;
+import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Random;
 
-/**
- * Wi-Fi or Ethernet, as two links: one by multicast, and one by unicast to the peers that multicast
- * does not reach. Where multicast works the second has no peers. See {@link Neighbourhood}.
- */
+/** A {@link Lan} on real sockets, and on the network's thread. */
 public final class LocalNetwork {
-  /** Leaves room for our header and a tunnel's within Ethernet's 1,500 bytes. */
-  static final int MTU = 1_400;
+  /** Where a gateway can be asked, unless it is told otherwise. */
+  public static final int GATEWAY_PORT = 8429;
+
+  /** Leaves room for a tunnel's header within Ethernet's 1,500 bytes. */
+  static final int DATAGRAM_BYTES_MAX = 1_400;
 
   private static final long FOLLOW_INTERFACES_MILLIS = 3_000;
 
@@ -30,32 +29,38 @@ public final class LocalNetwork {
   public record Settings(List<String> interfaces, int port, List<InetSocketAddress> peers) {}
 
   private final Network network;
-  private final Link multicast = new Wifi(Link.Mode.BROADCAST);
-  private final Link unicast = new Wifi(Link.Mode.UNICAST);
   private final LanSockets sockets;
-  private final Neighbourhood neighbourhood;
+  private final Lan lan;
 
-  public LocalNetwork(Network network, Inbox inbox, Venue venue, Settings settings)
+  public LocalNetwork(Network network, LinkListener listener, Device device, Settings settings)
       throws IOException {
     this.network = network;
-    Random random = new SecureRandom();
-    int self = random.nextInt();
-    sockets = new LanSockets(network, venue, self, settings);
-    neighbourhood =
-        new Neighbourhood(self, settings.peers(), sockets, new Reporter(inbox), random, now());
+    sockets = new LanSockets(network, settings);
+    lan =
+        new Lan(
+            sockets,
+            DATAGRAM_BYTES_MAX,
+            listener,
+            device,
+            network.loop(),
+            Clock.SYSTEM,
+            new SecureRandom());
+    lan.configure(settings.peers());
   }
 
   public List<Link> links() {
-    return List.of(multicast, unicast);
+    return lan.links();
   }
 
   /** Call this once the links are attached to their replica. */
   public void start() {
-    sockets.listen(
-        (from, packet) -> neighbourhood.heardInCommon(from, packet, now()),
-        (from, packet) -> neighbourhood.heardAlone(from, packet, now()));
-    network.every(FOLLOW_INTERFACES_MILLIS, sockets::followInterfaces);
-    network.every(Neighbourhood.TICK_MILLIS, () -> neighbourhood.tick(now()));
+    sockets.listen(lan);
+    network.every(
+        FOLLOW_INTERFACES_MILLIS,
+        () -> {
+          if (sockets.followInterfaces()) lan.networkChanged();
+        });
+    network.every(Lan.TICK_MILLIS, lan::tick);
   }
 
   public int port() {
@@ -72,58 +77,8 @@ public final class LocalNetwork {
     sockets.useInterfaces(names);
   }
 
-  private static long now() {
-    return Clock.SYSTEM.steadyMillis();
-  }
-
-  private final class Wifi implements Link {
-    private final Mode mode;
-
-    Wifi(Mode mode) {
-      this.mode = mode;
-    }
-
-    @Override
-    public Medium medium() {
-      return Medium.WIFI;
-    }
-
-    @Override
-    public Mode mode() {
-      return mode;
-    }
-
-    @Override
-    public int mtu() {
-      return MTU;
-    }
-
-    @Override
-    public void send(long peer, byte[] frame) {
-      network.loop().execute(() -> neighbourhood.send(peer, frame));
-    }
-  }
-
-  private final class Reporter implements Peers.Observer {
-    private final Inbox inbox;
-
-    Reporter(Inbox inbox) {
-      this.inbox = inbox;
-    }
-
-    @Override
-    public void came(long peer) {
-      inbox.peerCame(unicast, peer);
-    }
-
-    @Override
-    public void left(long peer) {
-      inbox.peerLeft(unicast, peer);
-    }
-
-    @Override
-    public void heard(long peer, byte[] frame) {
-      inbox.heard(peer == Link.EVERYONE ? multicast : unicast, peer, frame);
-    }
+  /** Replaces {@link Settings#peers}. Any thread may call this. */
+  public void usePeers(List<InetSocketAddress> peers) {
+    network.loop().execute(() -> lan.configure(peers));
   }
 }

@@ -1,5 +1,6 @@
 package harbor.node.link.lan;
 
+import java.util.Collection;
 import harbor.node.link.lan.Packet.Kind;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
@@ -24,10 +25,11 @@ final class Neighbourhood {
   private final Candidates candidates;
   private final Peers peers;
   private final Seeker seeker;
+  private boolean heardMulticast;
 
   Neighbourhood(
       int self,
-      List<InetSocketAddress> configured,
+      Peers.Capacity capacity,
       Wire wire,
       Peers.Observer observer,
       Random random,
@@ -39,29 +41,32 @@ final class Neighbourhood {
     cookies = new Cookies(random);
     announcer = new Announcer(wire, random);
     candidates = new Candidates(random);
-    peers = new Peers(observer);
-    seeker = new Seeker(candidates, peers, wire, random, nowMillis);
-    for (InetSocketAddress address : configured) seeker.configure(address, nowMillis);
+    peers = new Peers(capacity, wire, observer);
+    seeker = new Seeker(candidates, peers, earshot, wire, random, nowMillis);
+  }
+
+  void configure(Collection<InetSocketAddress> addresses, long nowMillis) {
+    seeker.configure(addresses, nowMillis);
+  }
+
+  void networkChanged(long nowMillis) {
+    announcer.restart();
+    seeker.startOver(nowMillis);
   }
 
   void tick(long nowMillis) {
     earshot.forgetOld(nowMillis);
+    if (heardMulticast && !earshot.hearsAnyone()) seeker.startOver(nowMillis);
+    heardMulticast = earshot.hearsAnyone();
     peers.tick(nowMillis);
-    announcer.tick(nowMillis);
-    for (Contact contact : seeker.due(earshot.hearsAnyone(), nowMillis)) {
-      offerMulticast(contact.isOnTrial());
-      Greeting ask = contact.ask(cookies.of(contact.address), earshot, nowMillis);
-      wire.send(contact.address, Kind.ASK, ask.encode());
-    }
+    announcer.tick(heardMulticast, nowMillis);
+    for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
+      ask(contact, nowMillis);
   }
 
   void send(long peer, byte[] frame) {
-    if (peer == Link.EVERYONE) {
-      wire.multicast(Kind.GROUP_FRAME, frame);
-      return;
-    }
-    InetSocketAddress address = peers.addressOf(peer);
-    if (address != null) wire.send(address, Kind.PEER_FRAME, frame);
+    if (peer == Link.EVERYONE) wire.multicast(Kind.GROUP_FRAME, frame);
+    else peers.send(peer, frame);
   }
 
   /** What came to the port that all nodes share. Nothing here is answered, or all would answer. */
@@ -75,8 +80,9 @@ final class Neighbourhood {
       }
       case ANNOUNCE -> {
         if (packet.body().length < Greeting.BYTES) return;
-        announcer.putOff(nowMillis);
-        if (!earshot.hears(packet.sender())) candidates.add(from);
+        if (peers.hasRestarted(from, packet.sender())) seeker.saidBye(from, nowMillis);
+        if (earshot.isReasonToAsk(packet.sender())) candidates.add(from);
+        announcer.heardAnother(earshot.hearsAnyone(), nowMillis);
       }
       default -> {}
     }
@@ -90,27 +96,38 @@ final class Neighbourhood {
       case ANSWER -> {
         Greeting answer = Greeting.decode(packet.body());
         if (answer.echo() != cookies.of(from)) return;
-        seeker.answered(from, packet.sender(), answer, earshot.hears(packet.sender()), nowMillis);
+        Contact again = seeker.answered(from, packet.sender(), answer, nowMillis);
+        if (again != null) ask(again, nowMillis);
       }
-      case PEER_FRAME -> {
-        if (!peers.deliver(from, packet)) wire.send(from, Kind.BYE, new byte[0]);
+      case PEER_FRAME, PING, PONG -> {
+        if (!peers.take(from, packet, nowMillis)) wire.send(from, Kind.BYE, new byte[0]);
       }
       case BYE -> seeker.saidBye(from, nowMillis);
       default -> {}
     }
   }
 
+  private void ask(Contact contact, long nowMillis) {
+    // A configured address may well be away, and asking it is dear enough.
+    offerMulticast(!contact.configured && contact.isOnTrial(earshot.hearsAnyone()));
+    Greeting ask = contact.ask(cookies.of(contact.address), earshot, nowMillis);
+    wire.send(contact.address, Kind.ASK, ask.encode());
+  }
+
   private void answer(InetSocketAddress from, int sender, Greeting ask, long nowMillis) {
     long cookie = cookies.of(from);
     boolean proven = ask.echo() == cookie;
     boolean needless = ask.hearsYou() && earshot.hears(sender);
-    boolean accepted = proven && ask.peers() && !needless && peers.hasRoomFor(from, sender);
+    boolean proposed = proven && ask.peers() && !needless;
+    boolean accepted = proposed && peers.hasRoomFor(from, sender, ask.configured());
+    // With no answer it asks again soon, whereas a refusal would send it away.
+    if (proposed && !accepted && ask.configured() && peers.isBusy()) return;
     if (!ask.hearsYou()) offerMulticast(!ask.peers());
     InetSocketAddress introduction = proven ? peers.anyBut(from, random) : null;
     Greeting answer =
-        new Greeting(cookie, ask.cookie(), earshot.hears(sender), accepted, introduction);
+        new Greeting(cookie, ask.cookie(), earshot.hears(sender), accepted, false, introduction);
     wire.send(from, Kind.ANSWER, answer.encode());
-    if (accepted) peers.greeted(from, sender, nowMillis);
+    if (accepted) peers.greeted(from, sender, false, nowMillis);
     else if (proven && needless) peers.remove(from);
   }
 

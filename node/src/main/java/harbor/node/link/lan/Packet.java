@@ -1,5 +1,6 @@
 package harbor.node.link.lan;
 
+import org.jspecify.annotations.Nullable;
 import harbor.room.identity.Venue;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
@@ -14,6 +15,8 @@ import harbor.room.wire.WireWriter;
  */
 record Packet(Kind kind, int sender, byte[] body) {
   static final int HEADER_BYTES = 9;
+
+  private static final Kind[] KINDS = Kind.values();
 
   /** The order is part of the wire format. */
   enum Kind {
@@ -30,7 +33,11 @@ record Packet(Kind kind, int sender, byte[] body) {
     /** A frame for one peer. */
     PEER_FRAME,
     /** Empty: "we are not peers". */
-    BYE
+    BYE,
+    /** Empty, to a peer that has been silent. */
+    PING,
+    /** Empty, in return. */
+    PONG
   }
 
   /** What a venue's packets start with. It stands for the format's version too. */
@@ -38,10 +45,16 @@ record Packet(Kind kind, int sender, byte[] body) {
     return (int) new WireReader(Sha256.of(venue.statement("lan", new byte[0]))).fixed(4);
   }
 
+  /** Null if the datagram is too short, or of no known kind. */
+  static @Nullable Kind kindOf(byte[] datagram) {
+    int ordinal = datagram.length < HEADER_BYTES ? -1 : datagram[4];
+    return ordinal >= 0 && ordinal < KINDS.length ? KINDS[ordinal] : null;
+  }
+
   static Packet decode(int tag, byte[] bytes) {
     WireReader in = new WireReader(bytes);
     Malformed.unless((int) in.fixed(4) == tag, Flaw.UNKNOWN_VERSION);
-    return new Packet(in.choice(Kind.values()), (int) in.fixed(4), in.bytes(in.remaining()));
+    return new Packet(in.choice(KINDS), (int) in.fixed(4), in.bytes(in.remaining()));
   }
 
   byte[] encode(int tag) {

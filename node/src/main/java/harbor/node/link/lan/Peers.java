@@ -1,21 +1,44 @@
 package harbor.node.link.lan;
 
+import harbor.node.link.lan.Packet.Kind;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
-/** The unicast peers: addresses that have proved themselves, and go on greeting. */
+/**
+ * The unicast peers: addresses that have proved themselves, and are still alive. Any packet is a
+ * sign of life, so only a silent peer is pinged.
+ */
 final class Peers {
-  /** How many it takes for a node to turn down those who ask. It may still ask others. */
-  static final int CROWDED = 24;
+  /**
+   * How many peers it takes for a node to turn down those who ask. It may still ask others.
+   *
+   * @param crowded for those who have discovered it
+   * @param full for those who were given its address, and may know no other
+   * @param perHost many phones may be behind one address
+   */
+  record Capacity(int crowded, int full, int perHost, int newcomersPerTick) {
+    static final Capacity PHONE = new Capacity(24, 128, 12, 24);
+    static final Capacity SERVER = new Capacity(2_048, 4_096, 2_048, 128);
+  }
 
-  static final int PER_HOST_MAX = CROWDED / 2;
-  static final int NEWCOMERS_PER_TICK_MAX = CROWDED;
-  private static final long SILENCE_MILLIS_MAX = 25_000;
+  /** The silence after which a peer is pinged if it is new, or has been sent a frame meanwhile. */
+  private static final long QUIET_MILLIS = 15_000;
+
+  /** For a configured address, which may have restarted and cannot know whom to tell. */
+  private static final long CONFIGURED_QUIET_MILLIS = 20_000;
+
+  private static final long QUIET_MILLIS_MAX = 120_000;
+
+  /** Counted, not timed: a node that was frozen must not conclude that its peers have gone. */
+  private static final int PINGS_MAX = 10;
+
+  private static final long PING_EVERY_MILLIS = 1_000;
 
   /** Told what the two links must pass on. */
   interface Observer {
@@ -26,31 +49,69 @@ final class Peers {
     void heard(long peer, byte[] frame);
   }
 
-  private record Peer(long number, int sender, long greetedMillis) {}
+  private static final class Peer {
+    final InetSocketAddress address;
+    final long number;
+    final int sender;
+    final long cameMillis;
+    boolean configured;
+    long heardMillis;
+    boolean wasSentTo;
+    int pings;
+    long pingedMillis;
+
+    Peer(InetSocketAddress address, long number, int sender, long nowMillis) {
+      this.address = address;
+      this.number = number;
+      this.sender = sender;
+      this.cameMillis = nowMillis;
+    }
+
+    void heard(long nowMillis) {
+      heardMillis = nowMillis;
+      wasSentTo = false;
+      pings = 0;
+    }
+
+    boolean isPingDue(long nowMillis) {
+      if (pings > 0) return nowMillis - pingedMillis >= PING_EVERY_MILLIS;
+      long quietMax = configured ? CONFIGURED_QUIET_MILLIS : QUIET_MILLIS_MAX;
+      long quietMillis = wasSentTo ? 0 : Math.min(quietMax, (heardMillis - cameMillis) / 2);
+      return nowMillis - heardMillis >= Math.max(QUIET_MILLIS, quietMillis);
+    }
+  }
 
   private final Map<InetSocketAddress, Peer> byAddress = new LinkedHashMap<>();
-  private final Map<Long, InetSocketAddress> byNumber = new LinkedHashMap<>();
+  private final Map<Long, Peer> byNumber = new HashMap<>();
+  private final Capacity capacity;
+  private final Wire wire;
   private final Observer observer;
   private long nextNumber;
   private int newcomersThisTick;
 
-  Peers(Observer observer) {
+  Peers(Capacity capacity, Wire wire, Observer observer) {
+    this.capacity = capacity;
+    this.wire = wire;
     this.observer = observer;
   }
 
-  /** Adds a peer or keeps it alive. One that has restarted leaves, and comes under a new number. */
-  void greeted(InetSocketAddress address, int sender, long nowMillis) {
-    Peer known = byAddress.get(address);
-    if (known != null && known.sender == sender) {
-      byAddress.put(address, new Peer(known.number, sender, nowMillis));
-      return;
+  /**
+   * Adds a peer or keeps it alive. One that has restarted leaves, and comes under a new number.
+   *
+   * @param configured whether this node was given its address
+   */
+  void greeted(InetSocketAddress address, int sender, boolean configured, long nowMillis) {
+    Peer peer = find(address, sender);
+    if (peer == null) {
+      remove(address);
+      newcomersThisTick++;
+      peer = new Peer(address, nextNumber++, sender, nowMillis);
+      byAddress.put(address, peer);
+      byNumber.put(peer.number, peer);
+      observer.came(peer.number);
     }
-    remove(address);
-    newcomersThisTick++;
-    long number = nextNumber++;
-    byAddress.put(address, new Peer(number, sender, nowMillis));
-    byNumber.put(number, address);
-    observer.came(number);
+    peer.configured |= configured;
+    peer.heard(nowMillis);
   }
 
   /** Returns whether it was one. */
@@ -64,18 +125,28 @@ final class Peers {
 
   void tick(long nowMillis) {
     newcomersThisTick = 0;
-    new LinkedHashMap<>(byAddress)
-        .forEach(
-            (address, peer) -> {
-              if (nowMillis - peer.greetedMillis > SILENCE_MILLIS_MAX) remove(address);
-            });
+    for (Peer peer : new ArrayList<>(byAddress.values())) {
+      if (!peer.isPingDue(nowMillis)) continue;
+      peer.pingedMillis = nowMillis;
+      if (peer.pings++ == PINGS_MAX) remove(peer.address);
+      else wire.send(peer.address, Kind.PING, new byte[0]);
+    }
   }
 
-  /** Passes a frame on, if it is from a peer. */
-  boolean deliver(InetSocketAddress from, Packet frame) {
-    Peer peer = byAddress.get(from);
-    if (peer == null || peer.sender != frame.sender()) return false;
-    observer.heard(peer.number, frame.body());
+  void send(long number, byte[] frame) {
+    Peer peer = byNumber.get(number);
+    if (peer == null) return;
+    peer.wasSentTo = true;
+    wire.send(peer.address, Kind.PEER_FRAME, frame);
+  }
+
+  /** Takes a frame, a ping or a pong. Returns false if it is not from a peer. */
+  boolean take(InetSocketAddress from, Packet packet, long nowMillis) {
+    Peer peer = find(from, packet.sender());
+    if (peer == null) return false;
+    peer.heard(nowMillis);
+    if (packet.kind() == Kind.PEER_FRAME) observer.heard(peer.number, packet.body());
+    else if (packet.kind() == Kind.PING) wire.send(from, Kind.PONG, new byte[0]);
     return true;
   }
 
@@ -83,29 +154,43 @@ final class Peers {
     return byAddress.containsKey(address);
   }
 
+  boolean hasRestarted(InetSocketAddress address, int sender) {
+    return has(address) && find(address, sender) == null;
+  }
+
   boolean isEmpty() {
     return byAddress.isEmpty();
   }
 
-  /** Each newcomer costs sync work, so one machine may neither take all places nor churn them. */
-  boolean hasRoomFor(InetSocketAddress address, int sender) {
-    Peer known = byAddress.get(address);
-    if (known != null && known.sender == sender) return true;
-    if (newcomersThisTick >= NEWCOMERS_PER_TICK_MAX) return false;
-    long fromItsHost =
-        byAddress.keySet().stream()
-            .filter(each -> each.getAddress().equals(address.getAddress()))
-            .count();
-    return known != null || (byAddress.size() < CROWDED && fromItsHost < PER_HOST_MAX);
+  /**
+   * Each newcomer costs sync work, so one machine may neither take all places nor churn them.
+   *
+   * @param wasGivenOurs whether it says that it was configured with this node's address
+   */
+  boolean hasRoomFor(InetSocketAddress address, int sender, boolean wasGivenOurs) {
+    if (find(address, sender) != null) return true;
+    if (isBusy()) return false;
+    if (has(address)) return true;
+    if (byAddress.size() >= (wasGivenOurs ? capacity.full : capacity.crowded)) return false;
+    int fromItsHost = 0;
+    for (InetSocketAddress each : byAddress.keySet())
+      if (each.getAddress().equals(address.getAddress())) fromItsHost++;
+    return fromItsHost < capacity.perHost;
   }
 
-  @Nullable InetSocketAddress addressOf(long number) {
-    return byNumber.get(number);
+  /** Whether it has taken all the newcomers that it will in this tick. */
+  boolean isBusy() {
+    return newcomersThisTick >= capacity.newcomersPerTick;
   }
 
   @Nullable InetSocketAddress anyBut(InetSocketAddress address, Random random) {
     List<InetSocketAddress> others = new ArrayList<>(byAddress.keySet());
     others.remove(address);
     return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
+  }
+
+  private @Nullable Peer find(InetSocketAddress address, int sender) {
+    Peer peer = byAddress.get(address);
+    return peer != null && peer.sender == sender ? peer : null;
   }
 }

@@ -3,72 +3,115 @@ package harbor.node.link.lan;
 import harbor.node.link.lan.Packet.Kind;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses whom to ask. Each node keeps the configured addresses and four others, drawn at random,
- * which joins up a crowd of any size. Now and then it trades the oldest for a new one, so that two
- * groups that formed apart do not stay apart.
+ * Chooses whom to ask. A node keeps all its configured addresses, such as the gateways', and while any
+ * of them is a peer it needs nobody else: a star is the cheapest and quickest shape for sync. Otherwise it
+ * keeps four others, drawn at random, which joins up a crowd of any size. Where announcements are heard, it now and then trades the oldest for a
+ * new one, so that two groups that formed apart do not stay apart.
  */
 final class Seeker {
   static final int CHOSEN_MAX = 4;
+
   private static final int TRADE_EVERY_MILLIS = 60_000;
   private static final int SPARE_TRY_EVERY_MILLIS = 20_000;
+
+  /** Introductions go stale slowly, and where clients are isolated they lead nowhere. */
+  private static final long INTRODUCTION_PAUSE_MILLIS_MAX = 600_000;
 
   private final Map<InetSocketAddress, Contact> contacts = new LinkedHashMap<>();
   private final Candidates candidates;
   private final Peers peers;
+  private final Earshot earshot;
   private final Wire wire;
   private final Random random;
   private long soughtMillis;
   private double patience;
+  private long introductionDueMillis;
+  private long introductionPauseMillis = Neighbourhood.TICK_MILLIS;
 
-  Seeker(Candidates candidates, Peers peers, Wire wire, Random random, long nowMillis) {
+  Seeker(
+      Candidates candidates,
+      Peers peers,
+      Earshot earshot,
+      Wire wire,
+      Random random,
+      long nowMillis) {
     this.candidates = candidates;
     this.peers = peers;
+    this.earshot = earshot;
     this.wire = wire;
     this.random = random;
     this.soughtMillis = nowMillis;
+    this.introductionDueMillis = nowMillis;
     this.patience = random.nextDouble();
   }
 
-  void configure(InetSocketAddress address, long nowMillis) {
-    contacts.put(address, new Contact(address, true, nowMillis));
+  void configure(Collection<InetSocketAddress> addresses, long nowMillis) {
+    Set<InetSocketAddress> kept = new HashSet<>(addresses);
+    for (Contact contact : new ArrayList<>(contacts.values())) {
+      if (!contact.configured || kept.contains(contact.address)) continue;
+      part(contact.address);
+      contacts.remove(contact.address);
+    }
+    for (InetSocketAddress address : addresses) {
+      Contact known = contacts.get(address);
+      if (known == null || !known.configured)
+        contacts.put(address, new Contact(address, true, nowMillis));
+    }
+  }
+
+  /** Ends every back-off: the network is another, or its multicast has stopped. */
+  void startOver(long nowMillis) {
+    introductionPauseMillis = Neighbourhood.TICK_MILLIS;
+    introductionDueMillis = nowMillis;
+    for (Contact contact : contacts.values()) if (contact.configured) contact.restart(nowMillis);
   }
 
   /** The contacts to ask now. A node that hears multicast is in no hurry to find more. */
-  List<Contact> due(boolean hearsMulticast, long nowMillis) {
+  List<Contact> due(boolean hearsAnnouncements, long nowMillis) {
+    // A hopeless one may be a peer all the same, by its own asking. Pings will see to that.
+    contacts.values().removeIf(contact -> contact.isDue(nowMillis) && contact.isHopeless());
+    List<Contact> due = new ArrayList<>();
+    List<Contact> accepted = new ArrayList<>();
     for (Contact contact : new ArrayList<>(contacts.values())) {
-      if (!contact.isDue(nowMillis) || !contact.isHopeless()) continue;
-      // It may be a peer all the same, by its own asking. If not, silence will see to that.
-      if (contact.configured) contact.restart(nowMillis);
-      else contacts.remove(contact.address);
+      if (contact.wasAccepted() && !peers.has(contact.address)) lost(contact, nowMillis);
+      else if (contact.wasAccepted()) accepted.add(contact);
+      // A peer is asked again only to learn whether multicast has come to reach it.
+      boolean hasQuestion = !contact.wasAccepted() || earshot.hearsAnyone();
+      if (hasQuestion && contact.isDue(nowMillis) && contacts.containsKey(contact.address))
+        due.add(contact);
     }
-    int chosen = chosen().size();
-    int pauseMillis =
-        chosen >= CHOSEN_MAX ? TRADE_EVERY_MILLIS : hearsMulticast ? SPARE_TRY_EVERY_MILLIS : 0;
-    if (chosen <= CHOSEN_MAX && nowMillis - soughtMillis >= pauseMillis * patience) seek(nowMillis);
-    List<Contact> due = new ArrayList<>(contacts.values());
-    due.removeIf(contact -> !contact.isDue(nowMillis));
+    Contact more = seekMore(accepted, hearsAnnouncements, nowMillis);
+    if (more != null && !due.contains(more)) due.add(more);
     return due;
   }
 
-  void answered(
-      InetSocketAddress from, int sender, Greeting answer, boolean hears, long nowMillis) {
+  /** Returns the contact if it should be asked again at once. */
+  @Nullable Contact answered(InetSocketAddress from, int sender, Greeting answer, long nowMillis) {
     Contact contact = contacts.get(from);
-    if (contact == null || !contact.answered(sender, answer, nowMillis)) return;
+    if (contact == null || !contact.answered(sender, answer, nowMillis)) return null;
     if (answer.introduction() != null) candidates.add(answer.introduction());
-    if (hears && answer.hearsYou()) {
+    if (earshot.hears(sender) && answer.hearsYou()) {
       // It may have accepted us just as its multicast got through at last.
       if (answer.peers() && !peers.has(from)) wire.send(from, Kind.BYE, new byte[0]);
       drop(contact, nowMillis);
-    } else if (contact.hasProposed()) {
-      if (answer.peers()) accepted(from, sender, nowMillis);
-      else declined(contact, nowMillis);
+    } else if (!contact.hasProposed()) {
+      return contact.configured && !contact.isOnTrial(earshot.hearsAnyone()) ? contact : null;
+    } else if (answer.peers()) {
+      accepted(contact, sender, nowMillis);
+    } else {
+      declined(contact, nowMillis);
     }
+    return null;
   }
 
   void saidBye(InetSocketAddress from, long nowMillis) {
@@ -76,11 +119,39 @@ final class Seeker {
     if (peers.remove(from) && contact != null) contact.restart(nowMillis);
   }
 
-  private void accepted(InetSocketAddress address, int sender, long nowMillis) {
-    peers.greeted(address, sender, nowMillis);
+  private @Nullable Contact seekMore(List<Contact> accepted, boolean mayTrade, long nowMillis) {
+    int chosen = chosen().size();
+    int wanted = chosenWanted();
+    // It collects a few introductions, for when its configured peers fail.
+    if (wanted == 0) return earshot.hearsAnyone() ? null : introducer(accepted, nowMillis);
+    if (chosen > wanted || (chosen == wanted && !mayTrade)) return null;
+    boolean hearsMulticast = earshot.hearsAnyone();
+    int pauseMillis =
+        chosen == wanted ? TRADE_EVERY_MILLIS : hearsMulticast ? SPARE_TRY_EVERY_MILLIS : 0;
+    if (nowMillis - soughtMillis < pauseMillis * patience) return null;
+    InetSocketAddress address =
+        candidates.takeAnyBut(each -> peers.has(each) || contacts.containsKey(each));
+    if (address == null) return hearsMulticast || mayTrade ? null : introducer(accepted, nowMillis);
+    Contact contact = new Contact(address, false, nowMillis);
+    contacts.put(address, contact);
+    soughtMillis = nowMillis;
+    patience = 0.5 + random.nextDouble();
+    return contact;
+  }
+
+  /** A peer to ask for the sake of the introduction in its answer, ever more rarely. */
+  private @Nullable Contact introducer(List<Contact> accepted, long nowMillis) {
+    if (accepted.isEmpty() || nowMillis < introductionDueMillis) return null;
+    introductionDueMillis = nowMillis + introductionPauseMillis;
+    introductionPauseMillis = Math.min(2 * introductionPauseMillis, INTRODUCTION_PAUSE_MILLIS_MAX);
+    return accepted.get(random.nextInt(accepted.size()));
+  }
+
+  private void accepted(Contact contact, int sender, long nowMillis) {
+    peers.greeted(contact.address, sender, contact.configured, nowMillis);
     List<Contact> chosen = chosen();
-    chosen.removeIf(contact -> !peers.has(contact.address));
-    if (chosen.size() > CHOSEN_MAX) drop(chosen.get(0), nowMillis);
+    chosen.removeIf(each -> !peers.has(each.address));
+    for (int i = 0; i < chosen.size() - chosenWanted(); i++) drop(chosen.get(i), nowMillis);
   }
 
   /** A crowded node still gives introductions, and one without peers may have no other source. */
@@ -89,19 +160,27 @@ final class Seeker {
     if (peers.isEmpty()) contact.restart(nowMillis);
   }
 
-  private void seek(long nowMillis) {
-    InetSocketAddress address =
-        candidates.takeAnyBut(each -> peers.has(each) || contacts.containsKey(each));
-    if (address == null) return;
-    contacts.put(address, new Contact(address, false, nowMillis));
-    soughtMillis = nowMillis;
-    patience = 0.5 + random.nextDouble();
+  private void lost(Contact contact, long nowMillis) {
+    introductionPauseMillis = Neighbourhood.TICK_MILLIS;
+    introductionDueMillis = nowMillis;
+    if (contact.configured) contact.restart(nowMillis);
+    else contacts.remove(contact.address);
   }
 
   private void drop(Contact contact, long nowMillis) {
-    if (peers.remove(contact.address)) wire.send(contact.address, Kind.BYE, new byte[0]);
+    part(contact.address);
     if (contact.configured) contact.rest(nowMillis);
     else contacts.remove(contact.address);
+  }
+
+  private void part(InetSocketAddress address) {
+    if (peers.remove(address)) wire.send(address, Kind.BYE, new byte[0]);
+  }
+
+  private int chosenWanted() {
+    for (Contact each : contacts.values())
+      if (each.configured && each.wasAccepted()) return 0;
+    return CHOSEN_MAX;
   }
 
   /** The oldest first. */

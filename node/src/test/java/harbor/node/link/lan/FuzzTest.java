@@ -20,7 +20,7 @@ class FuzzTest implements Wire, Peers.Observer {
   private static final int TAG = 77;
 
   private final Random random = new Random(Damage.SEED);
-  private final Neighbourhood node = new Neighbourhood(0, List.of(), this, this, random, 0);
+  private final Neighbourhood node = new Neighbourhood(0, Peers.Capacity.PHONE, this, this, random, 0);
   private final Map<InetSocketAddress, Long> cookies = new HashMap<>();
   private final Set<Long> peers = new HashSet<>();
   private long bytesSent;
@@ -49,7 +49,7 @@ class FuzzTest implements Wire, Peers.Observer {
       assertThat(bytesSent).isLessThanOrEqualTo(bytes.length);
     }
     assertThat(Math.min(malformed, framesOfPeers)).isGreaterThan(100);
-    assertThat(mostPeers).isBetween(Peers.CROWDED / 2, 2 * Peers.CROWDED);
+    assertThat(mostPeers).isBetween(12, 48);
 
     for (int i = 0; i < 120; i++) node.tick(nowMillis += Neighbourhood.TICK_MILLIS);
     assertThat(peers).isEmpty();
@@ -63,6 +63,7 @@ class FuzzTest implements Wire, Peers.Observer {
             cookies.getOrDefault(Hall.address(stranger), 0L),
             random.nextBoolean(),
             random.nextInt(4) > 0,
+            false,
             random.nextBoolean() ? null : Hall.address(random.nextInt(70)));
     return new Packet(kind, stranger, random.nextInt(4) > 0 ? greeting.encode() : new byte[0]);
   }

@@ -21,12 +21,13 @@ final class Hall {
   BiPredicate<Phone, Phone> reaches = (from, to) -> true;
   BiPredicate<Phone, Phone> multicastReaches = (from, to) -> true;
   boolean broadcastWorks = true;
+  int gateway = -1;
   long bytesSent;
   int bytesToNobody;
   int peersEverMade;
   long nowMillis;
 
-  private final Random random = new Random(1);
+  private final Random random = new Random(Long.getLong("hall.seed", 1));
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
 
   static InetSocketAddress address(int number) {
@@ -83,7 +84,9 @@ final class Hall {
     Phone(int number, List<InetSocketAddress> configured) {
       this.number = number;
       address = address(number);
-      node = new Neighbourhood(self, configured, this, this, random, nowMillis);
+      Peers.Capacity capacity = number == gateway ? Peers.Capacity.SERVER : Peers.Capacity.PHONE;
+      node = new Neighbourhood(self, capacity, this, this, random, nowMillis);
+      node.configure(configured, nowMillis);
     }
 
     @Override

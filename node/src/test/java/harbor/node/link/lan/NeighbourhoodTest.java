@@ -40,7 +40,7 @@ class NeighbourhoodTest {
     long bytesPerSecond = hall.bytesPerSecondOver(300);
     assertThat(bytesPerSecond).isLessThan(100 + 70L * phones);
     assertThat(hall.floodByUnicast()).isEqualTo(phones);
-    assertThat(hall.mostPeers()).isLessThanOrEqualTo(Peers.CROWDED + Seeker.CHOSEN_MAX);
+    assertThat(hall.mostPeers()).isLessThanOrEqualTo(Peers.Capacity.PHONE.crowded() + Seeker.CHOSEN_MAX);
   }
 
   @Test
@@ -55,6 +55,41 @@ class NeighbourhoodTest {
     hall.phones.remove(Hall.address(0));
     hall.pass(30);
     assertThat(hall.floodByUnicast()).isEqualTo(100);
+  }
+
+  @Test
+  void aHundredPhonesAtRestCostLittleWithMulticastOrWithOnlyOneAddress() {
+    hall.startCrowd(100);
+    hall.pass(60);
+    long withMulticast = hall.bytesPerSecondOver(300);
+    blockMulticast();
+    hall.broadcastWorks = false;
+    hall.start(0);
+    hall.startCrowd(100, Hall.address(0));
+    hall.pass(300);
+    long withOneAddress = hall.bytesPerSecondOver(300);
+
+    assertThat(withMulticast).isLessThan(70);
+    assertThat(withOneAddress).isLessThan(900);
+  }
+
+  @Test
+  void oneGatewayServesAThousandIsolatedPhonesAndHasThemBackSoonAfterARestart() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    hall.reaches = (from, to) -> from.number == 0 || to.number == 0;
+    hall.gateway = 0;
+    hall.start(0);
+    hall.startCrowd(1_000, Hall.address(0));
+    hall.pass(10);
+    assertThat(hall.floodByUnicast()).isEqualTo(1_001);
+    hall.pass(290);
+    assertThat(hall.bytesPerSecondOver(60)).isLessThan(8_000);
+
+    Phone restarted = hall.start(0);
+    hall.pass(30);
+
+    assertThat(restarted.peers).hasSize(1_000);
   }
 
   @Test
@@ -121,7 +156,7 @@ class NeighbourhoodTest {
     blockMulticast();
     Phone ana = hall.start(1);
     InetSocketAddress victim = Hall.address(666);
-    byte[] greeting = new Greeting(1, 2, false, true, victim).encode();
+    byte[] greeting = new Greeting(1, 2, false, true, true, victim).encode();
     int forgedBytes = 0;
     for (int i = 0; i < 20; i++) {
       Packet forged = new Packet(kind, 5, i % 2 == 0 ? greeting : new byte[0]);

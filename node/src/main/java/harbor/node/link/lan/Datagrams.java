@@ -1,0 +1,13 @@
+package harbor.node.link.lan;
+
+import java.net.InetSocketAddress;
+
+/** The three ways to send on a local network, as a platform provides them. None blocks. */
+public interface Datagrams {
+  void multicast(byte[] datagram);
+
+  /** To the whole subnet. Some networks that filter multicast let this through. */
+  void broadcast(byte[] datagram);
+
+  void send(InetSocketAddress to, byte[] datagram);
+}
