@@ -71,7 +71,9 @@ class Air:
                                            next(self.numbers), len(peers), *peers), address)
         elif kind == TRANSMIT and own:
             (to,) = struct.unpack(">i", datagram[4:8])
-            head = struct.pack(">BBi", 1, RECEIVE, own.peer if cell.mode == "unicast" else -1)
+            head = struct.pack(">BBi", 1, RECEIVE, own.peer if cell.mode == "unicast" or medium == "wifi" else -1)
+            if to == -1 and cell.mode == "unicast":
+                return  # Multicast is filtered.
             for other, radio in near.items():
                 if to in (-1, radio.peer) and other not in self.deaf:
                     self._launch(cell, radio.address, head, bytearray(datagram[8:]))

@@ -2,7 +2,7 @@ package harbor.cli.role;
 
 import harbor.cli.bluez.BluezLinks;
 import harbor.node.link.lan.LocalNetwork;
-import harbor.node.link.radio.EmulatedRadio;
+import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.link.radio.RadioSpec;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
@@ -74,8 +74,8 @@ final class LocalLinks {
 
   void open(Assembly assembly, boolean byDefault, Consumer<String> mention) throws IOException {
     for (RadioSpec spec : radios) {
-      EmulatedRadio radio = new EmulatedRadio(assembly.network(), assembly.inbox(), spec, station);
-      assembly.add(List.of(radio), radio::start);
+      EmulatedLinks radio = new EmulatedLinks(assembly.network(), assembly.node(), assembly.inbox(), assembly.device(), spec, station);
+      assembly.add(radio.links(), radio::start);
     }
     if (adapter == null ? byDefault && !noLan && radios.isEmpty() : !adapter.equals("off")) {
       BluezLinks bluetooth = new BluezLinks(assembly, adapter);

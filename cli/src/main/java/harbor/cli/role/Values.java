@@ -19,7 +19,7 @@ import picocli.CommandLine.TypeConversionException;
 final class Values {
   private static final Pattern HOST_PORT = Pattern.compile("(?:\\[(.+)]|([^:]+)):(\\d{1,5})");
   private static final Pattern RADIO =
-      Pattern.compile("(bluetooth|wifi):(broadcast|unicast):(\\d{1,5})@(.+)");
+      Pattern.compile("(bluetooth|wifi):(broadcast|unicast|both):(\\d{1,5})@(.+)");
   private static final Pattern SIZE = Pattern.compile("(\\d{1,9})([KMG])");
   private static final int PORT_MAX = 65_535;
 
@@ -87,7 +87,8 @@ final class Values {
       try {
         return new RadioSpec(
             Link.Medium.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
-            Link.Mode.valueOf(parts.group(2).toUpperCase(Locale.ROOT)),
+            parts.group(2).equals("unicast") ? Link.Mode.UNICAST : Link.Mode.BROADCAST,
+ parts.group(2).equals("both"),
             Integer.parseInt(parts.group(3)),
             lookUp(parts.group(4), Inet4Address.class));
       } catch (IllegalArgumentException e) {

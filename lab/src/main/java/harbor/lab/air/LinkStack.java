@@ -1,5 +1,6 @@
 package harbor.lab.air;
 
+import harbor.node.link.radio.EmulatedLinks;
 import java.util.Objects;
 import java.util.function.Consumer;
 import harbor.node.link.lan.Lan;
@@ -61,11 +62,6 @@ public final class LinkStack implements Receiver, Executor, Clock {
     }
   }
 
-  /** What a node of that device runs on, with its screen on or off. */
-  public static Power powerOf(Device device, boolean screenOn) {
-    return screenOn ? Replica.usualPower(device) : Power.SCREEN_OFF;
-  }
-
   /** As the replica sees them. */
   public List<Link> links() {
     return links;
@@ -86,7 +82,7 @@ public final class LinkStack implements Receiver, Executor, Clock {
     Bluetooth started = new Bluetooth(radio, node, device.venue(), this, this, random);
     bluetooth = started;
     links.addAll(started.links());
-    started.setPower(powerOf(device, station.isScreenOn()));
+    started.setPower(EmulatedLinks.powerOf(device, station.isScreenOn()));
     radio.reportOn(this);
     started.start();
     every(Bluetooth.TICK_MILLIS, started::tick);
@@ -142,7 +138,7 @@ public final class LinkStack implements Receiver, Executor, Clock {
 
   @Override
   public void screenSwitched(boolean on) {
-    if (bluetooth != null) bluetooth.setPower(powerOf(device, on));
+    if (bluetooth != null) bluetooth.setPower(EmulatedLinks.powerOf(device, on));
     node.screenSwitched(on);
   }
 

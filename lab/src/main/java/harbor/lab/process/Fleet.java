@@ -60,9 +60,6 @@ public final class Fleet implements AutoCloseable {
    */
   public Fleet(Scenario scenario, Share share, Program program, Path folder, RealTime time)
       throws IOException {
-    if (scenario.cells().stream().anyMatch(CellSpec::connects)) {
-      throw new BadFile("the lab cannot yet run a node on a floor of the mode 'both'");
-    }
     this.time = time;
     this.share = share;
     this.air = new Air(scenario, time.agenda(), new SplittableRandom(scenario.seed()));

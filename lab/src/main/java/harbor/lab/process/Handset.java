@@ -86,14 +86,9 @@ public final class Handset {
     boolean isHome = spec.role() == NodeSpec.Role.HOME;
     if (isHome) words.add("--listen=" + Network.name(Share.toBind(fleet.share.home())));
     for (Link link : station.links()) {
-      if (link.medium() != Link.Medium.INTERNET) words.add(radio(link, tether.radioPort()));
+      if (link.medium() != Link.Medium.INTERNET) words.add("--radio=" + tether.radioOption(link));
       else if (!isHome) words.add("--home=127.0.0.1:" + tether.homePort());
     }
     return words;
-  }
-
-  private static String radio(Link link, int port) {
-    String kind = Fields.nameOf(link.medium()) + ":" + Fields.nameOf(link.mode());
-    return "--radio=" + kind + ":" + link.mtu() + "@127.0.0.1:" + port;
   }
 }

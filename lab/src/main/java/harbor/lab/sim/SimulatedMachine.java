@@ -1,5 +1,6 @@
 package harbor.lab.sim;
 
+import harbor.node.link.radio.EmulatedLinks;
 import harbor.lab.air.LinkStack;
 import harbor.lab.air.Station;
 import harbor.lab.drive.Machine;
@@ -86,7 +87,7 @@ final class SimulatedMachine implements Machine {
     Random random = new Random(seeds.nextLong());
     Replica replica =
         new Replica(world.setup.cast().device(node), disk, world.notary, clock, random);
-    replica.setPower(LinkStack.powerOf(replica.device(), screenOn));
+    replica.setPower(EmulatedLinks.powerOf(replica.device(), screenOn));
     if (hasRun) replica.hasRunBefore();
     hasRun = true;
     // Starting takes no time, even if it writes.

@@ -1,5 +1,6 @@
 package harbor.lab.sim;
 
+import harbor.node.link.radio.EmulatedLinks;
 import harbor.lab.air.LinkStack;
 import harbor.lab.air.Receiver;
 import harbor.lab.time.Agenda;
@@ -116,7 +117,7 @@ final class Uptime implements Receiver {
 
   @Override
   public void screenSwitched(boolean on) {
-    tell(() -> replica.setPower(LinkStack.powerOf(replica.device(), on)));
+    tell(() -> replica.setPower(EmulatedLinks.powerOf(replica.device(), on)));
   }
 
   private Link attached(Link radio) {

@@ -22,6 +22,7 @@ final class Aerial {
   private final Map<Long, Long> addressByNumber = new TreeMap<>();
   private final Map<Long, Long> numberByAddress = new HashMap<>();
   private long version;
+  private boolean screenOn = true;
   private @Nullable InetSocketAddress radio;
 
   Aerial(Link link, UdpSocket socket) {
@@ -31,6 +32,7 @@ final class Aerial {
 
   void attached(InetSocketAddress from) {
     radio = from;
+    setScreenOn(screenOn);
     listNeighbours();
   }
 
@@ -46,8 +48,9 @@ final class Aerial {
 
   void peerCame(long address) {
     version++;
-    addressByNumber.put(version, address);
-    numberByAddress.put(address, version);
+    long number = isWifi() ? address : version;
+    addressByNumber.put(number, address);
+    numberByAddress.put(address, number);
     listNeighbours();
   }
 
@@ -58,7 +61,18 @@ final class Aerial {
   }
 
   private @Nullable Long translate(long peer, Map<Long, Long> names) {
+    if (isWifi()) return peer;
     return link.mode() == Link.Mode.BROADCAST ? Long.valueOf(Link.EVERYONE) : names.get(peer);
+  }
+
+  /** There a peer is an IP address, which stays as it is. */
+  private boolean isWifi() {
+    return link.medium() == Link.Medium.WIFI;
+  }
+
+  void setScreenOn(boolean on) {
+    screenOn = on;
+    tell(new AirDatagram.Screen(on));
   }
 
   private void listNeighbours() {

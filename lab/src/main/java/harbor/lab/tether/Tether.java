@@ -1,5 +1,7 @@
 package harbor.lab.tether;
 
+import harbor.lab.air.PhoneRadio;
+import harbor.lab.json.Fields;
 import harbor.lab.air.Receiver;
 import harbor.lab.air.Station;
 import harbor.node.link.Network;
@@ -36,6 +38,7 @@ public final class Tether implements Receiver {
   private final Station station;
   private final UdpSocket socket;
   private final StreamShaper shaper;
+  private final @Nullable BluetoothPort bluetooth;
   private final Map<Link.Medium, Aerial> aerials = new EnumMap<>(Link.Medium.class);
   private final List<Runnable> held = new ArrayList<>();
   private State state = State.HELD;
@@ -51,6 +54,8 @@ public final class Tether implements Receiver {
     Executor onAir = task -> agenda.execute(() -> onceOnAir(task));
     socket = new UdpSocket(network, ANY_PORT, false, AirDatagram.BYTES_MAX);
     shaper = new StreamShaper(station, network, onAir, home, ANY_PORT);
+    PhoneRadio phone = station.bluetooth();
+    bluetooth = phone == null ? null : new BluetoothPort(phone, network, onAir, ANY_PORT);
     for (Link link : station.links()) {
       if (link.medium() != Link.Medium.INTERNET)
         aerials.put(link.medium(), new Aerial(link, socket));
@@ -62,8 +67,15 @@ public final class Tether implements Receiver {
         });
   }
 
-  public int radioPort() {
-    return socket.port();
+  /** The value of the option {@code --radio} that leads a process to one of its station's radios. */
+  public String radioOption(Link link) {
+    String mode = Fields.nameOf(link.mode());
+    int port = socket.port();
+    if (bluetooth != null && link.medium() == Link.Medium.BLUETOOTH) {
+      mode = "both";
+      port = bluetooth.port();
+    }
+    return Fields.nameOf(link.medium()) + ":" + mode + ":" + link.mtu() + "@127.0.0.1:" + port;
   }
 
   public int homePort() {
@@ -75,6 +87,7 @@ public final class Tether implements Receiver {
     if (state != State.HELD) return;
     state = State.ON_AIR;
     station.switchOn(this);
+    screenSwitched(station.isScreenOn());
     held.forEach(Runnable::run);
     held.clear();
   }
@@ -85,6 +98,13 @@ public final class Tether implements Receiver {
     state = State.CUT;
     socket.close();
     shaper.close();
+    if (bluetooth != null) bluetooth.close();
+  }
+
+  @Override
+  public void screenSwitched(boolean on) {
+    for (Aerial aerial : aerials.values()) aerial.setScreenOn(on);
+    if (bluetooth != null) bluetooth.setScreenOn(on);
   }
 
   @Override

@@ -28,8 +28,9 @@ final class Candidates {
     addresses.remove(address);
   }
 
-  @Nullable InetSocketAddress takeAnyBut(Predicate<InetSocketAddress> known) {
+  @Nullable InetSocketAddress takeAnyBut(Predicate<InetSocketAddress> known, boolean newest) {
     addresses.removeIf(known);
-    return addresses.isEmpty() ? null : addresses.remove(random.nextInt(addresses.size()));
+    if (addresses.isEmpty()) return null;
+    return addresses.remove(newest ? addresses.size() - 1 : random.nextInt(addresses.size()));
   }
 }

@@ -129,8 +129,9 @@ final class Seeker {
     int pauseMillis =
         chosen == wanted ? TRADE_EVERY_MILLIS : hearsMulticast ? SPARE_TRY_EVERY_MILLIS : 0;
     if (nowMillis - soughtMillis < pauseMillis * patience) return null;
+    // The latest announcer is the likeliest to be of a group that has only just come.
     InetSocketAddress address =
-        candidates.takeAnyBut(each -> peers.has(each) || contacts.containsKey(each));
+        candidates.takeAnyBut(each -> peers.has(each) || contacts.containsKey(each), chosen == wanted);
     if (address == null) return hearsMulticast || mayTrade ? null : introducer(accepted, nowMillis);
     Contact contact = new Contact(address, false, nowMillis);
     contacts.put(address, contact);

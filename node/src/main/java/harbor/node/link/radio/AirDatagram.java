@@ -13,7 +13,7 @@ import java.util.List;
  * <p>A radio sends {@link Attach} every second, and the air answers each with {@link Neighbours},
  * which it also sends as soon as they change. Both state the whole truth, so any of them may be
  * lost, and either end may restart. Peers are numbers of the air's choosing, from 0 to 2^31 - 1. On
- * a broadcast radio the list is empty, and every peer is {@link Link#EVERYONE}.
+ * a broadcast radio the list is empty, and every peer is {@link Link#EVERYONE}. On Wi-Fi, frames and peers mean what {@link EmulatedWifi} says.
  */
 public sealed interface AirDatagram {
   int VERSION = 1;
@@ -44,6 +44,9 @@ public sealed interface AirDatagram {
   /** Air to radio. On a unicast radio, a frame from a peer that is not listed is dropped. */
   record Receive(long peer, byte[] frame) implements AirDatagram {}
 
+  /** Air to radio, with each list of neighbours and on a change: whether the screen is on. */
+  record Screen(boolean on) implements AirDatagram {}
+
   default byte[] encode() {
     WireWriter out = new WireWriter().u8(VERSION);
     if (this instanceof Attach attach) {
@@ -56,6 +59,8 @@ public sealed interface AirDatagram {
       out.list(list.peers, (peer, each) -> each.fixed(4, peer));
     } else if (this instanceof Receive receive) {
       out.u8(3).fixed(4, receive.peer).bytes(receive.frame);
+    } else if (this instanceof Screen screen) {
+      out.u8(4).bool(screen.on);
     }
     return out.toBytes();
   }
@@ -73,6 +78,7 @@ public sealed interface AirDatagram {
           case 2 ->
               new Neighbours(in.fixed(8), in.fixed(8), in.list(NEIGHBOURS_MAX, AirDatagram::peer));
           case 3 -> new Receive(peer(in), in.bytes(in.remaining()));
+          case 4 -> new Screen(in.bool());
           default -> throw new Malformed(Flaw.UNKNOWN_KIND);
         };
     in.expectEnd();

@@ -1,6 +1,8 @@
 package harbor.node.link.radio;
 
-import harbor.node.link.Inbox;
+import java.util.Objects;
+import java.util.function.Consumer;
+import harbor.node.link.LinkListener;
 import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
 import harbor.node.link.radio.AirDatagram.Attach;
@@ -18,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A radio whose air is the lab, at the other end of a UDP socket. See {@link AirDatagram}. */
-public final class EmulatedRadio implements Link {
+final class EmulatedRadio implements Link {
   private static final long ATTACH_EVERY_MILLIS = 1_000;
   // Counted, not timed: a node that was frozen must not conclude that the air has gone.
   private static final int UNANSWERED_MAX = 5;
@@ -26,18 +28,19 @@ public final class EmulatedRadio implements Link {
   private final RadioSpec spec;
   private final Attach attach;
   private final Network network;
-  private final Inbox inbox;
+  private final Consumer<Boolean> screenSwitched;
   private final UdpSocket socket;
   private Set<Long> peers = Set.of();
+  private @Nullable LinkListener listener;
   private @Nullable Neighbours latest;
   private int unanswered;
 
-  public EmulatedRadio(Network network, Inbox inbox, RadioSpec spec, int station)
+  EmulatedRadio(Network network, RadioSpec spec, int station, Consumer<Boolean> screenSwitched)
       throws IOException {
     this.spec = spec;
     this.attach = new Attach(station, spec.medium(), new SecureRandom().nextLong());
     this.network = network;
-    this.inbox = inbox;
+    this.screenSwitched = screenSwitched;
     InetSocketAddress local =
         spec.air().getAddress().isLoopbackAddress()
             ? new InetSocketAddress(spec.air().getAddress(), 0)
@@ -46,7 +49,8 @@ public final class EmulatedRadio implements Link {
   }
 
   /** Call this once the link is attached to its replica. */
-  public void start() {
+  void start(LinkListener listener) {
+    this.listener = listener;
     socket.listen(this::received);
     network.every(ATTACH_EVERY_MILLIS, this::attach);
   }
@@ -81,11 +85,18 @@ public final class EmulatedRadio implements Link {
     if (!from.equals(spec.air())) return;
     AirDatagram datagram = AirDatagram.decode(bytes);
     if (datagram instanceof Receive receive) {
-      if (mode() == Mode.BROADCAST) inbox.heard(this, EVERYONE, receive.frame());
-      else if (peers.contains(receive.peer())) inbox.heard(this, receive.peer(), receive.frame());
+      if (medium() == Medium.WIFI) listener().heard(this, receive.peer(), receive.frame());
+      else if (mode() == Mode.BROADCAST) listener().heard(this, EVERYONE, receive.frame());
+      else if (peers.contains(receive.peer())) listener().heard(this, receive.peer(), receive.frame());
     } else if (datagram instanceof Neighbours list && mode() == Mode.UNICAST) {
       listed(list);
+    } else if (datagram instanceof AirDatagram.Screen screen) {
+      screenSwitched.accept(screen.on());
     }
+  }
+
+  private LinkListener listener() {
+    return Objects.requireNonNull(listener);
   }
 
   private void listed(Neighbours list) {
@@ -100,7 +111,7 @@ public final class EmulatedRadio implements Link {
   private void meet(Collection<Long> listed) {
     Set<Long> before = peers;
     peers = new LinkedHashSet<>(listed);
-    for (long peer : before) if (!peers.contains(peer)) inbox.peerLeft(this, peer);
-    for (long peer : peers) if (!before.contains(peer)) inbox.peerCame(this, peer);
+    for (long peer : before) if (!peers.contains(peer)) listener().peerLeft(this, peer);
+    for (long peer : peers) if (!before.contains(peer)) listener().peerCame(this, peer);
   }
 }

@@ -27,7 +27,7 @@ final class Hall {
   int peersEverMade;
   long nowMillis;
 
-  private final Random random = new Random(Long.getLong("hall.seed", 1));
+  private final Random random = new Random(1);
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
 
   static InetSocketAddress address(int number) {

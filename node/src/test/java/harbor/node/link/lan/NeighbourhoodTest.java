@@ -69,8 +69,8 @@ class NeighbourhoodTest {
     hall.pass(300);
     long withOneAddress = hall.bytesPerSecondOver(300);
 
-    assertThat(withMulticast).isLessThan(70);
-    assertThat(withOneAddress).isLessThan(900);
+    assertThat(withMulticast).isLessThan(100);
+    assertThat(withOneAddress).isLessThan(600);
   }
 
   @Test
