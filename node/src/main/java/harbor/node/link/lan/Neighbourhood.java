@@ -65,8 +65,9 @@ final class Neighbourhood {
   }
 
   void send(long peer, byte[] frame) {
-    if (peer == Link.EVERYONE) wire.multicast(Kind.GROUP_FRAME, frame);
-    else peers.send(peer, frame);
+    if (peer != Link.EVERYONE) peers.send(peer, frame);
+    // Peers and no sign of multicast mean that it is filtered. Beacons will tell if that ends.
+    else if (earshot.hearsAnyone() || peers.isEmpty()) wire.multicast(Kind.GROUP_FRAME, frame);
   }
 
   /** What came to the port that all nodes share. Nothing here is answered, or all would answer. */
