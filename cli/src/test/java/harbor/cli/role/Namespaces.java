@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * needed, and each lasts only as long as a process that waits on this JVM.
  */
 final class Namespaces implements AutoCloseable {
-  /** A packet's kind is the fifth byte after the UDP header. */
+  /** A packet's kind is the first byte after the UDP header. */
   private static final String RULES =
       """
       add table inet test
@@ -23,8 +23,8 @@ final class Namespaces implements AutoCloseable {
       add rule inet test in iifname lo accept
       add rule inet test in numgen random mod 100 < 10 counter drop comment "lost"
       %s
-      add rule inet test in meta l4proto udp @th,96,8 0 counter comment "group frames"
-      add rule inet test in meta l4proto udp @th,96,8 5 counter comment "peer frames"
+      add rule inet test in meta l4proto udp @th,64,8 0 counter comment "group frames"
+      add rule inet test in meta l4proto udp @th,64,8 5 counter comment "peer frames"
       """;
 
   private final List<Process> holders = new ArrayList<>();

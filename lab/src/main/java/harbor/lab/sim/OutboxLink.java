@@ -44,6 +44,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public int bytesPerSecondMax() {
+    return link.bytesPerSecondMax();
+  }
+
+  @Override
   public boolean isLossless() {
     return link.isLossless();
   }

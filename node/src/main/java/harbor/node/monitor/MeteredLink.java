@@ -59,6 +59,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public int bytesPerSecondMax() {
+    return link.bytesPerSecondMax();
+  }
+
+  @Override
   public boolean isLossless() {
     return link.isLossless();
   }

@@ -39,6 +39,14 @@ public interface Link {
     return medium() == Medium.INTERNET;
   }
 
+  /**
+   * The fastest that this node's own radio has lately been seen to send, counting each frame's cost
+   * on the air. The channel may allow much less.
+   */
+  default int bytesPerSecondMax() {
+    return Integer.MAX_VALUE;
+  }
+
   void send(long peer, byte[] frame);
 
   /**

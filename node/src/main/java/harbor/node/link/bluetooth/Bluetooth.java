@@ -36,6 +36,7 @@ public final class Bluetooth {
   private Power power = Power.SCREEN_ON;
   private long peersNumbered;
   private volatile int neighbours;
+  private volatile int broadcastBytesPerSecond = Integer.MAX_VALUE;
 
   public Bluetooth(
       Radio radio,
@@ -67,6 +68,7 @@ public final class Bluetooth {
     on.neighbourhood.tick(on.broadcasts && power.listens(), neighboursWanted(on), now());
     on.duty.tick(on.neighbourhood, power, now());
     on.broadcaster.tick(now());
+    broadcastBytesPerSecond = on.broadcaster.bytesPerSecondMax();
   }
 
   public void setPower(Power power) {
@@ -130,6 +132,11 @@ public final class Bluetooth {
     @Override
     public boolean isLossless() {
       return mode == Mode.UNICAST;
+    }
+
+    @Override
+    public int bytesPerSecondMax() {
+      return mode == Mode.BROADCAST ? broadcastBytesPerSecond : Integer.MAX_VALUE;
     }
 
     private void transmit(On it, long peer, byte[] frame) {

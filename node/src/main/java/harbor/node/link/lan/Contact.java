@@ -17,7 +17,6 @@ final class Contact {
   final InetSocketAddress address;
   final boolean configured;
   private long cookie;
-  private int sender;
   private int answers;
   private int unanswered;
   private boolean proposed;
@@ -63,17 +62,16 @@ final class Contact {
     // The longer it has been away, the less it matters whether it is found at once.
     if (configured) retryMillis = (nowMillis - unansweredSinceMillis) / 8;
     dueMillis = nowMillis + Math.min(retryMillis, RETRY_MILLIS_MAX);
-    return new Greeting(ownCookie, cookie, earshot.hears(sender), proposed, configured, null);
+    return new Greeting(ownCookie, cookie, earshot.hears(address), proposed, configured, null);
   }
 
   /** Returns false for an answer that was not asked for, such as a duplicate. */
-  boolean answered(int sender, Greeting answer, long nowMillis) {
+  boolean answered(Greeting answer, long nowMillis) {
     if (unanswered == 0) return false;
     unanswered = 0;
     // A new cookie means a restart, which knew nothing of the trial or the proposal.
     if (answer.cookie() != cookie) restart(nowMillis);
     cookie = answer.cookie();
-    this.sender = sender;
     if (answers < TRIAL_ANSWERS) answers++;
     accepted = answer.peers();
     if (accepted) restMillis = REST_MILLIS;

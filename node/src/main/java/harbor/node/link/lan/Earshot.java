@@ -1,5 +1,6 @@
 package harbor.node.link.lan;
 
+import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,15 +17,15 @@ final class Earshot {
   private static final long ANYONE_MEMORY_MILLIS = 40_000;
 
   /** The longest silent first. */
-  private final Map<Integer, Long> heardAtMillis = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<InetSocketAddress, Long> heardAtMillis = new LinkedHashMap<>(16, 0.75f, true);
 
   /** Those whose last announcement came without their beacon, the oldest first. */
-  private final Set<Integer> suspects = new LinkedHashSet<>();
+  private final Set<InetSocketAddress> suspects = new LinkedHashSet<>();
 
   private long anyoneUntilMillis = Long.MIN_VALUE;
   private int beaconsMissed;
 
-  void heard(int sender, long nowMillis) {
+  void heard(InetSocketAddress sender, long nowMillis) {
     heardAtMillis.put(sender, nowMillis);
     if (heardAtMillis.size() > SENDERS_MAX) removeOldest(heardAtMillis.keySet());
     suspects.remove(sender);
@@ -36,7 +37,7 @@ final class Earshot {
    * Notes an announcement, which a beacon should have come just before. Where multicast works, one that is missing is only
    * a lost packet. Three in a row, or two from one sender, are a reason to try unicast.
    */
-  boolean isReasonToAsk(int announcer) {
+  boolean isReasonToAsk(InetSocketAddress announcer) {
     if (hears(announcer)) return false;
     if (++beaconsMissed >= 3) anyoneUntilMillis = Long.MIN_VALUE;
     boolean again = !suspects.add(announcer);
@@ -51,7 +52,7 @@ final class Earshot {
     if (nowMillis > anyoneUntilMillis) anyoneUntilMillis = Long.MIN_VALUE;
   }
 
-  boolean hears(int sender) {
+  boolean hears(InetSocketAddress sender) {
     return heardAtMillis.containsKey(sender);
   }
 
@@ -59,7 +60,7 @@ final class Earshot {
     return anyoneUntilMillis != Long.MIN_VALUE;
   }
 
-  private static void removeOldest(Set<Integer> senders) {
+  private static void removeOldest(Set<InetSocketAddress> senders) {
     senders.remove(senders.iterator().next());
   }
 }

@@ -10,15 +10,15 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 
-/** The network interfaces to use at this moment, and the broadcast addresses of their subnets. */
-record Interfaces(List<NetworkInterface> all, List<InetAddress> broadcasts) {
-  static final Interfaces NONE = new Interfaces(List.of(), List.of());
+/** The network interfaces to use at this moment, their addresses, and their subnets' broadcast addresses. */
+record Interfaces(List<NetworkInterface> all, List<InetAddress> addresses, List<InetAddress> broadcasts) {
+  static final Interfaces NONE = new Interfaces(List.of(), List.of(), List.of());
 
   /** Those named, or without names all that lead to a local network. They must be up, with IPv4. */
   static Interfaces find(List<String> names) throws SocketException {
     Enumeration<NetworkInterface> present = NetworkInterface.getNetworkInterfaces();
     if (present == null) return NONE;
-    Interfaces found = new Interfaces(new ArrayList<>(), new ArrayList<>());
+    Interfaces found = new Interfaces(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (NetworkInterface each : Collections.list(present)) {
       boolean wanted =
           names.isEmpty()
@@ -33,6 +33,7 @@ record Interfaces(List<NetworkInterface> all, List<InetAddress> broadcasts) {
     for (InterfaceAddress address : each.getInterfaceAddresses()) {
       if (!(address.getAddress() instanceof Inet4Address)) continue;
       if (!all.contains(each)) all.add(each);
+      addresses.add(address.getAddress());
       InetAddress broadcast = address.getBroadcast();
       if (broadcast != null && !broadcast.isAnyLocalAddress()) broadcasts.add(broadcast);
     }

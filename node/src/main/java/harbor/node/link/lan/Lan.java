@@ -42,7 +42,7 @@ public final class Lan {
       Random random) {
     this.tag = Packet.tagOf(device.venue());
     this.self = random.nextInt();
-    this.mtu = datagramBytesMax - Packet.HEADER_BYTES;
+    this.mtu = datagramBytesMax - Packet.FRAME_HEADER_BYTES;
     this.thread = thread;
     this.clock = clock;
     Role role = device.enrolment().badge().role();
@@ -56,8 +56,7 @@ public final class Lan {
   /** Where the frame in a datagram begins; or its length, if it belongs to discovery. */
   public static int frameOffset(byte[] datagram) {
     Kind kind = Packet.kindOf(datagram);
-    boolean hasFrame = kind == Kind.GROUP_FRAME || kind == Kind.PEER_FRAME;
-    return hasFrame ? Packet.HEADER_BYTES : datagram.length;
+    return kind != null && kind.isFrame() ? Packet.FRAME_HEADER_BYTES : datagram.length;
   }
 
   /** Whether a datagram is of a kind that is sent by multicast or broadcast. */
@@ -86,7 +85,7 @@ public final class Lan {
   }
 
   /**
-   * Takes any bytes at all.
+   * Takes any bytes at all, except the echo of this node's own multicast.
    *
    * @param forAll whether it came by multicast or broadcast
    */

@@ -38,7 +38,10 @@ final class LanSockets implements Datagrams {
   }
 
   void listen(Lan lan) {
-    common.listen((from, bytes) -> lan.received(from, bytes, true));
+    common.listen((from, bytes) -> {
+      boolean isEcho = from.getPort() == own.port() && interfaces.addresses().contains(from.getAddress());
+      if (!isEcho) lan.received(from, bytes, true);
+    });
     own.listen((from, bytes) -> lan.received(from, bytes, false));
   }
 

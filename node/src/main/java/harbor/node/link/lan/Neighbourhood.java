@@ -72,17 +72,17 @@ final class Neighbourhood {
 
   /** What came to the port that all nodes share. Nothing here is answered, or all would answer. */
   void heardInCommon(InetSocketAddress from, Packet packet, long nowMillis) {
-    if (packet.sender() == self) return;
+    if (!packet.kind().isFrame() && packet.sender() == self) return;
     switch (packet.kind()) {
       case GROUP_FRAME, BEACON -> {
-        earshot.heard(packet.sender(), nowMillis);
+        earshot.heard(from, nowMillis);
         candidates.remove(from);
         if (packet.kind() == Kind.GROUP_FRAME) observer.heard(Link.EVERYONE, packet.body());
       }
       case ANNOUNCE -> {
         if (packet.body().length < Greeting.BYTES) return;
         if (peers.hasRestarted(from, packet.sender())) seeker.saidBye(from, nowMillis);
-        if (earshot.isReasonToAsk(packet.sender())) candidates.add(from);
+        if (earshot.isReasonToAsk(from)) candidates.add(from);
         announcer.heardAnother(earshot.hearsAnyone(), nowMillis);
       }
       default -> {}
@@ -91,7 +91,7 @@ final class Neighbourhood {
 
   /** What came to this node's own port. */
   void heardAlone(InetSocketAddress from, Packet packet, long nowMillis) {
-    if (packet.sender() == self) return;
+    if (!packet.kind().isFrame() && packet.sender() == self) return;
     switch (packet.kind()) {
       case ASK -> answer(from, packet.sender(), Greeting.decode(packet.body()), nowMillis);
       case ANSWER -> {
@@ -101,7 +101,9 @@ final class Neighbourhood {
         if (again != null) ask(again, nowMillis);
       }
       case PEER_FRAME, PING, PONG -> {
-        if (!peers.take(from, packet, nowMillis)) wire.send(from, Kind.BYE, new byte[0]);
+        // An answer to a forged address must be no larger than the forgery.
+        boolean isShort = packet.kind().isFrame() && packet.body().length < Packet.HEADER_BYTES;
+        if (!peers.take(from, packet, nowMillis) && !isShort) wire.send(from, Kind.BYE, new byte[0]);
       }
       case BYE -> seeker.saidBye(from, nowMillis);
       default -> {}
@@ -118,7 +120,7 @@ final class Neighbourhood {
   private void answer(InetSocketAddress from, int sender, Greeting ask, long nowMillis) {
     long cookie = cookies.of(from);
     boolean proven = ask.echo() == cookie;
-    boolean needless = ask.hearsYou() && earshot.hears(sender);
+    boolean needless = ask.hearsYou() && earshot.hears(from);
     boolean proposed = proven && ask.peers() && !needless;
     boolean accepted = proposed && peers.hasRoomFor(from, sender, ask.configured());
     // With no answer it asks again soon, whereas a refusal would send it away.
@@ -126,10 +128,11 @@ final class Neighbourhood {
     if (!ask.hearsYou()) offerMulticast(!ask.peers());
     InetSocketAddress introduction = proven ? peers.anyBut(from, random) : null;
     Greeting answer =
-        new Greeting(cookie, ask.cookie(), earshot.hears(sender), accepted, false, introduction);
+        new Greeting(cookie, ask.cookie(), earshot.hears(from), accepted, false, introduction);
     wire.send(from, Kind.ANSWER, answer.encode());
     if (accepted) peers.greeted(from, sender, false, nowMillis);
     else if (proven && needless) peers.remove(from);
+    if (accepted && ask.configured()) peers.knowsOurs(from);
   }
 
   /** Between peers a beacon is wasted, until there is a sign that multicast works again. */

@@ -9,12 +9,14 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 
 /**
- * One datagram on the local network.
+ * One datagram on the local network. A frame goes behind its kind alone: it names its own venue, and
+ * there are several for every message. Any other packet has the venue's tag and its sender too.
  *
- * @param sender drawn at each start, so that a node knows its own echo and a neighbour's restart
+ * @param sender drawn at each start, so that a node knows its own echo and a neighbour's restart; 0 in a frame
  */
 record Packet(Kind kind, int sender, byte[] body) {
   static final int HEADER_BYTES = 9;
+  static final int FRAME_HEADER_BYTES = 1;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -37,27 +39,35 @@ record Packet(Kind kind, int sender, byte[] body) {
     /** Empty, to a peer that has been silent. */
     PING,
     /** Empty, in return. */
-    PONG
+    PONG;
+
+    boolean isFrame() {
+      return this == GROUP_FRAME || this == PEER_FRAME;
+    }
   }
 
-  /** What a venue's packets start with. It stands for the format's version too. */
+  /** The mark of a venue's packets. It stands for the format's version too. */
   static int tagOf(Venue venue) {
     return (int) new WireReader(Sha256.of(venue.statement("lan", new byte[0]))).fixed(4);
   }
 
-  /** Null if the datagram is too short, or of no known kind. */
+  /** Null if the datagram is empty, or of no known kind. */
   static @Nullable Kind kindOf(byte[] datagram) {
-    int ordinal = datagram.length < HEADER_BYTES ? -1 : datagram[4];
+    int ordinal = datagram.length == 0 ? -1 : datagram[0];
     return ordinal >= 0 && ordinal < KINDS.length ? KINDS[ordinal] : null;
   }
 
   static Packet decode(int tag, byte[] bytes) {
     WireReader in = new WireReader(bytes);
+    Kind kind = in.choice(KINDS);
+    if (kind.isFrame()) return new Packet(kind, 0, in.bytes(in.remaining()));
     Malformed.unless((int) in.fixed(4) == tag, Flaw.UNKNOWN_VERSION);
-    return new Packet(in.choice(KINDS), (int) in.fixed(4), in.bytes(in.remaining()));
+    return new Packet(kind, (int) in.fixed(4), in.bytes(in.remaining()));
   }
 
   byte[] encode(int tag) {
-    return new WireWriter().fixed(4, tag).u8(kind.ordinal()).fixed(4, sender).bytes(body).toBytes();
+    WireWriter out = new WireWriter().u8(kind.ordinal());
+    if (!kind.isFrame()) out.fixed(4, tag).fixed(4, sender);
+    return out.bytes(body).toBytes();
   }
 }

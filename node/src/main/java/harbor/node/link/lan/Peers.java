@@ -27,8 +27,10 @@ final class Peers {
     static final Capacity SERVER = new Capacity(2_048, 4_096, 2_048, 128);
   }
 
-  /** The silence after which a peer is pinged if it is new, or has been sent a frame meanwhile. */
+  /** The silence after which a peer is pinged if it is new, or has been sent several frames meanwhile. */
   private static final long QUIET_MILLIS = 15_000;
+
+  private static final int FRAMES_UNANSWERED_MAX = 3;
 
   /** For a configured address, which may have restarted and cannot know whom to tell. */
   private static final long CONFIGURED_QUIET_MILLIS = 20_000;
@@ -55,8 +57,9 @@ final class Peers {
     final int sender;
     final long cameMillis;
     boolean configured;
+    boolean knowsOurs;
     long heardMillis;
-    boolean wasSentTo;
+    int framesUnanswered;
     int pings;
     long pingedMillis;
 
@@ -69,14 +72,14 @@ final class Peers {
 
     void heard(long nowMillis) {
       heardMillis = nowMillis;
-      wasSentTo = false;
+      framesUnanswered = 0;
       pings = 0;
     }
 
     boolean isPingDue(long nowMillis) {
       if (pings > 0) return nowMillis - pingedMillis >= PING_EVERY_MILLIS;
-      long quietMax = configured ? CONFIGURED_QUIET_MILLIS : QUIET_MILLIS_MAX;
-      long quietMillis = wasSentTo ? 0 : Math.min(quietMax, (heardMillis - cameMillis) / 2);
+      long quietMax = configured && !knowsOurs ? CONFIGURED_QUIET_MILLIS : QUIET_MILLIS_MAX;
+      long quietMillis = framesUnanswered >= FRAMES_UNANSWERED_MAX ? 0 : Math.min(quietMax, (heardMillis - cameMillis) / 2);
       return nowMillis - heardMillis >= Math.max(QUIET_MILLIS, quietMillis);
     }
   }
@@ -114,6 +117,12 @@ final class Peers {
     peer.heard(nowMillis);
   }
 
+  /** The peer was given this node's address, so it will ask by itself after a restart. */
+  void knowsOurs(InetSocketAddress address) {
+    Peer peer = byAddress.get(address);
+    if (peer != null) peer.knowsOurs = true;
+  }
+
   /** Returns whether it was one. */
   boolean remove(InetSocketAddress address) {
     Peer peer = byAddress.remove(address);
@@ -136,13 +145,13 @@ final class Peers {
   void send(long number, byte[] frame) {
     Peer peer = byNumber.get(number);
     if (peer == null) return;
-    peer.wasSentTo = true;
+    peer.framesUnanswered++;
     wire.send(peer.address, Kind.PEER_FRAME, frame);
   }
 
   /** Takes a frame, a ping or a pong. Returns false if it is not from a peer. */
   boolean take(InetSocketAddress from, Packet packet, long nowMillis) {
-    Peer peer = find(from, packet.sender());
+    Peer peer = packet.kind().isFrame() ? byAddress.get(from) : find(from, packet.sender());
     if (peer == null) return false;
     peer.heard(nowMillis);
     if (packet.kind() == Kind.PEER_FRAME) observer.heard(peer.number, packet.body());

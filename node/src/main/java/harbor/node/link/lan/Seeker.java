@@ -98,9 +98,9 @@ final class Seeker {
   /** Returns the contact if it should be asked again at once. */
   @Nullable Contact answered(InetSocketAddress from, int sender, Greeting answer, long nowMillis) {
     Contact contact = contacts.get(from);
-    if (contact == null || !contact.answered(sender, answer, nowMillis)) return null;
+    if (contact == null || !contact.answered(answer, nowMillis)) return null;
     if (answer.introduction() != null) candidates.add(answer.introduction());
-    if (earshot.hears(sender) && answer.hearsYou()) {
+    if (earshot.hears(from) && answer.hearsYou()) {
       // It may have accepted us just as its multicast got through at last.
       if (answer.peers() && !peers.has(from)) wire.send(from, Kind.BYE, new byte[0]);
       drop(contact, nowMillis);

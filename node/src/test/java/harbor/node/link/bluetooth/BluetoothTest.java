@@ -192,6 +192,21 @@ class BluetoothTest {
   }
 
   @Test
+  void aSlowRadioIsKnownByItsQuickestBroadcasts() {
+    Bench able = new Bench(true);
+    assertThat(able.broadcast.bytesPerSecondMax()).isEqualTo(Integer.MAX_VALUE);
+
+    for (long millis : List.of(1_000L, 250L, 2_000L)) {
+      able.broadcast.send(Link.EVERYONE, new byte[230]);
+      able.pass(millis);
+      able.reports().broadcastDone();
+    }
+    able.pass(Bluetooth.TICK_MILLIS);
+
+    assertThat(able.broadcast.bytesPerSecondMax()).isEqualTo(1_000);
+  }
+
+  @Test
   void aRadioWithoutExtendedAdvertisingIsNeverAskedToBroadcast() {
     bench.broadcast.send(Link.EVERYONE, HI);
     assertThat(bench.broadcasts).isEmpty();

@@ -102,7 +102,7 @@ final class Hall {
     private void toAll(Kind kind, byte[] body, BiPredicate<Phone, Phone> passes) {
       Packet packet = count(kind, body);
       for (Phone to : phones.values()) {
-        if (!passes.test(this, to)) continue;
+        if (to.equals(this) || !passes.test(this, to)) continue;
         carry(to, () -> to.node.heardInCommon(address, packet, nowMillis));
       }
     }

@@ -191,7 +191,7 @@ class NeighbourhoodTest {
   void anotherVenuesPacketsAreNotRead() {
     int ours = Packet.tagOf(new Organiser(1).device(Role.HOME).venue());
     int theirs = Packet.tagOf(new Organiser(2).device(Role.HOME).venue());
-    Packet packet = new Packet(Kind.GROUP_FRAME, 1, new byte[] {7});
+    Packet packet = new Packet(Kind.ANNOUNCE, 1, new byte[] {7});
 
     assertThat(Packet.decode(ours, packet.encode(ours)).body()).containsExactly(7);
     assertThatThrownBy(() -> Packet.decode(ours, packet.encode(theirs)))
