@@ -3,6 +3,7 @@ package harbor.cli;
 import harbor.lab.check.Checker;
 import harbor.lab.check.Evidence;
 import harbor.lab.check.Verdict;
+import harbor.lab.report.Battery;
 import harbor.lab.report.Report;
 import harbor.lab.scenario.Scenario;
 import java.io.IOException;
@@ -47,7 +48,8 @@ final class LabCheckCommand implements Callable<Integer> {
       PrintWriter out)
       throws IOException {
     Evidence run = Evidence.read(scenario, record);
-    Verdict verdict = Checker.judge(run).withFigures(aboutTheLab);
+    Verdict verdict =
+        Checker.judge(run).withFigures(new Battery(run).figures()).withFigures(aboutTheLab);
     if (report != null) {
       Report.write(run, verdict, report);
       out.println("wrote " + report);

@@ -74,7 +74,14 @@ final class LocalLinks {
 
   void open(Assembly assembly, boolean byDefault, Consumer<String> mention) throws IOException {
     for (RadioSpec spec : radios) {
-      EmulatedLinks radio = new EmulatedLinks(assembly.network(), assembly.node(), assembly.inbox(), assembly.device(), spec, station);
+      EmulatedLinks radio =
+          new EmulatedLinks(
+              assembly.network(),
+              assembly.node(),
+              assembly.inbox(),
+              assembly.device(),
+              spec,
+              station);
       assembly.add(radio.links(), radio::start);
     }
     if (adapter == null ? byDefault && !noLan && radios.isEmpty() : !adapter.equals("off")) {

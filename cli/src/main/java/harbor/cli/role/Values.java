@@ -88,7 +88,7 @@ final class Values {
         return new RadioSpec(
             Link.Medium.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
             parts.group(2).equals("unicast") ? Link.Mode.UNICAST : Link.Mode.BROADCAST,
- parts.group(2).equals("both"),
+            parts.group(2).equals("both"),
             Integer.parseInt(parts.group(3)),
             lookUp(parts.group(4), Inet4Address.class));
       } catch (IllegalArgumentException e) {

@@ -1,9 +1,7 @@
 package harbor.lab.air;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
 import harbor.lab.record.Line;
+import harbor.lab.record.Usage;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
 import harbor.lab.scenario.NodeSpec;
@@ -12,8 +10,11 @@ import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import harbor.lab.time.Agenda;
 import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class Air {
   /** For each cell, whose addresses its nodes are told if it has no pairs. */
   private final Map<String, List<String>> wellKnown = new HashMap<>();
 
+  private final UsageLog usage = new UsageLog(byAddress);
   private @Nullable String home;
 
   public Air(Scenario scenario, Agenda agenda, SplittableRandom random) {
@@ -64,7 +66,7 @@ public final class Air {
 
   /** The bytes that a frame counts for, with the cost of its medium. */
   public static int cost(Link.Medium medium, byte[] frame) {
-    return Load.ofFrame(medium, frame).bytes();
+    return frame.length + Load.overheadOn(medium);
   }
 
   /** For an owner whose nodes hand over each frame this long after they sent it. */
@@ -126,6 +128,12 @@ public final class Air {
   /** Reports what each cell carried since the last reading. Silent cells are left out. */
   public void readMeters(Consumer<? super Line.Air> reader) {
     for (Cell cell : cells.values()) cell.meter.read(agenda.nowSeconds(), reader);
+    usage.sample(Math.round(agenda.nowSeconds()));
+  }
+
+  /** It is right only if the meters have been read once a second. */
+  public Usage usage() {
+    return usage.read();
   }
 
   private void open(Cell cell) {

@@ -4,7 +4,6 @@ import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
-import harbor.sync.link.Link;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -142,7 +141,7 @@ sealed class Cell permits Floor {
     for (Seat hearer : hearers) {
       if (hearer == sender || !hearer.isTaken() || hearer.misses()) continue;
       if (!hearer.radio.station.canHear(sender.radio.station)) continue;
-      hearer.radio.station.carried(hearer.radio, frame);
+      hearer.radio.station.heard(hearer.radio, frame);
       hearer.receiver.heard(hearer.radio, peer, frame);
     }
   }

@@ -3,6 +3,7 @@ package harbor.lab.air;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.link.bluetooth.Radio.Connection;
+import harbor.sync.link.Link;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -19,16 +20,19 @@ final class ConnectionEnd implements Connection {
   /** A write that has not been handed over. */
   private static final class Frame {
     final byte[] bytes;
+    final Load load;
     boolean wasSent;
     boolean arrived;
 
-    Frame(byte[] bytes) {
+    Frame(byte[] bytes, Load load) {
+      this.load = load;
       this.bytes = bytes;
     }
   }
 
   private final PhoneRadio radio;
   private final Agenda agenda;
+  private final StreamTally tally = new StreamTally();
   private final Lane link = new Lane();
   private final Queue<Frame> inOrder = new ArrayDeque<>();
   private final Queue<Frame> held = new ArrayDeque<>();
@@ -55,6 +59,10 @@ final class ConnectionEnd implements Connection {
     other.number = number;
     one.far = other;
     other.far = one;
+  }
+
+  Station farStation() {
+    return far().radio.station;
   }
 
   long number() {
@@ -101,7 +109,7 @@ final class ConnectionEnd implements Connection {
 
   private void send(byte[] bytes) {
     radio.station.acted(new RadioAct.Wrote(number, writes++, bytes));
-    Frame frame = new Frame(bytes);
+    Frame frame = new Frame(bytes, tally.loadOf(bytes));
     inOrder.add(frame);
     transmit(frame);
   }
@@ -127,7 +135,8 @@ final class ConnectionEnd implements Connection {
     }
     Seat seat = Objects.requireNonNull(radio.seat());
     Floor floor = (Floor) seat.cell;
-    Load load = Load.ofWrite(frame.bytes);
+    Load load = frame.load;
+    radio.station.activity.sent(Link.Medium.BLUETOOTH, load.bytes());
     seat.radio.meter(floor, load);
     long linkDoneMicros =
         link.occupy(floor.clearMicros(seat), load.bytes(), floor.conditions().linkKbit());
@@ -161,6 +170,7 @@ final class ConnectionEnd implements Connection {
     ConnectionEnd reader = far();
     while (!reader.closed && isLinked() && !inOrder.isEmpty() && inOrder.element().arrived) {
       byte[] bytes = inOrder.remove().bytes;
+      reader.radio.station.activity.heard(Link.Medium.BLUETOOTH);
       reader.radio.tell(it -> it.received(reader, bytes));
     }
     if (closing && isLinked() && inOrder.isEmpty()) reader.lose();

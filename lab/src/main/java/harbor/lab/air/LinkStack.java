@@ -1,24 +1,22 @@
 package harbor.lab.air;
 
-import harbor.node.link.radio.EmulatedLinks;
-import java.util.Objects;
-import java.util.function.Consumer;
-import harbor.node.link.lan.Lan;
-import harbor.node.link.radio.EmulatedWifi;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Clock;
-import harbor.node.Replica;
 import harbor.node.link.bluetooth.Bluetooth;
+import harbor.node.link.lan.Lan;
+import harbor.node.link.radio.EmulatedLinks;
+import harbor.node.link.radio.EmulatedWifi;
 import harbor.room.event.Device;
 import harbor.sync.link.Link;
-import harbor.sync.link.Power;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +53,8 @@ public final class LinkStack implements Receiver, Executor, Clock {
     this.random = random;
     station.switchOn(this);
     for (Link link : station.links()) {
-      PhoneRadio radio = connects && link.medium() == Link.Medium.BLUETOOTH ? station.bluetooth() : null;
+      PhoneRadio radio =
+          connects && link.medium() == Link.Medium.BLUETOOTH ? station.bluetooth() : null;
       if (radio != null) startBluetooth(radio);
       else if (link.medium() == Link.Medium.WIFI) startWifi(link);
       else links.add(link);

@@ -88,7 +88,7 @@ final class Modem extends Radio {
         load,
         () -> {
           if (!end.far().open.containsKey(end.farNumber)) return;
-          end.far().station.carried(end.far(), frame);
+          end.far().station.heard(end.far(), frame);
           end.out.to.receiver.heard(end.far(), end.farNumber, frame);
         });
   }

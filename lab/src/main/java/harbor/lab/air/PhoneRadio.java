@@ -1,5 +1,6 @@
 package harbor.lab.air;
 
+import harbor.lab.record.Activity;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.sync.frame.Traffic;
@@ -67,6 +68,10 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     reports = thread;
   }
 
+  List<Station> partners() {
+    return ends.stream().filter(ConnectionEnd::isOpen).map(ConnectionEnd::farStation).toList();
+  }
+
   /** How many connections are open. */
   public int connections() {
     return (int) ends.stream().filter(ConnectionEnd::isOpen).count();
@@ -106,6 +111,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   private void sendAdvertisement(byte[] bytes) {
     Seat seat = seat();
     if (seat == null) return;
+    station.activity.add(Activity.ADVERTISEMENTS_SENT, 1);
     station.acted(new RadioAct.Advertised(bytes));
     ((Floor) seat.cell).advertise(seat, this, bytes);
   }
@@ -152,6 +158,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     if (seat == null) return;
     station.acted(new RadioAct.Dialled());
     broadcasts.meter(seat.cell, DIAL);
+    station.activity.sent(Link.Medium.BLUETOOTH, DIAL.bytes());
     ((Floor) seat.cell).occupy(seat, DIAL);
   }
 
@@ -226,6 +233,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   }
 
   void sighted(PhoneRadio advertiser, byte[] bytes, int signalDbm) {
+    station.activity.heardAdvertisement();
     if (listener != null && !station.isPaused())
       listener.sighted(advertiser.address, bytes, signalDbm);
   }

@@ -34,7 +34,7 @@ final class Seat {
 
   /** Passes on a broadcast that was heard on a floor. */
   void overhear(byte[] frame) {
-    radio.station.carried(radio, frame);
+    radio.station.heard(radio, frame);
     PhoneRadio phone = radio.station.bluetooth();
     if (phone != null && phone.isStarted()) phone.tell(listener -> listener.overheard(frame));
     else receiver.heard(radio, Link.EVERYONE, frame);

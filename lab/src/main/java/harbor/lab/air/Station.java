@@ -40,6 +40,7 @@ public final class Station {
   final Set<String> unheard = new HashSet<>();
 
   final Agenda agenda;
+  final ActivityMeter activity = new ActivityMeter(this);
   private final Map<Link.Medium, Radio> radios = new EnumMap<>(Link.Medium.class);
   private final Set<Cell> cells = new LinkedHashSet<>();
   private @Nullable Receiver receiver;
@@ -80,15 +81,26 @@ public final class Station {
 
   /** Whether its radio on a floor is listening, at this time on the radio's own clock. */
   boolean listensAt(long micros) {
+    int windows = windowsPerPeriod();
+    return windows > 0 && Math.floorMod(micros, windows * WINDOW_MICROS) < WINDOW_MICROS;
+  }
+
+  /** The share of the time for which its Bluetooth listens. Fixed connections need no scan. */
+  double listeningShare() {
+    int windows =
+        radios.get(Link.Medium.BLUETOOTH) instanceof BroadcastRadio ? windowsPerPeriod() : 0;
+    return windows == 0 ? 0 : 1.0 / windows;
+  }
+
+  /** It listens in one window of so many; 0 stands for never. */
+  private int windowsPerPeriod() {
     Duty duty = bluetooth != null && bluetooth.isStarted() ? bluetooth.duty() : Duty.FULL;
-    if (duty == Duty.OFF) return false;
-    int windowsPerPeriod =
-        switch (screenOn ? duty : Duty.LOW) {
-          case FULL -> 1;
-          case MEDIUM -> 4;
-          case LOW, OFF -> 10;
-        };
-    return Math.floorMod(micros, windowsPerPeriod * WINDOW_MICROS) < WINDOW_MICROS;
+    return switch (screenOn || duty == Duty.OFF ? duty : Duty.LOW) {
+      case OFF -> 0;
+      case LOW -> 10;
+      case MEDIUM -> 4;
+      case FULL -> 1;
+    };
   }
 
   boolean canHear(Station sender) {
@@ -163,7 +175,8 @@ public final class Station {
   }
 
   void sent(Radio radio, long peer, byte[] frame) {
-    carried(radio, frame);
+    activity.sent(radio.medium(), Air.cost(radio.medium(), frame));
+    showToTap(radio, frame);
     if (witness != null) witness.sent(radio.medium(), peer, frame);
   }
 
@@ -171,7 +184,12 @@ public final class Station {
     if (witness != null) witness.acted(act);
   }
 
-  void carried(Radio radio, byte[] bytes) {
+  void heard(Radio radio, byte[] frame) {
+    activity.heard(radio.medium());
+    showToTap(radio, frame);
+  }
+
+  private void showToTap(Radio radio, byte[] bytes) {
     if (tap == null) return;
     byte[] frame = radio.frameIn(bytes);
     if (frame.length > 0) tap.accept(frame);

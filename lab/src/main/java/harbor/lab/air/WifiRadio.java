@@ -14,8 +14,9 @@ import java.util.function.Function;
 
 /**
  * A node's Wi-Fi, which carries the datagrams of {@link EmulatedWifi}. Whatever the mode, one can
- * be sent to any address. It is counted even if it is swallowed, or nobody in range has that address.
- * The peers that it reports are the addresses that the node is told, whether or not they are on.
+ * be sent to any address. It is counted even if it is swallowed, or nobody in range has that
+ * address. The peers that it reports are the addresses that the node is told, whether or not they
+ * are on.
  */
 final class WifiRadio extends Radio {
   private final Function<Cell, List<Station>> toldIn;

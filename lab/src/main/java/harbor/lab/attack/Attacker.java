@@ -120,12 +120,14 @@ public final class Attacker implements Receiver {
     station.tap(frame -> {});
     // On Wi-Fi it must run discovery like anyone else, or nobody would listen.
     for (Link link : new LinkStack(station, means.device(), this, means.random(), false).links()) {
-      if (link.mode() == Link.Mode.BROADCAST && carriesBroadcasts(link.medium())) transmitter.open(link, Link.EVERYONE);
+      if (link.mode() == Link.Mode.BROADCAST && carriesBroadcasts(link.medium()))
+        transmitter.open(link, Link.EVERYONE);
     }
   }
 
   private boolean carriesBroadcasts(Link.Medium medium) {
-    return station.links().stream().anyMatch(it -> it.medium() == medium && it.mode() == Link.Mode.BROADCAST);
+    return station.links().stream()
+        .anyMatch(it -> it.medium() == medium && it.mode() == Link.Mode.BROADCAST);
   }
 
   /** A strike waits for a link, and counts only if it went on the air. */

@@ -1,9 +1,7 @@
 package harbor.lab.process;
 
 import harbor.lab.air.Air;
-import harbor.lab.json.BadFile;
 import harbor.lab.record.Line;
-import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.setup.Setup;
@@ -134,7 +132,11 @@ public final class Fleet implements AutoCloseable {
       diskBytes += handset.disk.usedBytes();
     }
     return new Line.Cost(
-        time.agenda().nowSeconds(), cpuMillis / 1e3, peakBytes / MIB, diskBytes / MIB);
+        time.agenda().nowSeconds(),
+        cpuMillis / 1e3,
+        peakBytes / MIB,
+        diskBytes / MIB,
+        air().usage());
   }
 
   @Override

@@ -98,5 +98,10 @@ public sealed interface Line {
   }
 
   /** The last line: what all the nodes took together. */
-  record Cost(double t, double cpuSeconds, double peakMib, double diskMib) implements Line {}
+  record Cost(double t, double cpuSeconds, double peakMib, double diskMib, Usage usage)
+      implements Line {
+    public Cost(double t, double cpuSeconds, double peakMib, double diskMib) {
+      this(t, cpuSeconds, peakMib, diskMib, Usage.NONE);
+    }
+  }
 }

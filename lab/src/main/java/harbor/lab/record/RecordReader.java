@@ -79,9 +79,40 @@ public final class RecordReader {
               senders(line));
       case "view" -> view(t, line);
       case "cost" ->
-          new Line.Cost(t, line.number("cpu_s"), line.number("peak_mib"), line.number("disk_mib"));
+          new Line.Cost(
+              t,
+              line.number("cpu_s"),
+              line.number("peak_mib"),
+              line.number("disk_mib"),
+              usage(line));
       default -> throw line.wrong("is", "unknown line '" + line.text("is") + "'");
     };
+  }
+
+  private static Usage usage(Fields line) {
+    if (!line.has("connections")) return Usage.NONE;
+    return new Usage(
+        activities(line.object("screen_on")),
+        activities(line.object("screen_off")),
+        line.objects(
+            "connections",
+            it ->
+                new Usage.Connection(
+                    it.text("one"), it.text("other"), it.whole("from"), it.whole("to"))));
+  }
+
+  private static Map<String, Map<Activity, Double>> activities(Fields nodes) {
+    Map<String, Map<Activity, Double>> byNode = new HashMap<>();
+    for (String node : nodes.keys()) {
+      Fields counts = nodes.object(node);
+      Map<Activity, Double> known = new EnumMap<>(Activity.class);
+      for (Activity activity : Activity.values()) {
+        String key = Fields.nameOf(activity);
+        if (counts.has(key)) known.put(activity, counts.number(key));
+      }
+      byNode.put(node, known);
+    }
+    return byNode;
   }
 
   private Line view(double t, Fields line) {

@@ -129,6 +129,31 @@ public final class RecordWriter implements Consumer<Line>, Closeable {
     json.writeNumberField("cpu_s", cost.cpuSeconds());
     json.writeNumberField("peak_mib", cost.peakMib());
     json.writeNumberField("disk_mib", cost.diskMib());
+    activities("screen_on", cost.usage().screenOn());
+    activities("screen_off", cost.usage().screenOff());
+    json.writeArrayFieldStart("connections");
+    for (Usage.Connection connection : cost.usage().connections()) {
+      json.writeStartObject();
+      json.writeStringField("one", connection.one());
+      json.writeStringField("other", connection.other());
+      json.writeNumberField("from", connection.from());
+      json.writeNumberField("to", connection.to());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void activities(String key, Map<String, Map<Activity, Double>> byNode)
+      throws IOException {
+    json.writeObjectFieldStart(key);
+    for (Map.Entry<String, Map<Activity, Double>> node : byNode.entrySet()) {
+      json.writeObjectFieldStart(node.getKey());
+      for (Map.Entry<Activity, Double> count : node.getValue().entrySet()) {
+        json.writeNumberField(Fields.nameOf(count.getKey()), count.getValue());
+      }
+      json.writeEndObject();
+    }
+    json.writeEndObject();
   }
 
   private void texts(String key, List<String> texts) throws IOException {

@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import harbor.lab.check.Evidence;
 import harbor.lab.check.Verdict;
 import harbor.lab.record.Line;
+import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Deed;
+import harbor.lab.scenario.Places;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import java.io.IOException;
@@ -15,7 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** One run on one page, which loads nothing and runs no script. */
+/** One run on one page, which loads nothing. Its only script plays the floors, if there are any. */
 public final class Report {
   /** Of a chart, in the pixels that the style sheet leaves for it. */
   static final int WIDTH = 1040;
@@ -32,18 +34,21 @@ public final class Report {
             .add("<h1>%s</h1><p>%s</p>", run.scenario().name(), run.scenario().about())
             .add(facts(run))
             .add(verdict(verdict))
+            .add(floors(run))
             .add(new WaitPlots(run, faults).draw())
             .add(new CatchUpPlot(run, faults).draw())
             .add(new AirPlots(run, faults).draw())
+            .add(new UsageBars(run).draw())
             .add(faults(faults));
     Markup head =
         new Markup()
             .add("<meta charset='utf-8'><meta name='viewport' content='width=device-width'>")
             .add("<title>%s · Harbor lab</title>", verdict.run());
+    String script = floorsOf(run).isEmpty() ? "" : "<script>" + resource("floor.js") + "</script>";
     Files.writeString(
         file,
-        "<!doctype html>\n<html lang='en'><head>%s<style>%s</style></head><body>%s</body></html>\n"
-            .formatted(head, styleSheet(), body));
+        "<!doctype html>\n<html lang='en'><head>%s<style>%s</style></head><body>%s%s</body></html>\n"
+            .formatted(head, resource("report.css"), body, script));
   }
 
   private static Markup facts(Evidence run) {
@@ -95,6 +100,23 @@ public final class Report {
             items);
   }
 
+  private static List<CellSpec> floorsOf(Evidence run) {
+    return run.scenario().cells().stream().filter(cell -> cell.floor() != null).toList();
+  }
+
+  private static Markup floors(Evidence run) {
+    Markup html = new Markup();
+    if (floorsOf(run).isEmpty()) return html;
+    html.add(
+        "<h2>Floors</h2><p>One message is followed at a time. A hollow dot is a phone in a pocket, a square is a gateway, and a line is a connection.</p><div class='legend'>"
+            + "<span class='author'>its author</span><span class='has-it'>shows it</span>"
+            + "<span class='waits'>waits for it</span><span class='bystander'>not in its room</span>"
+            + "<span class='relays'>ring: sends a frame a second or more</span></div>");
+    Places places = new Places(run.scenario());
+    for (CellSpec floor : floorsOf(run)) html.add(new FloorPlayer(run, floor, places).draw());
+    return html;
+  }
+
   private static Markup faults(List<Fault> faults) {
     if (faults.isEmpty()) return new Markup();
     Markup items = new Markup();
@@ -111,8 +133,8 @@ public final class Report {
             faults.size(), items);
   }
 
-  private static String styleSheet() throws IOException {
-    try (InputStream in = requireNonNull(Report.class.getResourceAsStream("report.css"))) {
+  private static String resource(String name) throws IOException {
+    try (InputStream in = requireNonNull(Report.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), UTF_8);
     }
   }

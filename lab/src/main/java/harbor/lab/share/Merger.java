@@ -121,7 +121,8 @@ public final class Merger {
               Math.max(cost.t(), more.t()),
               cost.cpuSeconds() + more.cpuSeconds(),
               cost.peakMib() + more.peakMib(),
-              cost.diskMib() + more.diskMib());
+              cost.diskMib() + more.diskMib(),
+              cost.usage().plus(more.usage()));
     } else {
       boolean inEveryShare = line instanceof Line.Run || line.t() < 0;
       if (ofFirstShare || !inEveryShare) lines.add(line);

@@ -1,6 +1,5 @@
 package harbor.lab.sim;
 
-import harbor.node.link.radio.EmulatedLinks;
 import harbor.lab.air.LinkStack;
 import harbor.lab.air.Station;
 import harbor.lab.drive.Machine;
@@ -13,6 +12,7 @@ import harbor.lab.time.Micros;
 import harbor.node.Answer;
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.StorageException;
 import harbor.room.Action;

@@ -130,7 +130,7 @@ public final class Simulation {
             .sum();
     long diskBytes = disks.stream().mapToLong(SlowDisk::heldBytes).sum();
     return new Line.Cost(
-        agenda.nowSeconds(), cpu.toMillis() / 1e3, peakBytes / MIB, diskBytes / MIB);
+        agenda.nowSeconds(), cpu.toMillis() / 1e3, peakBytes / MIB, diskBytes / MIB, air.usage());
   }
 
   private static Duration cpuUsed() {

@@ -1,11 +1,10 @@
 package harbor.lab.sim;
 
-import harbor.node.link.radio.EmulatedLinks;
-import harbor.lab.air.LinkStack;
 import harbor.lab.air.Receiver;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Replica;
+import harbor.node.link.radio.EmulatedLinks;
 import harbor.sync.link.Link;
 import java.util.ArrayDeque;
 import java.util.HashSet;

@@ -130,7 +130,7 @@ final class BluetoothPort implements Radio.Listener {
 
   @Override
   public void opened(Radio.Connection connection) {
-    if (!ids.containsKey(connection)) hold(-++calls, connection);
+    if (!ids.containsKey(connection)) hold(- ++calls, connection);
     tellOf(connection, Kind.OPENED, new byte[0]);
   }
 

@@ -1,9 +1,9 @@
 package harbor.lab.tether;
 
 import harbor.lab.air.PhoneRadio;
-import harbor.lab.json.Fields;
 import harbor.lab.air.Receiver;
 import harbor.lab.air.Station;
+import harbor.lab.json.Fields;
 import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
 import harbor.node.link.radio.AirDatagram;
@@ -67,7 +67,9 @@ public final class Tether implements Receiver {
         });
   }
 
-  /** The value of the option {@code --radio} that leads a process to one of its station's radios. */
+  /**
+   * The value of the option {@code --radio} that leads a process to one of its station's radios.
+   */
   public String radioOption(Link link) {
     String mode = Fields.nameOf(link.mode());
     int port = socket.port();

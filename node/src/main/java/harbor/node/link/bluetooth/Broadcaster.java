@@ -43,7 +43,8 @@ final class Broadcaster {
     // Android takes as long for a short frame as for a long one.
     if (2 * sendingBytes >= radio.broadcastMax()) {
       long millis = Math.max(1, nowMillis - sentAtMillis);
-      rates[(int) (samples++ % rates.length)] = (int) (1_000L * (sendingBytes + FRAME_OVERHEAD_BYTES) / millis);
+      rates[(int) (samples++ % rates.length)] =
+          (int) (1_000L * (sendingBytes + FRAME_OVERHEAD_BYTES) / millis);
     }
     sendingBytes = 0;
     freeAtMillis = nowMillis;

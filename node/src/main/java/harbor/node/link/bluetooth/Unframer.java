@@ -4,13 +4,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Undoes {@link Framer}, however the bytes were cut. It holds one frame at most. */
-final class Unframer {
+public final class Unframer {
   private byte @Nullable [] body;
   private int filled;
   private boolean isGreeting;
 
   /** Returns false at a byte that can begin nothing. What follows that has no meaning. */
-  boolean read(byte[] bytes, Consumer<byte[]> greetings, Consumer<byte[]> frames) {
+  public boolean read(byte[] bytes, Consumer<byte[]> greetings, Consumer<byte[]> frames) {
     int at = 0;
     while (at < bytes.length) {
       if (body == null) {

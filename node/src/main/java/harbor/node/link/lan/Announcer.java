@@ -5,8 +5,8 @@ import java.util.Random;
 
 /**
  * Makes this node known. Whoever announces itself puts off everyone else's turn, so a crowd of any
- * size makes one announcement every few seconds. A node that hears no announcements, as on a network
- * that swallows them, doubles its pause after each of its own.
+ * size makes one announcement every few seconds. A node that hears no announcements, as on a
+ * network that swallows them, doubles its pause after each of its own.
  */
 final class Announcer {
   private static final int AT_START = 3;

@@ -34,8 +34,9 @@ final class Earshot {
   }
 
   /**
-   * Notes an announcement, which a beacon should have come just before. Where multicast works, one that is missing is only
-   * a lost packet. Three in a row, or two from one sender, are a reason to try unicast.
+   * Notes an announcement, which a beacon should have come just before. Where multicast works, one
+   * that is missing is only a lost packet. Three in a row, or two from one sender, are a reason to
+   * try unicast.
    */
   boolean isReasonToAsk(InetSocketAddress announcer) {
     if (hears(announcer)) return false;

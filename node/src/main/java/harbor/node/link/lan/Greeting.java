@@ -29,13 +29,20 @@ record Greeting(
 
   static Greeting decode(byte[] bytes) {
     WireReader in = new WireReader(bytes);
-    Greeting greeting = new Greeting(in.fixed(8), in.fixed(8), in.bool(), in.bool(), in.bool(), address(in));
+    Greeting greeting =
+        new Greeting(in.fixed(8), in.fixed(8), in.bool(), in.bool(), in.bool(), address(in));
     in.expectEnd();
     return greeting;
   }
 
   byte[] encode() {
-    WireWriter out = new WireWriter().fixed(8, cookie).fixed(8, echo).bool(hearsYou).bool(peers).bool(configured);
+    WireWriter out =
+        new WireWriter()
+            .fixed(8, cookie)
+            .fixed(8, echo)
+            .bool(hearsYou)
+            .bool(peers)
+            .bool(configured);
     if (introduction == null || !(introduction.getAddress() instanceof Inet4Address host)) {
       return out.fixed(6, 0).toBytes();
     }

@@ -10,8 +10,12 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 
-/** The network interfaces to use at this moment, their addresses, and their subnets' broadcast addresses. */
-record Interfaces(List<NetworkInterface> all, List<InetAddress> addresses, List<InetAddress> broadcasts) {
+/**
+ * The network interfaces to use at this moment, their addresses, and their subnets' broadcast
+ * addresses.
+ */
+record Interfaces(
+    List<NetworkInterface> all, List<InetAddress> addresses, List<InetAddress> broadcasts) {
   static final Interfaces NONE = new Interfaces(List.of(), List.of(), List.of());
 
   /** Those named, or without names all that lead to a local network. They must be up, with IPv4. */

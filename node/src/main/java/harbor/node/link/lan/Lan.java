@@ -17,8 +17,8 @@ import java.util.concurrent.Executor;
  * Wi-Fi or Ethernet, as two links: one by multicast, and one by unicast to the peers that multicast
  * does not reach. Where multicast works the second has no peers. See {@link Neighbourhood}.
  *
- * <p>It has no socket, thread or clock of its own, so the lab runs it too. All but the links belongs
- * to the thread that it is given.
+ * <p>It has no socket, thread or clock of its own, so the lab runs it too. All but the links
+ * belongs to the thread that it is given.
  */
 public final class Lan {
   public static final long TICK_MILLIS = Neighbourhood.TICK_MILLIS;

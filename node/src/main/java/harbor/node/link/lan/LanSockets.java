@@ -2,8 +2,6 @@ package harbor.node.link.lan;
 
 import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
-import harbor.node.link.lan.Packet.Kind;
-import harbor.room.identity.Venue;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -11,7 +9,6 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,18 +27,19 @@ final class LanSockets implements Datagrams {
   private volatile List<String> interfaceNames;
   private Interfaces interfaces = Interfaces.NONE;
 
-  LanSockets(Network network, LocalNetwork.Settings settings)
-      throws IOException {
+  LanSockets(Network network, LocalNetwork.Settings settings) throws IOException {
     this.interfaceNames = settings.interfaces();
     common = new UdpSocket(network, anywhere(COMMON_PORT), true, LocalNetwork.DATAGRAM_BYTES_MAX);
     own = new UdpSocket(network, anywhere(settings.port()), false, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
   void listen(Lan lan) {
-    common.listen((from, bytes) -> {
-      boolean isEcho = from.getPort() == own.port() && interfaces.addresses().contains(from.getAddress());
-      if (!isEcho) lan.received(from, bytes, true);
-    });
+    common.listen(
+        (from, bytes) -> {
+          boolean isEcho =
+              from.getPort() == own.port() && interfaces.addresses().contains(from.getAddress());
+          if (!isEcho) lan.received(from, bytes, true);
+        });
     own.listen((from, bytes) -> lan.received(from, bytes, false));
   }
 
@@ -57,7 +55,10 @@ final class LanSockets implements Datagrams {
     interfaceNames = names;
   }
 
-  /** Interfaces come and go, and change their addresses, as a phone is carried about. Returns whether there is a new one. */
+  /**
+   * Interfaces come and go, and change their addresses, as a phone is carried about. Returns
+   * whether there is a new one.
+   */
   boolean followInterfaces() {
     Interfaces before = interfaces;
     try {

@@ -1,10 +1,9 @@
 package harbor.node.link.lan;
 
-import java.util.Collection;
 import harbor.node.link.lan.Packet.Kind;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
-import java.util.List;
+import java.util.Collection;
 import java.util.Random;
 
 /**
@@ -103,7 +102,8 @@ final class Neighbourhood {
       case PEER_FRAME, PING, PONG -> {
         // An answer to a forged address must be no larger than the forgery.
         boolean isShort = packet.kind().isFrame() && packet.body().length < Packet.HEADER_BYTES;
-        if (!peers.take(from, packet, nowMillis) && !isShort) wire.send(from, Kind.BYE, new byte[0]);
+        if (!peers.take(from, packet, nowMillis) && !isShort)
+          wire.send(from, Kind.BYE, new byte[0]);
       }
       case BYE -> seeker.saidBye(from, nowMillis);
       default -> {}

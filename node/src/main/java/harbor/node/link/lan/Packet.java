@@ -1,18 +1,19 @@
 package harbor.node.link.lan;
 
-import org.jspecify.annotations.Nullable;
 import harbor.room.identity.Venue;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.Sha256;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One datagram on the local network. A frame goes behind its kind alone: it names its own venue, and
- * there are several for every message. Any other packet has the venue's tag and its sender too.
+ * One datagram on the local network. A frame goes behind its kind alone: it names its own venue,
+ * and there are several for every message. Any other packet has the venue's tag and its sender too.
  *
- * @param sender drawn at each start, so that a node knows its own echo and a neighbour's restart; 0 in a frame
+ * @param sender drawn at each start, so that a node knows its own echo and a neighbour's restart; 0
+ *     in a frame
  */
 record Packet(Kind kind, int sender, byte[] body) {
   static final int HEADER_BYTES = 9;

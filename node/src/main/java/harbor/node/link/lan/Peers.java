@@ -27,7 +27,10 @@ final class Peers {
     static final Capacity SERVER = new Capacity(2_048, 4_096, 2_048, 128);
   }
 
-  /** The silence after which a peer is pinged if it is new, or has been sent several frames meanwhile. */
+  /**
+   * The silence after which a peer is pinged if it is new, or has been sent several frames
+   * meanwhile.
+   */
   private static final long QUIET_MILLIS = 15_000;
 
   private static final int FRAMES_UNANSWERED_MAX = 3;
@@ -79,7 +82,10 @@ final class Peers {
     boolean isPingDue(long nowMillis) {
       if (pings > 0) return nowMillis - pingedMillis >= PING_EVERY_MILLIS;
       long quietMax = configured && !knowsOurs ? CONFIGURED_QUIET_MILLIS : QUIET_MILLIS_MAX;
-      long quietMillis = framesUnanswered >= FRAMES_UNANSWERED_MAX ? 0 : Math.min(quietMax, (heardMillis - cameMillis) / 2);
+      long quietMillis =
+          framesUnanswered >= FRAMES_UNANSWERED_MAX
+              ? 0
+              : Math.min(quietMax, (heardMillis - cameMillis) / 2);
       return nowMillis - heardMillis >= Math.max(QUIET_MILLIS, quietMillis);
     }
   }

@@ -13,10 +13,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses whom to ask. A node keeps all its configured addresses, such as the gateways', and while any
- * of them is a peer it needs nobody else: a star is the cheapest and quickest shape for sync. Otherwise it
- * keeps four others, drawn at random, which joins up a crowd of any size. Where announcements are heard, it now and then trades the oldest for a
- * new one, so that two groups that formed apart do not stay apart.
+ * Chooses whom to ask. A node keeps all its configured addresses, such as the gateways', and while
+ * any of them is a peer it needs nobody else: a star is the cheapest and quickest shape for sync.
+ * Otherwise it keeps four others, drawn at random, which joins up a crowd of any size. Where
+ * announcements are heard, it now and then trades the oldest for a new one, so that two groups that
+ * formed apart do not stay apart.
  */
 final class Seeker {
   static final int CHOSEN_MAX = 4;
@@ -131,7 +132,8 @@ final class Seeker {
     if (nowMillis - soughtMillis < pauseMillis * patience) return null;
     // The latest announcer is the likeliest to be of a group that has only just come.
     InetSocketAddress address =
-        candidates.takeAnyBut(each -> peers.has(each) || contacts.containsKey(each), chosen == wanted);
+        candidates.takeAnyBut(
+            each -> peers.has(each) || contacts.containsKey(each), chosen == wanted);
     if (address == null) return hearsMulticast || mayTrade ? null : introducer(accepted, nowMillis);
     Contact contact = new Contact(address, false, nowMillis);
     contacts.put(address, contact);
@@ -179,8 +181,7 @@ final class Seeker {
   }
 
   private int chosenWanted() {
-    for (Contact each : contacts.values())
-      if (each.configured && each.wasAccepted()) return 0;
+    for (Contact each : contacts.values()) if (each.configured && each.wasAccepted()) return 0;
     return CHOSEN_MAX;
   }
 

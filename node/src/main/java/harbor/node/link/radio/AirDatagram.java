@@ -13,7 +13,8 @@ import java.util.List;
  * <p>A radio sends {@link Attach} every second, and the air answers each with {@link Neighbours},
  * which it also sends as soon as they change. Both state the whole truth, so any of them may be
  * lost, and either end may restart. Peers are numbers of the air's choosing, from 0 to 2^31 - 1. On
- * a broadcast radio the list is empty, and every peer is {@link Link#EVERYONE}. On Wi-Fi, frames and peers mean what {@link EmulatedWifi} says.
+ * a broadcast radio the list is empty, and every peer is {@link Link#EVERYONE}. On Wi-Fi, frames
+ * and peers mean what {@link EmulatedWifi} says.
  */
 public sealed interface AirDatagram {
   int VERSION = 1;

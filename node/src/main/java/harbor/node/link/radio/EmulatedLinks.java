@@ -37,7 +37,8 @@ public final class EmulatedLinks {
     SecureRandom random = new SecureRandom();
     if (spec.connects()) {
       EmulatedBluetooth radio = new EmulatedBluetooth(network, spec, screen);
-      Bluetooth code = new Bluetooth(radio, inbox, device.venue(), network.loop(), Clock.SYSTEM, random);
+      Bluetooth code =
+          new Bluetooth(radio, inbox, device.venue(), network.loop(), Clock.SYSTEM, random);
       bluetooth = code;
       links = code.links();
       start =
@@ -49,7 +50,8 @@ public final class EmulatedLinks {
     }
     EmulatedRadio radio = new EmulatedRadio(network, spec, station, screen);
     if (spec.medium() == Link.Medium.WIFI) {
-      EmulatedWifi code = new EmulatedWifi(radio, inbox, device, network.loop(), Clock.SYSTEM, random);
+      EmulatedWifi code =
+          new EmulatedWifi(radio, inbox, device, network.loop(), Clock.SYSTEM, random);
       links = code.links();
       start =
           () -> {

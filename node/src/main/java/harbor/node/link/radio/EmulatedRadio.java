@@ -1,7 +1,5 @@
 package harbor.node.link.radio;
 
-import java.util.Objects;
-import java.util.function.Consumer;
 import harbor.node.link.LinkListener;
 import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
@@ -16,7 +14,9 @@ import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A radio whose air is the lab, at the other end of a UDP socket. See {@link AirDatagram}. */
@@ -87,7 +87,8 @@ final class EmulatedRadio implements Link {
     if (datagram instanceof Receive receive) {
       if (medium() == Medium.WIFI) listener().heard(this, receive.peer(), receive.frame());
       else if (mode() == Mode.BROADCAST) listener().heard(this, EVERYONE, receive.frame());
-      else if (peers.contains(receive.peer())) listener().heard(this, receive.peer(), receive.frame());
+      else if (peers.contains(receive.peer()))
+        listener().heard(this, receive.peer(), receive.frame());
     } else if (datagram instanceof Neighbours list && mode() == Mode.UNICAST) {
       listed(list);
     } else if (datagram instanceof AirDatagram.Screen screen) {

@@ -1,6 +1,5 @@
 package harbor.node.link.radio;
 
-import java.io.IOException;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
 import java.util.function.Consumer;
 
 /**

@@ -8,7 +8,8 @@ import java.net.InetSocketAddress;
  *
  * @param connects whether it is a phone's Bluetooth, which both broadcasts and dials
  */
-public record RadioSpec(Link.Medium medium, Link.Mode mode, boolean connects, int mtu, InetSocketAddress air) {
+public record RadioSpec(
+    Link.Medium medium, Link.Mode mode, boolean connects, int mtu, InetSocketAddress air) {
   private static final int MTU_MIN = 244;
 
   public RadioSpec {

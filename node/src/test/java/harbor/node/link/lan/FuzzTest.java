@@ -9,7 +9,6 @@ import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -20,7 +19,8 @@ class FuzzTest implements Wire, Peers.Observer {
   private static final int TAG = 77;
 
   private final Random random = new Random(Damage.SEED);
-  private final Neighbourhood node = new Neighbourhood(0, Peers.Capacity.PHONE, this, this, random, 0);
+  private final Neighbourhood node =
+      new Neighbourhood(0, Peers.Capacity.PHONE, this, this, random, 0);
   private final Map<InetSocketAddress, Long> cookies = new HashMap<>();
   private final Set<Long> peers = new HashSet<>();
   private long bytesSent;

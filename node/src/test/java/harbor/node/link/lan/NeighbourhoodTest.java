@@ -40,7 +40,8 @@ class NeighbourhoodTest {
     long bytesPerSecond = hall.bytesPerSecondOver(300);
     assertThat(bytesPerSecond).isLessThan(100 + 70L * phones);
     assertThat(hall.floodByUnicast()).isEqualTo(phones);
-    assertThat(hall.mostPeers()).isLessThanOrEqualTo(Peers.Capacity.PHONE.crowded() + Seeker.CHOSEN_MAX);
+    assertThat(hall.mostPeers())
+        .isLessThanOrEqualTo(Peers.Capacity.PHONE.crowded() + Seeker.CHOSEN_MAX);
   }
 
   @Test

@@ -85,7 +85,8 @@ class EmulatedRadioTest {
   private EmulatedRadio radio(Mode mode) throws IOException {
     InetSocketAddress address = (InetSocketAddress) air.getLocalSocketAddress();
     EmulatedRadio radio =
-        new EmulatedRadio(network, new RadioSpec(Medium.BLUETOOTH, mode, false, 244, address), 7, on -> {});
+        new EmulatedRadio(
+            network, new RadioSpec(Medium.BLUETOOTH, mode, false, 244, address), 7, on -> {});
     radio.start(node);
     assertThat(next(Attach.class).medium()).isEqualTo(Medium.BLUETOOTH);
     return radio;
