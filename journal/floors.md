@@ -31,6 +31,9 @@ promises. Many busy connections can still hold a backlog above 2 s and so silenc
 writes and closes too. Only a dial's outcome must be the same everywhere, so the caller's machine draws it and tells the others. Writes are numbered,
 since a stream with a hole would be worse than one that ends.
 
+We ran six phones on a line, with a walker, a pocket, a pause and a power cut, as processes in three shares on loopback, and simulated; once each.
+Every promise held. The shares' airtime was 6% below the simulator's in the mode `both`, and 7% above it with broadcasts alone.
+
 ## Speed
 
 `hall`, with the first design's sync, on a machine with a load of 17 to 25 on its 32 cores; one run each.
