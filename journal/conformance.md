@@ -19,6 +19,19 @@ What still differs is in [one table](../docs/client-api.md#where-harbor-differs-
 | History visibility other than `shared` | Refused | Accepted and ignored, as before: that is a false promise of privacy |
 | A request for encryption | Refused, in words that say what to do | Making the room without it. Element reads a server's wish for no encryption from `https://SERVER_NAME/.well-known`, and `harbor` is no host name |
 
+## What it costs
+`harbor bench clients --gateway --clients 750 --rooms 1 --rates 10 --java-options=-Xmx256m`, before this work (`fa79902`) and after it, on a busy machine.
+The later build has version 2 of the events too. The mixed rows are two runs each, and the others one.
+
+| Clients | Cores used | Peak memory | All first syncs |
+| --- | --- | --- | --- |
+| Only the app | 0.38, then 0.36 | 199, then 204 MiB | 1.2, then 1.4 s |
+| A fifth are stock clients | 0.37, then 0.47 | 202, then 213 MiB | 0.6, then 1.2 s |
+| Only stock clients | 0.49, then 0.55 | 189, then 217 MiB | 0.9, then 1.9 s |
+
+With the mixed crowd a message's p99 was 206 and 207 ms before, and 202 and 217 ms after. So **stock clients cost more than they did**, now that they have push rules and counts.
+At first the mixed crowd took 0.49 and 0.57 cores. A profile showed each sync parsing its filter, and each reader's count building the same JSON; both are now done once.
+
 ## Blocking and reporting
 Blocking in the app is Matrix's ignore list. Hosts share no account data, so the browser keeps the list too, and brings it to each host; the later copy wins.
 Reporting is not built. Every event reaches every phone in plain text, so a report would reach the person whom it is about. It needs sealed events first.

@@ -17,6 +17,7 @@ import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.Relations;
 import harbor.matrix.view.RoomView;
+import harbor.matrix.view.StateKey;
 import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.event.EventId;
@@ -157,8 +158,11 @@ final class TimelineApi {
     if (!placed.room().equals(view.room().id()) || !view.mayRead(placed))
       throw Refusals.unknownEvent();
     List<ClientEvent> events = new ArrayList<>(List.of(view.line(view.room().entry(placed))));
-    if (placed.kind() == Kind.CREATE && view.mayRead())
-      events.addAll(view.asOf(placed.key()).state());
+    if (placed.kind() == Kind.CREATE && view.mayRead()) {
+      RoomView atCreation = view.asOf(placed.key());
+      events.addAll(atCreation.stateBesidesMembers());
+      events.addAll(atCreation.currentOf(List.of(StateKey.member(placed.roomEvent().sender()))));
+    }
     for (ClientEvent event : events) if (event.matrixId().equals(name)) return event;
     throw Refusals.unknownEvent();
   }
