@@ -8,6 +8,11 @@ start_phone() {
   start_node "${phones[$1]}" $((8010 + $1)) phone --badge "v/badges/u$(($1 + 3)).badge" --no-lan --bluetooth "hci$(($1 + 1))"
 }
 
+set_bus_policy() {
+  echo "<busconfig><policy context='mandatory'>$1</policy></busconfig>" >/run/dbus/more.conf
+  dbus-send --system --print-reply --dest=org.freedesktop.DBus / org.freedesktop.DBus.ReloadConfig >/dev/null
+}
+
 has_noticed() {
   grep harbor.bluetooth "$1.log" | tail -1 | grep -q 'bluetoothd is not running'
 }
@@ -22,7 +27,10 @@ start_node gateway 8009 gateway --badge v/badges/u2.badge --no-lan --bluetooth h
 await "the gateway runs without an adapter" has_logged gateway 'has no adapter hci0'
 start_controllers 4
 await "the gateway runs without the daemon" has_logged gateway 'bluetoothd is not running'
+set_bus_policy '<deny send_destination="org.bluez"/>'
 start_bluetoothd
+await "the gateway runs without permission" has_logged gateway 'may not use bluetoothd'
+set_bus_policy ''
 
 for i in 0 1 2; do start_phone $i; done
 for name in home gateway "${phones[@]}"; do

@@ -60,7 +60,7 @@ shows() {
 }
 
 start_bus() {
-  modprobe -a ecb cmac algif_hash algif_skcipher hci_vhci
+  modprobe hci_vhci
   mkdir -p /run/dbus /run/bluetooth-state
   dbus-daemon --fork --config-file="$repository/cli/src/test/guest/bus.conf"
   printf '[Policy]\nAutoEnable=true\n' >/run/bluetooth.conf

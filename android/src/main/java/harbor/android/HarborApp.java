@@ -2,7 +2,7 @@ package harbor.android;
 
 import android.app.Application;
 import android.content.Context;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;

@@ -13,7 +13,7 @@ import android.os.IBinder;
 import android.os.Looper;
 import harbor.android.notice.StatusNotice;
 import harbor.android.store.Vault;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

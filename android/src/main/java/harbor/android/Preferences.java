@@ -2,7 +2,7 @@ package harbor.android;
 
 import android.content.Context;
 import android.content.SharedPreferences;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import java.security.SecureRandom;
 import java.util.Base64;

@@ -8,7 +8,7 @@ import android.content.Intent;
 import android.content.SharedPreferences;
 import android.os.PowerManager;
 import harbor.android.bluetooth.air.Chip;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import java.io.File;
 import java.util.List;

@@ -2,7 +2,7 @@ package harbor.android;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import org.junit.After;
 import org.junit.Rule;
 import org.junit.Test;

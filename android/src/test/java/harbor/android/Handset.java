@@ -14,7 +14,7 @@ import android.os.Looper;
 import android.os.PowerManager;
 import harbor.android.notice.StatusNotice;
 import harbor.android.store.FakeKeystore;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;

@@ -5,7 +5,7 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.net.Network;
 import android.net.wifi.WifiManager;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.room.identity.Role;
 import java.util.List;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.folder.Bundle;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;
@@ -54,6 +55,7 @@ class VenueMakeTest {
 
     assertThat(PrintedCodes.scan(fest.resolve("badges-1.html")))
         .allMatch(text -> text.startsWith(LINK))
+        .allMatch(text -> text.endsWith("?home=chat.example.org:8428&gw=192.168.1.2+192.168.1.3"))
         .allMatch(Files.readString(fest.resolve("badges.csv"))::contains);
     assertThat(sheet(1))
         .extracting(each -> each.badge().name())
@@ -168,7 +170,8 @@ class VenueMakeTest {
         .doesNotContain("https");
     assertThat(commandOf("home")).contains("--listen 0.0.0.0:8428").doesNotContain("--api-host");
     String code = Files.readString(fest.resolve("setup/gateway-west-hall/badge")).strip();
-    assertThat(PrintedBadge.parse(code).badge().role()).isEqualTo(Role.GATEWAY);
+    assertThat(requireNonNull(BadgeLink.find(code)).printed().badge().role())
+        .isEqualTo(Role.GATEWAY);
   }
 
   @Test
@@ -368,7 +371,7 @@ class VenueMakeTest {
 
   private List<PrintedBadge> sheet(int number) throws Exception {
     return PrintedCodes.scan(fest.resolve("badges-" + number + ".html")).stream()
-        .map(link -> PrintedBadge.parse(link.substring(LINK.length())))
+        .map(link -> requireNonNull(BadgeLink.find(link)).printed())
         .toList();
   }
 

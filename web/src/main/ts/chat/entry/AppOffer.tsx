@@ -21,7 +21,7 @@ export function AppOffer({ code }: { code?: string }) {
         Get the Android app ({(offer.bytes / 1e6).toFixed(1)} MB)
       </a>
       <p class="quiet">It also chats over Bluetooth, away from this Wi-Fi.</p>
-      {code && /^harbor:badge\/[\w/-]+$/.test(code) && (
+      {code && /^harbor:badge\/[\w/-]+(\?[\w.:+=&[\]-]*)?$/.test(code) && (
         <a href={intoTheApp(code)}>Open this badge in the app</a>
       )}
     </aside>

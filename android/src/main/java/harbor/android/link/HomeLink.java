@@ -5,7 +5,7 @@ import android.net.ConnectivityManager;
 import android.net.Network;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.internet.HomeDialler;
 import harbor.room.Room;
 import harbor.room.event.Body;

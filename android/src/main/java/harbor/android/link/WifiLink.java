@@ -8,7 +8,7 @@ import android.net.NetworkCapabilities;
 import android.net.NetworkRequest;
 import android.net.wifi.WifiManager;
 import android.os.SystemClock;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
@@ -47,8 +47,7 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
    */
   public static @Nullable WifiLink join(Context context, Assembly assembly, String gateways) {
     try {
-      var settings =
-          new LocalNetwork.Settings(NO_INTERFACE, 0, BadgeLink.ipv4AddressesIn(gateways));
+      var settings = new LocalNetwork.Settings(NO_INTERFACE, 0, BadgeLink.gatewaysIn(gateways));
       return new WifiLink(context, assembly.joinLocalNetwork(settings));
     } catch (IOException e) {
       LOG.warn("no local network: {}", e.getMessage());

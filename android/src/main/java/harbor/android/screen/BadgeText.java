@@ -6,7 +6,7 @@ import android.os.Handler;
 import android.os.Looper;
 import harbor.android.HarborApp;
 import harbor.android.R;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
 

@@ -18,7 +18,7 @@ import harbor.android.Trouble;
 import harbor.android.notice.MessageNotices;
 import harbor.android.screen.Stage.Choice;
 import harbor.android.store.Vault;
-import harbor.node.link.BadgeLink;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.PrintedBadge;
 import java.util.EnumSet;
 import java.util.List;

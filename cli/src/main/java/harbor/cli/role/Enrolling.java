@@ -3,6 +3,7 @@ package harbor.cli.role;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harbor.node.folder.DataFolder;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.event.Device;
 import harbor.room.identity.Badge;
 import harbor.room.identity.PrintedBadge;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Enrolling {
   private Enrolling() {}
 
-  static Device device(DataFolder folder, @Nullable Path badgeFile, Set<Role> roles)
+  static Device device(DataFolder folder, @Nullable BadgeLink link, Set<Role> roles)
       throws IOException {
-    PrintedBadge printed = badgeFile == null ? null : read(badgeFile);
+    PrintedBadge printed = link == null ? null : link.printed();
     Device device = folder.device();
     if (device == null) {
       if (printed == null) throw new IOException("a first start needs a badge: give --badge FILE");
@@ -39,16 +40,18 @@ final class Enrolling {
     return device;
   }
 
-  private static PrintedBadge read(Path file) throws IOException {
+  static BadgeLink read(Path file) throws IOException {
     // The code holds the badge's secret, and a complaint about a missing file would print it.
     if (file.toString().startsWith("harbor:")) {
       throw new IOException("--badge takes a file that holds the code, not the code itself");
     }
     try {
-      return PrintedBadge.parse(new String(Files.readAllBytes(file), UTF_8).strip());
+      BadgeLink link = BadgeLink.find(new String(Files.readAllBytes(file), UTF_8));
+      if (link != null) return link;
     } catch (Malformed e) {
-      throw new IOException(file + " is not a badge, or is damaged", e);
+      // The same complaint as for a file with no code in it.
     }
+    throw new IOException(file + " is not a badge, or is damaged");
   }
 
   private static void check(Badge badge, Set<Role> roles) throws IOException {

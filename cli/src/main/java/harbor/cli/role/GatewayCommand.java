@@ -39,7 +39,8 @@ public final class GatewayCommand extends ServerCommand {
 
   @Override
   void openLinks(Assembly assembly, Consumer<String> mention) throws IOException {
+    localLinks.preferGatewayPort();
     localLinks.open(assembly, true, mention);
-    uplink.open(assembly, mention);
+    uplink.open(assembly, homeOnTheBadge, mention);
   }
 }

@@ -6,12 +6,15 @@ import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.link.radio.RadioSpec;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The options for reaching the nodes nearby. */
@@ -31,7 +34,8 @@ final class LocalLinks {
       names = "--lan-port",
       paramLabel = "PORT",
       converter = Values.Port.class,
-      description = "The UDP port that others give in --peer. Default: any that is free.")
+      description =
+          "The UDP port that others give in --peer. Default: 8429 for a gateway, or else any that is free.")
   int port;
 
   @Option(
@@ -60,6 +64,20 @@ final class LocalLinks {
       paramLabel = "N",
       description = "The node's number in the lab's air.")
   int station = -1;
+
+  /** As on the badge. They are asked as the peers are. */
+  List<InetSocketAddress> gateways = List.of();
+
+  /** Badges name no port, so a gateway takes the usual one, unless another here has it. */
+  void preferGatewayPort() {
+    if (port != 0 || noLan) return;
+    try (DatagramSocket trial = new DatagramSocket(LocalNetwork.GATEWAY_PORT)) {
+      port = trial.getLocalPort();
+    } catch (SocketException taken) {
+      LoggerFactory.getLogger(LocalLinks.class)
+          .warn("UDP port {} is taken: badges do not lead here", LocalNetwork.GATEWAY_PORT);
+    }
+  }
 
   /** Returns what is wrong with the options together, or "". */
   String mistake() {
@@ -94,8 +112,10 @@ final class LocalLinks {
         throw new IOException("there is no network interface " + name + ", or it has no address");
       }
     }
+    List<InetSocketAddress> asked = new ArrayList<>(peers);
+    asked.addAll(gateways);
     LocalNetwork lan =
-        assembly.joinLocalNetwork(new LocalNetwork.Settings(interfaces, port, peers));
+        assembly.joinLocalNetwork(new LocalNetwork.Settings(interfaces, port, asked));
     mention.accept("local network on UDP port " + lan.port());
   }
 

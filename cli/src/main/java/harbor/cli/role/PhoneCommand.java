@@ -22,6 +22,6 @@ public final class PhoneCommand extends RoleCommand {
   @Override
   void openLinks(Assembly assembly, Consumer<String> mention) throws IOException {
     localLinks.open(assembly, true, mention);
-    uplink.open(assembly, mention);
+    uplink.open(assembly, homeOnTheBadge, mention);
   }
 }

@@ -8,6 +8,7 @@ import harbor.node.Node;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.LagFile;
 import harbor.node.link.Network;
+import harbor.node.link.badge.BadgeLink;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Tenure;
@@ -55,7 +56,8 @@ abstract class RoleCommand implements Callable<Integer> {
   @Option(
       names = "--badge",
       paramLabel = "FILE",
-      description = "A badge from 'harbor venue badge'. Needed on the first start only.")
+      description =
+          "A badge's code or link. Needed on the first start, and for the addresses that it holds.")
   @Nullable Path badge;
 
   @Option(
@@ -83,6 +85,8 @@ abstract class RoleCommand implements Callable<Integer> {
   long skewMillis;
 
   @Mixin LocalLinks localLinks;
+
+  List<InetSocketAddress> homeOnTheBadge = List.of();
 
   abstract Set<Role> badges();
 
@@ -139,7 +143,12 @@ abstract class RoleCommand implements Callable<Integer> {
   private void run(DataFolder folder, StopSignal stop) throws Exception {
     SslContext https = https();
     boolean hasRunBefore = folder.device() != null;
-    Device device = Enrolling.device(folder, badge, badges());
+    BadgeLink link = badge == null ? null : Enrolling.read(badge);
+    Device device = Enrolling.device(folder, link, badges());
+    if (link != null) {
+      localLinks.gateways = BadgeLink.gatewaysIn(link.gateways());
+      homeOnTheBadge = BadgeLink.addressesIn(link.home());
+    }
     run(new Launch(folder, device, hasRunBefore, https, stop.received()));
   }
 

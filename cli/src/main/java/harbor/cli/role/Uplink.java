@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import harbor.node.link.Network;
 import harbor.web.assembly.Assembly;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -16,13 +18,14 @@ final class Uplink {
       converter = Values.NameList.class,
       description = {
         "Dial the home server whenever there is internet, and carry for those nearby.",
-        "If it has a standby, give both."
+        "If it has a standby, give both. Default: as on the badge."
       })
   Values.@Nullable Names home;
 
-  void open(Assembly assembly, Consumer<String> mention) {
-    if (home == null) return;
-    assembly.dial(home.all());
-    mention.accept("dialling " + home.all().stream().map(Network::name).collect(joining(" and ")));
+  void open(Assembly assembly, List<InetSocketAddress> onTheBadge, Consumer<String> mention) {
+    List<InetSocketAddress> homes = home == null ? onTheBadge : home.all();
+    if (homes.isEmpty()) return;
+    assembly.dial(homes);
+    mention.accept("dialling " + homes.stream().map(Network::name).collect(joining(" and ")));
   }
 }

@@ -76,7 +76,7 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
 
   private Path setUp(Holder server, PrintedBadge badge) throws IOException {
     Path setup = folder.resolve("setup").resolve(server.key());
-    write(setup.resolve(StartScript.BADGE), badge.code() + "\n");
+    write(setup.resolve(StartScript.BADGE), plan.codeWithGateways(badge) + "\n");
     PrivateFiles.write(setup.resolve(StartScript.EVENTS), Files.readAllBytes(venue.eventsFile()));
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
@@ -90,7 +90,7 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
             cell(badge.badge().name()),
             cell(holder.email()),
             Ids.word(holder.role()),
-            plan.link(badge.code()));
+            plan.link(badge));
   }
 
   /** Attendees choose their names, and a spreadsheet would run one that looks like a formula. */

@@ -17,6 +17,7 @@ import picocli.CommandLine.Spec;
     },
     subcommands = {
       Make.class,
+      CheckNetwork.class,
       Init.class,
       IssueBadges.class,
       CreateRoom.class,

@@ -42,8 +42,10 @@ class AppOfferIT extends BrowserTest {
     assertThat(download.suggestedFilename()).isEqualTo("harbor.apk");
     assertThat(download.path()).hasSameBinaryContentAs(apk);
 
-    tab.page().evaluate("location.hash = 'badge=harbor:badge/1/AB-c'");
+    tab.page().evaluate("location.hash = 'badge=harbor:badge/1/AB-c?home=a:1&gw=192.0.2.1'");
     assertThat(tab.find(LINK, "Open this badge"))
-        .hasAttribute("href", "intent:badge/1/AB-c#Intent;scheme=harbor;package=chat.harbor;end");
+        .hasAttribute(
+            "href",
+            "intent:badge/1/AB-c?home=a:1&gw=192.0.2.1#Intent;scheme=harbor;package=chat.harbor;end");
   }
 }

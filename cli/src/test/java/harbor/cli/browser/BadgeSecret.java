@@ -22,7 +22,7 @@ final class BadgeSecret {
   private final List<String> spellings = new ArrayList<>();
 
   BadgeSecret(String code) {
-    byte[] whole = Base64.getUrlDecoder().decode(code.substring(code.lastIndexOf('/') + 1));
+    byte[] whole = Base64.getUrlDecoder().decode(code.replaceAll(".*/|\\?.*", ""));
     byte[] key = Arrays.copyOfRange(whole, whole.length - KEY_BYTES, whole.length);
     spellings.add(new String(key, ISO_8859_1));
     spellings.add(HexFormat.of().formatHex(key));

@@ -21,7 +21,7 @@ final class Namespaces implements AutoCloseable {
       add table inet test
       add chain inet test in { type filter hook input priority 0; }
       add rule inet test in iifname lo accept
-      add rule inet test in numgen random mod 100 < 10 counter drop comment "lost"
+      add rule inet test in numgen random mod 100 < %d counter drop comment "lost"
       %s
       add rule inet test in meta l4proto udp @th,64,8 0 counter comment "group frames"
       add rule inet test in meta l4proto udp @th,64,8 5 counter comment "peer frames"
@@ -29,15 +29,21 @@ final class Namespaces implements AutoCloseable {
 
   private final List<Process> holders = new ArrayList<>();
   private final Shell hub;
+  private final int lossPercent;
 
   Namespaces(Path folder) throws Exception {
+    this(folder, 10);
+  }
+
+  Namespaces(Path folder, int lossPercent) throws Exception {
+    this.lossPercent = lossPercent;
     Shell.Outcome trial = new Shell(folder).attempt(script("unshare -Urn nft add table inet test"));
     assumeTrue(trial.exitCode() == 0, "no user namespaces with nftables here: " + trial.output());
     hub = hold(new Shell(folder), "-Urn");
     sh(hub, "ip link add name hall type bridge mcast_snooping 0 && ip link set hall up");
   }
 
-  /** A host at 192.0.2.N that loses a tenth of what comes in, and all that matches a filter. */
+  /** A host at 192.0.2.N that loses some of what comes in, and all that matches a filter. */
   Shell host(int number, String... blocked) throws Exception {
     Shell host = hold(hub, "-n");
     long pid = holders.get(holders.size() - 1).pid();
@@ -47,7 +53,7 @@ final class Namespaces implements AutoCloseable {
     sh(host, "ip link set lo up && ip link set wlan0 up");
     StringBuilder drops = new StringBuilder();
     for (String each : blocked) drops.append("add rule inet test in " + each + " drop\n");
-    sh(host, "echo '" + RULES.formatted(drops) + "' | nft -f -");
+    sh(host, "echo '" + RULES.formatted(lossPercent, drops) + "' | nft -f -");
     return host;
   }
 

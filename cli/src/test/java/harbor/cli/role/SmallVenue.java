@@ -45,7 +45,7 @@ public final class SmallVenue {
   }
 
   /** In this JVM: starting five others would take longer than most tests do. */
-  private static String harbor(String... arguments) {
+  static String harbor(String... arguments) {
     StringWriter said = new StringWriter();
     PrintWriter out = new PrintWriter(said);
     int exitCode = Harbor.commandLine().setOut(out).setErr(out).execute(arguments);

@@ -1,7 +1,9 @@
 package harbor.cli.venue.plan;
 
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.event.Body;
 import harbor.room.identity.Badge;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import java.io.IOException;
 import java.net.URI;
@@ -65,8 +67,21 @@ public record Plan(
   }
 
   /** What a badge's QR code holds: a link if there can be one, since any camera opens that. */
-  public String link(String code) {
+  public String link(PrintedBadge badge) {
+    String code =
+        new BadgeLink(badge, home == null ? "" : home, String.join(",", gatewayHosts())).text();
     return address == null ? code : address + "/#badge=" + code;
+  }
+
+  /** For a server's badge file. Its start script names the home server. */
+  public String codeWithGateways(PrintedBadge badge) {
+    return new BadgeLink(badge, "", String.join(",", gatewayHosts())).text();
+  }
+
+  /** The gateways' IPv4 addresses, as far as the venue file gives or implies them. */
+  public List<String> gatewayHosts() {
+    String linked = address == null ? "" : String.valueOf(address.getHost());
+    return gatewayAddresses.isEmpty() && isIpv4(linked) ? List.of(linked) : gatewayAddresses;
   }
 
   private static @Nullable URI address(Section.Value value) throws IOException {

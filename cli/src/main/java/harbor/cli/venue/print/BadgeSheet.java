@@ -87,7 +87,7 @@ public record BadgeSheet(Plan plan) {
             name.length() > LONG_NAME ? " class=\"long\"" : "",
             escaped(name),
             printed.badge().role() == Role.ORGANISER ? "Organiser" : "",
-            QrCode.svg(plan.link(printed.code())),
+            QrCode.svg(plan.link(printed)),
             instructions(),
             printed.badge().user(),
             hasNamesake ? escaped(card.holder().email()) : "");

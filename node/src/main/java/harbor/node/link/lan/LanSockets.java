@@ -22,6 +22,10 @@ final class LanSockets implements Datagrams {
   private static final InetSocketAddress GROUP =
       new InetSocketAddress("239.255.72.66", COMMON_PORT);
 
+  interface Receiver {
+    void received(InetSocketAddress from, byte[] datagram, boolean forAll);
+  }
+
   private final UdpSocket common;
   private final UdpSocket own;
   private volatile List<String> interfaceNames;
@@ -33,14 +37,14 @@ final class LanSockets implements Datagrams {
     own = new UdpSocket(network, anywhere(settings.port()), false, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
-  void listen(Lan lan) {
+  void listen(Receiver receiver) {
     common.listen(
         (from, bytes) -> {
           boolean isEcho =
               from.getPort() == own.port() && interfaces.addresses().contains(from.getAddress());
-          if (!isEcho) lan.received(from, bytes, true);
+          if (!isEcho) receiver.received(from, bytes, true);
         });
-    own.listen((from, bytes) -> lan.received(from, bytes, false));
+    own.listen((from, bytes) -> receiver.received(from, bytes, false));
   }
 
   int port() {

@@ -54,7 +54,7 @@ public final class LocalNetwork {
 
   /** Call this once the links are attached to their replica. */
   public void start() {
-    sockets.listen(lan);
+    sockets.listen(lan::received);
     network.every(
         FOLLOW_INTERFACES_MILLIS,
         () -> {

@@ -1,5 +1,6 @@
-package harbor.node.link;
+package harbor.node.link.badge;
 
+import harbor.node.link.lan.LocalNetwork;
 import harbor.room.identity.PrintedBadge;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -10,15 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A badge's code, and the addresses that are printed after it for a phone that has met nobody yet:
- * {@code harbor:badge/1/CODE?home=HOST:PORT,...&gw=HOST:PORT,...}. The addresses are not signed. A
- * false one gains nothing, since whoever answers must show a badge or events of the venue.
+ * {@code harbor:badge/1/CODE?home=HOST:PORT+...&gw=IPV4+...}. A plus stands for a comma, which
+ * would split a cell of a CSV file. The addresses are not signed. A false one gains nothing, since
+ * whoever answers must show a badge or events of the venue.
  *
  * @param home the home server and its standbys, or ""
- * @param gateways their IPv4 addresses and UDP ports on the venue's network, or ""
+ * @param gateways their IPv4 addresses on the venue's network, or ""
  */
 public record BadgeLink(PrintedBadge printed, String home, String gateways) {
   private static final Pattern LINK =
-      Pattern.compile("(harbor:badge/\\d+/[\\w-]*)(\\?[\\w.:,=&\\[\\]-]*)?");
+      Pattern.compile("(harbor:badge/\\d+/[\\w-]*)(\\?[\\w.:+=&\\[\\]-]*)?");
   private static final Pattern HOST_AND_PORT =
       Pattern.compile("\\[?([\\w.:-]+?)\\]?:([1-9]\\d{0,4})");
   private static final Pattern IPV4 =
@@ -43,7 +45,7 @@ public record BadgeLink(PrintedBadge printed, String home, String gateways) {
   public String text() {
     String query =
         (home.isEmpty() ? "" : "&home=" + home) + (gateways.isEmpty() ? "" : "&gw=" + gateways);
-    return printed.code() + query.replaceFirst("&", "?");
+    return printed.code() + query.replaceFirst("&", "?").replace(',', '+');
   }
 
   /** Reads HOST:PORT,HOST:PORT without looking up any name, and skips what makes no sense. */
@@ -58,19 +60,19 @@ public record BadgeLink(PrintedBadge printed, String home, String gateways) {
     return addresses;
   }
 
-  /** As {@link #addressesIn}, but only those that are IPv4 numbers, ready to be sent to. */
+  /** Reads IPV4,IPV4 and skips all else, so that no name is looked up. */
   @SuppressWarnings("AddressSelection")
-  public static List<InetSocketAddress> ipv4AddressesIn(String list) {
+  public static List<InetSocketAddress> gatewaysIn(String list) {
     List<InetSocketAddress> addresses = new ArrayList<>();
-    for (InetSocketAddress each : addressesIn(list)) {
-      if (IPV4.matcher(each.getHostString()).matches())
-        addresses.add(new InetSocketAddress(each.getHostString(), each.getPort()));
+    for (String each : list.split(",", -1)) {
+      if (IPV4.matcher(each).matches())
+        addresses.add(new InetSocketAddress(each, LocalNetwork.GATEWAY_PORT));
     }
     return addresses;
   }
 
   private static String parameter(String query, String name) {
     Matcher value = Pattern.compile("[?&]" + name + "=([^&]*)").matcher(query);
-    return value.find() ? value.group(1) : "";
+    return value.find() ? value.group(1).replace('+', ',') : "";
   }
 }

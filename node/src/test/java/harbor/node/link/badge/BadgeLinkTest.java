@@ -1,4 +1,4 @@
-package harbor.node.link;
+package harbor.node.link.badge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +20,12 @@ class BadgeLinkTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"''|''", "chat.example.org:8428,[::1]:1|''", "''|192.0.2.1:8429", "a:1|192.0.2.1:2"})
+      value = {
+        "''|''",
+        "chat.example.org:8428,[::1]:1|''",
+        "''|192.0.2.1",
+        "a:1|192.0.2.1,192.0.2.2"
+      })
   void itIsFoundInAWebLink(String home, String gateways) {
     BadgeLink link = new BadgeLink(printed, home, gateways);
 
@@ -36,8 +41,8 @@ class BadgeLinkTest {
 
   @Test
   void aGatewaysNameIsNeverLookedUp() {
-    assertThat(BadgeLink.ipv4AddressesIn("example.org:1, 192.0.2.256:1, 192.0.2.1.:1, 192.0.2.1:2"))
+    assertThat(BadgeLink.gatewaysIn("example.org,192.0.2.256,192.0.2.1.,192.0.2.1"))
         .map(InetSocketAddress::toString)
-        .containsExactly("/192.0.2.1:2");
+        .containsExactly("/192.0.2.1:8429");
   }
 }

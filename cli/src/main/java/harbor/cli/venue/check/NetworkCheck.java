@@ -1,0 +1,183 @@
+package harbor.cli.venue.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harbor.cli.venue.plan.Plan;
+import harbor.node.link.Network;
+import harbor.node.link.badge.BadgeLink;
+import harbor.node.link.lan.LanProbe;
+import harbor.node.link.lan.LocalNetwork;
+import harbor.room.identity.Venue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLException;
+
+/** Tries, from this machine, each path that a browser, the Android app or a gateway would take. */
+public record NetworkCheck(Plan plan, Venue venue) {
+  /** For each answer. It leaves time to send a lost packet again, several times. */
+  private static final int PATIENCE_MILLIS = 8_000;
+
+  private static final int USUAL_API_PORT = 8008;
+
+  public List<Finding> run() throws IOException {
+    List<Finding> findings = new ArrayList<>();
+    List<InetSocketAddress> gateways = BadgeLink.gatewaysIn(String.join(",", plan.gatewayHosts()));
+    try (Network network = new Network()) {
+      LanProbe probe = new LanProbe(network, venue, gateways);
+      LanProbe.Finding ideal = new LanProbe.Finding(true, true, true);
+      await(() -> gateways.stream().map(probe::about).allMatch(ideal::equals));
+      for (InetSocketAddress each : gateways)
+        findings.addAll(gateway(each.getHostString(), probe.about(each)));
+    }
+    URI address = plan.address();
+    if (address != null) findings.addAll(badgeAddress(address));
+    String homes = plan.home();
+    if (homes != null) BadgeLink.addressesIn(homes).forEach(each -> findings.add(home(each)));
+    return findings;
+  }
+
+  private List<Finding> gateway(String host, LanProbe.Finding udp) {
+    int port = apiPort();
+    boolean tcp = connects(host, port);
+    String ports = "TCP port " + port + " and UDP port " + LocalNetwork.GATEWAY_PORT;
+    if (!tcp && !udp.answers()) {
+      return List.of(
+          Finding.blocked(
+              "Nothing answers at the gateway " + host + ".",
+              "See that the gateway "
+                  + host
+                  + " runs and has that address. If so, the Wi-Fi probably isolates its clients: ask"
+                  + " the venue to let them reach that address on "
+                  + ports
+                  + ", or for a cable that they can reach."));
+    }
+    List<Finding> findings = new ArrayList<>();
+    findings.add(
+        tcp
+            ? Finding.ok("Browsers reach the gateway " + host + ".")
+            : Finding.blocked(
+                "Browsers cannot reach the gateway " + host + ".", letThrough("TCP", port, host)));
+    findings.add(
+        udp.answers()
+            ? Finding.ok("The Android app and other gateways reach the gateway " + host + ".")
+            : Finding.blocked(
+                "The Android app and other gateways cannot reach the gateway " + host + ".",
+                letThrough("UDP", LocalNetwork.GATEWAY_PORT, host)));
+    if (udp.answers()) findings.add(multicast(host, udp));
+    return findings;
+  }
+
+  private static Finding multicast(String host, LanProbe.Finding udp) {
+    if (udp.hearsUs() && udp.isHeard())
+      return Finding.ok("Multicast passes to and from " + host + ".");
+    String way = udp.hearsUs() ? "from" : udp.isHeard() ? "to" : "to or from";
+    return Finding.limited(
+        "Multicast does not pass "
+            + way
+            + " "
+            + host
+            + ". Phones use the addresses on their badges.",
+        "Harbor works without multicast, but takes more of the Wi-Fi's time. If you can, ask the"
+            + " venue to pass the group 239.255.72.66 on UDP port 8427.");
+  }
+
+  private List<Finding> badgeAddress(URI address) {
+    String name = String.valueOf(address.getHost());
+    String askForDns =
+        "Ask the venue to have its DNS answer "
+            + name
+            + " with "
+            + String.join(" and ", plan.gatewayHosts())
+            + ", even with the internet down.";
+    List<String> found;
+    try {
+      found =
+          Arrays.stream(InetAddress.getAllByName(name)).map(InetAddress::getHostAddress).toList();
+    } catch (UnknownHostException e) {
+      return List.of(Finding.blocked("The name " + name + " is not known here.", askForDns));
+    }
+    if (found.stream().anyMatch(plan.gatewayHosts()::contains)) return List.of(webApp(address));
+    String fact = name + " leads to " + found.get(0) + ", which is not a gateway.";
+    return List.of(Finding.limited(fact, askForDns), webApp(address));
+  }
+
+  private static Finding webApp(URI address) {
+    try {
+      if (answersAsHarbor(address)) return Finding.ok("The badges' link opens: " + address);
+      return Finding.blocked(
+          "Something other than Harbor answers at " + address + ", probably a sign-in page.",
+          "Ask the venue to turn off its captive portal, or to exempt the gateways from it.");
+    } catch (SSLException e) {
+      return Finding.blocked(
+          "The certificate at " + address + " is not accepted: " + e.getMessage(),
+          "See that the certificate has that name and has not expired. If so, ask the venue to"
+              + " turn off its captive portal and its inspection of HTTPS.");
+    } catch (IOException e) {
+      return Finding.blocked("The badges' link does not open: " + address, "");
+    }
+  }
+
+  private static boolean answersAsHarbor(URI address) throws IOException {
+    var request =
+        (HttpURLConnection)
+            address.resolve("/_matrix/client/versions").toURL().openConnection(Proxy.NO_PROXY);
+    request.setInstanceFollowRedirects(false);
+    request.setConnectTimeout(PATIENCE_MILLIS);
+    request.setReadTimeout(PATIENCE_MILLIS);
+    if (request.getResponseCode() != HttpURLConnection.HTTP_OK) return false;
+    try (InputStream in = request.getInputStream()) {
+      return new String(in.readNBytes(4_096), UTF_8).contains("\"versions\"");
+    }
+  }
+
+  private static Finding home(InetSocketAddress home) {
+    String name = Network.name(home);
+    if (connects(home.getHostString(), home.getPort()))
+      return Finding.ok("The home server's port answers: " + name);
+    return Finding.blocked(
+        "The home server cannot be reached at " + name + ". The halls still work by themselves.",
+        "See that the home server runs. If so, ask the venue to let TCP out to port "
+            + home.getPort()
+            + ", with no sign-in page for the gateways.");
+  }
+
+  private int apiPort() {
+    URI address = plan.address();
+    if (address == null) return USUAL_API_PORT;
+    if (address.getPort() >= 0) return address.getPort();
+    return address.getScheme().equals("https") ? 443 : 80;
+  }
+
+  private static String letThrough(String protocol, int port, String host) {
+    return "Ask the venue to let %s from the Wi-Fi through to port %d of %s."
+        .formatted(protocol, port, host);
+  }
+
+  private static boolean connects(String host, int port) {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(host, port), PATIENCE_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static void await(BooleanSupplier done) {
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
+    while (!done.getAsBoolean() && System.nanoTime() < deadline)
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+  }
+}
