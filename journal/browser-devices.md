@@ -31,3 +31,8 @@ The price is that over plain HTTP a reload still needs the first host. The brows
 
 ## Evidence
 `RoamingIT`, with real Chromium and real gateways. `BrowserKeyTest` has the order at a host that lacks the previous event.
+
+One run of 200 random kills (seed 1, 19 minutes, on a busy machine) had two tabs, two gateways and 789 messages. None was lost, doubled or out of order on either gateway.
+From a kill to the next message stored elsewhere took 1.6 s at the median, and 6.8 s at most. The slow ones are the gateways that fell silent, which only the probe notices.
+
+**Not done.** The browser does not check a draft against what it asked for. The host that serves the script could undo any check, but another host could not, so it would be worth having.

@@ -47,10 +47,10 @@ For the same reason `HostileTextIT` does not poll for a notice, which lasts six 
 ## A click that was lost
 
 `RoomsIT` once timed out on a busy machine, a few lines after it clicks "Browse rooms". Running that test 75 times on three busy cores did not bring it back.
-So the windows for races were widened instead: every click was held for up to 500 ms, and the cables delayed each packet by up to 600 ms. Two of 54 tests then timed out, both on the line after a click.
-In one, the first sync had moved "Browse rooms" down between the press and the release. In the other a reaction had moved a message's menu button. A browser drops such a click, and Playwright reports success.
+So the windows for races were widened instead: every click was held for up to 500 ms, and the cables delayed each packet by up to 600 ms. Three of 54 tests then timed out, each on the line after a click.
+In one, the first sync had moved "Browse rooms" down between the press and the release. In the other a reaction had moved a message's menu button. The third was not looked into. A browser drops such a click, and Playwright reports success.
 
-That is a defect of the app, since a person with a mouse loses the click too. A pressed control now captures the pointer (`presses.ts`), and `RoomsIT` has the case with no luck in it.
+That is a defect of the app, since a person with a mouse loses the click too. A pressed control now captures the pointer (`presses.ts`), and `RoomsIT` has the case with no luck in it. With the same delays all 58 tests then passed.
 The first timeout left no record, so this is its likely cause, and not a proven one.
 
 Two more races were closed on reading. A node may put off a promotion or a join while it catches up, and the app now tries again by itself. Notices last six seconds, so tests read a record of them.
