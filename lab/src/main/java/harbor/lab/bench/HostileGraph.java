@@ -11,14 +11,15 @@ import static harbor.lab.bench.HostileGraph.Trait.IN_HONEST_ROOM;
 import static harbor.lab.bench.HostileGraph.Trait.IN_VENUE;
 import static harbor.lab.bench.HostileGraph.Trait.KEEPS;
 import static harbor.lab.bench.HostileGraph.Trait.LARGE;
+import static harbor.lab.bench.HostileGraph.Trait.MANY_TIPS;
 import static harbor.lab.bench.HostileGraph.Trait.NEXT_YEAR;
 import static harbor.room.event.Kind.CREATE;
-import static harbor.room.event.Kind.HOME_RECEIPT;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
 import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.LEAVE;
 import static harbor.room.event.Kind.MESSAGE;
+import static harbor.room.event.Kind.OPAQUE;
 import static harbor.room.event.Kind.REDACTION;
 import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
@@ -68,7 +69,9 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
     /** Its cut keeps its subject's chain, or its closing keeps all the attackers. */
     KEEPS,
     /** Its cut has tips all over its subject's events. */
-    MANY_TIPS
+    MANY_TIPS,
+    /** A message is in a thread under the honest user's message. */
+    IN_THREAD
   }
 
   record Step(Kind kind, Set<Trait> traits) {
@@ -115,6 +118,16 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
                 step(KICK, KEEPS),
                 step(SET_JOIN_RULE, KEEPS),
                 step(SET_POWER, KEEPS, CITES_FIRST_LEVELS, BACKDATED))));
+    known.put(
+        "struck",
+        of(
+            deepJoins,
+            phase(0.05, step(KICK, KEEPS, MANY_TIPS), step(SET_JOIN_RULE, KEEPS)),
+            phase(
+                0.44,
+                step(SET_POWER, ABOUT_SELF, CITES_FIRST_LEVELS, BACKDATED),
+                step(KICK, KEEPS),
+                step(SET_POWER, KEEPS, CITES_FIRST_LEVELS))));
     known.put("settings", of(phase(0.99, step(SETTING, LARGE))));
     known.put("rooms", of(phase(0.99, step(CREATE))));
     known.put("backwards", new HostileGraph(List.of(phase(0.99, step(MESSAGE))), true));
@@ -130,7 +143,7 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
 
   private static HostileGraph random(long seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
-    List<Kind> kinds = List.copyOf(EnumSet.range(CREATE, HOME_RECEIPT));
+    List<Kind> kinds = List.copyOf(EnumSet.range(CREATE, OPAQUE));
     List<Kind> stateKinds = List.copyOf(EnumSet.range(SET_POWER, LEAVE));
     List<Phase> phases = new ArrayList<>();
     int count = 1 + random.nextInt(3);

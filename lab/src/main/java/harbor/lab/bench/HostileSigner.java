@@ -12,10 +12,12 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Allowance;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -173,8 +175,14 @@ final class HostileSigner {
       case REDACTION -> new Body.Redaction();
       case PROFILE -> new Body.Profile("Name " + turns);
       case HOME_RECEIPT -> new Body.HomeReceipt(List.of());
-      default -> new Body.Message(text);
+      case OPAQUE -> new Body.Opaque(Kind.OPAQUE.ordinal(), StandardCharsets.UTF_8.encode(text));
+      default -> new Body.Message(text, options(step));
     };
+  }
+
+  private MessageOptions options(Step step) {
+    EventId thread = step.is(Trait.IN_THREAD) ? victim.message() : null;
+    return new MessageOptions(MessageOptions.Type.TEXT, thread, List.of(), false);
   }
 
   /** Lowers the subject a little. The large ones list as many users as may be. */
