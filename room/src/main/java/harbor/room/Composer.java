@@ -104,7 +104,7 @@ final class Composer {
     if (!tail.isEmpty()) {
       Placed last = tail.get(0);
       time = Math.max(time, last.time() + 1);
-      if (last.time() >= OrderKey.reachFrom(previous == null ? 0 : previous.time()))
+      if (last.time() >= OrderKey.reachFrom(previous == null ? 0 : previous.time(), 0))
         after.add(last.id());
     }
     if (state != null && body.kind().governs()) {

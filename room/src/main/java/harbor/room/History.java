@@ -85,7 +85,7 @@ public final class History {
     this.observer = observer;
     keyring = new Keyring(venue, store, notary);
     accounts = new Accounts(allowance, store);
-    graph = new Graph(store, accounts::isVoid);
+    graph = new Graph(store, accounts::isVoid, () -> accounts.overdrawn().size());
     cuts = new Cuts(store, accounts::isVoid);
     rooms = new Rooms(store, cuts, accounts, new Reporter());
     people = new People(store, keyring, rooms);

@@ -43,7 +43,7 @@ class WrongClocksTest {
     EventId room = venue.creation.id();
     Body body = new Body.Message("Follow me");
     Draft draft = new Draft(room, 1, room, 0, null, Citations.INHERITED, List.of(), body);
-    Event odd = venue.organiser.sign(draft.advancedBy(OrderKey.reachFrom(0)));
+    Event odd = venue.organiser.sign(draft.advancedBy(OrderKey.reachFrom(0, 0)));
     ana.publish(odd);
     venue.meet(ana, ben);
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class Graph {
 
   private final EventStore store;
   private final Predicate<EventId> isVoid;
+  private final IntSupplier overdrafts;
   private boolean hasQueue;
 
   /** Joins come in a rush for one room, and each needs its creation. */
@@ -41,8 +43,10 @@ public final class Graph {
 
   /**
    * @param isVoid whether an id is an overdrawn badge's; nothing waits for such an event
+   * @param overdrafts how many badges are overdrawn
    */
-  public Graph(EventStore store, Predicate<EventId> isVoid) {
+  public Graph(EventStore store, Predicate<EventId> isVoid, IntSupplier overdrafts) {
+    this.overdrafts = overdrafts;
     this.store = store;
     this.isVoid = isVoid;
     hasQueue = !store.waitingUnder(QUEUED, 1).isEmpty();
@@ -88,19 +92,18 @@ public final class Graph {
   /** Where the event belongs, or null if it must wait. Stores nothing. */
   public @Nullable Placed place(Event event) {
     List<Placed> needs = new ArrayList<>();
-    boolean hasVoidNeed = false;
     for (EventId id : event.needs()) {
       Placed need = placed(id);
       if (need != null) needs.add(need);
-      if (isVoid.test(id)) hasVoidNeed = true;
-      else if (need == null) return null;
+      else if (!isVoid.test(id)) return null;
     }
     if (!(event instanceof RoomEvent link) || event.kind() == Kind.CREATE) {
       EventId room = event.kind() == Kind.CREATE ? event.id() : EventId.VENUE;
       return new Placed(event, room, event.clock(), null, null, room, null);
     }
     Placed placed = link.sequence() == 0 ? startChain(link, needs) : continueChain(link, needs);
-    return placed == null || hasVoidNeed || isWithinReach(placed, needs) ? placed : null;
+    boolean fits = placed != null && link.clock() + link.advance() <= reach(placed.room(), needs);
+    return fits ? placed : null;
   }
 
   private @Nullable Placed startChain(RoomEvent event, List<Placed> needs) {
@@ -142,12 +145,15 @@ public final class Graph {
         named.membership() != null ? named.membership() : membership);
   }
 
-  private static boolean isWithinReach(Placed placed, List<Placed> needs) {
+  /** The latest time that an event with these needs may declare. */
+  private long reach(EventId room, List<Placed> needs) {
     long earliest = 0;
     for (Placed need : needs) {
-      if (need.room().equals(placed.room())) earliest = Math.max(earliest, need.time() + 1);
+      if (need.room().equals(room) && !isVoid.test(need.id())) {
+        earliest = Math.max(earliest, need.time() + 1);
+      }
     }
-    return placed.time() <= OrderKey.reachFrom(earliest);
+    return OrderKey.reachFrom(earliest, overdrafts.getAsInt());
   }
 
   private static @Nullable Placed find(@Nullable EventId id, List<Placed> needs) {
@@ -164,14 +170,14 @@ public final class Graph {
 
   /** The advance that gives a draft this time, or the nearest that it can have. */
   public long advanceTo(long time, Draft draft) {
-    long earliest = 0;
+    List<Placed> needs = new ArrayList<>();
     for (EventId id : draft.needs()) {
       Placed need = store.placed(id);
-      if (need == null || !need.room().equals(draft.room())) continue;
+      if (need == null) continue;
       if (id.equals(draft.previous()) && need.time() + 1 >= time) return 0;
-      earliest = Math.max(earliest, need.time() + 1);
+      needs.add(need);
     }
-    long advance = Math.min(time, OrderKey.reachFrom(earliest)) - draft.clock();
+    long advance = Math.min(time, reach(draft.room(), needs)) - draft.clock();
     return Math.max(0, Math.min(advance, WireReader.VARLONG_MAX));
   }
 

@@ -4,15 +4,25 @@ import harbor.room.event.EventId;
 
 /** An event's place in the one order. It is the same on every node, and never changes. */
 public record OrderKey(long time, EventId id) implements Comparable<OrderKey> {
-  /** Beyond every clock. Up to here an event may advance as far as it likes. */
-  private static final long FREE_TIME_MAX = 1L << 50;
+  /** Beyond every clock. */
+  private static final long STAGE = 1L << 50;
 
-  /** How far it may advance beyond that, so that no chain of events can overflow the time. */
+  /** With this many, every time that an event can declare is free. */
+  private static final int OVERDRAFTS_MAX = 64;
+
+  /** How far an event may go beyond its needs, where it may not choose its time freely. */
   private static final long STEP_MAX = 1L << 31;
 
-  /** The latest time that an event can have, if its clock and its needs give it this one. */
-  public static long reachFrom(long earliest) {
-    return Math.max(earliest, FREE_TIME_MAX) + STEP_MAX;
+  /**
+   * The latest time that an event may declare, if its needs give it this one.
+   *
+   * <p>Any time in the first stage is free. The second is climbed only in steps, so that an author
+   * can always go past the last event. An overdraft may void the need that a step rested on, so
+   * each one makes the stage that was being climbed free, and opens the next.
+   */
+  public static long reachFrom(long earliest, int overdrafts) {
+    long free = STAGE * (1 + Math.min(overdrafts, OVERDRAFTS_MAX));
+    return Math.min(Math.max(earliest, free) + STEP_MAX, free + STAGE);
   }
 
   @Override

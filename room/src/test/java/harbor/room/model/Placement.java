@@ -155,13 +155,15 @@ final class Placement {
       if (previous != null || !(room.equals(EventId.VENUE) || overdrawn.isVoid(room))) {
         time = Math.max(time, get(predecessor).time() + 1);
       }
-      if (event.needs().stream().noneMatch(overdrawn::isVoid)) {
-        long base = 1L << 50;
-        for (EventId need : event.needs()) {
-          if (get(need).room().equals(room)) base = Math.max(base, get(need).time() + 1);
+      long free = (1L + overdrawn.badges.size()) << 50;
+      long base = free;
+      for (EventId need : event.needs()) {
+        if (!overdrawn.isVoid(need) && get(need).room().equals(room)) {
+          base = Math.max(base, get(need).time() + 1);
         }
-        if (time > base + (1L << 31)) return;
       }
+      long declared = event.clock() + signed.advance();
+      if (declared > base + (1L << 31) || declared > free + (1L << 50)) return;
     }
     placed.put(event.id(), new Placed(event, room, time, previous, target, power, membership));
   }

@@ -8,6 +8,7 @@ import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.Refused;
 import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
@@ -15,9 +16,11 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.OrderKey;
 import harbor.room.identity.Role;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
+import harbor.room.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -159,6 +162,37 @@ class AllowanceTest extends Story {
     assertThat(chain).extracting(hall.history::add).containsOnly(Admission.OVERDRAWN);
     assertThat(hall.history.missingNeeds(reply)).isEmpty();
     assertThat(hall.texts()).containsExactly("Quite");
+  }
+
+  @Test
+  void talkThatFollowedAVoidEventToTheTopIsShownWithoutItAndGoesOnInOrder() throws Refused {
+    Site annex = hall.split();
+    Draft leap = draft(hall.roomId, 1, latestOf(ben), 0, new Body.Message("Follow me"));
+    hall.add(ben.sign(leap.advancedBy(OrderKey.reachFrom(0, 0))));
+    List<Event> talk = List.of(hall.post(cy, "one"), hall.post(cy, "two"));
+    talk.forEach(annex::add);
+    assertThat(annex.texts()).isEmpty();
+
+    for (int i = 0; !annex.history.hasOverdrafts(); i++) {
+      annex.add(ben.sign(draft(hall.roomId, 0, null, i, ESSAY)));
+    }
+    Citations voidNeed = new Citations(null, null, List.of(latestOf(ben)));
+    for (long advance : List.of(WireReader.VARLONG_MAX, OrderKey.reachFrom(0, 1))) {
+      Body body = new Body.Message("Further");
+      annex.add(
+          admin.sign(
+              new Draft(hall.roomId, 1, latestOf(admin), 0, null, voidNeed, List.of(), body)
+                  .advancedBy(advance)));
+    }
+    annex.post(mod, "three");
+    annex.post(mod, "four");
+    annex.post(ana, "five");
+
+    assertThat(annex.texts()).containsExactly("one", "two", "Further", "three", "four", "five");
+  }
+
+  private EventId latestOf(Device device) {
+    return requireNonNull(hall.store.latestOf(hall.roomId, device.id())).id();
   }
 
   /** How many of an endless supply the hall takes. */
