@@ -123,16 +123,6 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
         )}
         {invited?.topic.value && <p>{invited.topic.value}</p>}
         <div class="sheet-buttons">
-          {host && !host.staff && (
-            <ActionButton
-              act={async () => {
-                session.blocked.block(host.user, host.name);
-                replaceRoute(hrefOf());
-              }}
-            >
-              Block
-            </ActionButton>
-          )}
           {invited && (
             <ActionButton act={() => ask("leave").then(() => replaceRoute(hrefOf()))}>
               Decline
@@ -142,6 +132,16 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
             {invited ? "Accept" : "Join"}
           </ActionButton>
         </div>
+        {host && !host.staff && (
+          <ActionButton
+            act={async () => {
+              session.blocked.block(host.user, host.name);
+              replaceRoute(hrefOf());
+            }}
+          >
+            Block
+          </ActionButton>
+        )}
       </Blank>
     </section>
   );
