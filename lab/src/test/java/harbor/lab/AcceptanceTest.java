@@ -38,6 +38,7 @@ class AcceptanceTest {
           "crowd-quiet",
           "crowd-wifi",
           "crowd-links",
+          "small-frames",
           "forty",
           "rejoin",
           "rejoin-bridge",

@@ -351,6 +351,11 @@ public final class Replica {
     return archive.store.note(key);
   }
 
+  /** How many items of frames have been skipped since the start, being of a later version. */
+  public long unknownItems() {
+    return sync().outlook().unknownItems();
+  }
+
   public Status status() {
     boolean online = sync().hasStream() || isHome(device);
     boolean catchingUp = readiness.isCatchingUp();

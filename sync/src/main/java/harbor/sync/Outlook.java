@@ -22,6 +22,7 @@ public final class Outlook {
   private long takenAt = Timers.LONG_AGO;
   private boolean gateway;
   private boolean neighbourOnline;
+  private long unknownItems;
 
   Outlook(Local local, Supplier<List<Lane>> lanes) {
     this.local = local;
@@ -37,6 +38,15 @@ public final class Outlook {
   public boolean hasNeighbourOnline() {
     refresh();
     return neighbourOnline;
+  }
+
+  /** How many items have been skipped since the start. They show that a later version is near. */
+  public long unknownItems() {
+    return unknownItems;
+  }
+
+  void noteUnknownItem() {
+    unknownItems++;
   }
 
   private void refresh() {

@@ -100,10 +100,12 @@ public final class Sync {
     census.lanesChanged();
   }
 
-  public void heard(Link link, long peer, byte[] bytes) {
+  public void heard(Link link, long peer, byte[] delivered) {
     Station station =
         port(link).stations.get(link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer);
     if (station == null) return;
+    byte[] bytes = station.lane.fragments.reassemble(delivered);
+    if (bytes == null) return;
     Frame frame;
     try {
       frame = Frame.decode(bytes);
@@ -128,6 +130,10 @@ public final class Sync {
     gatherer.reconciler.heard(
         from, (station.isResponsible() || fromHub) && !station.isCatchingUp());
     for (Item item : frame.items()) {
+      if (item instanceof Item.Extension) {
+        outlook.noteUnknownItem();
+        continue;
+      }
       station.lane.budget.open(item);
       station.observe(item, from);
       if (!(item instanceof Item.Addressed addressed)) take(item, from, station);

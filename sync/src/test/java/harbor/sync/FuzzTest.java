@@ -20,6 +20,13 @@ class FuzzTest {
   }
 
   @Test
+  void everyAnswerFitsOnSmallLinksToo() {
+    Random random = new Random(Jazzer.SEED);
+    for (int i = 0; i < 40 * Jazzer.TIMES; i++)
+      SyncFuzzer.playOnSmallLinks(SyncFuzzer.script(random, 300));
+  }
+
+  @Test
   void noBytesMakeSyncThrowSpinOrOverfillAFrame() throws Exception {
     Random random = new Random(Jazzer.SEED);
     List<byte[]> seeds = Stream.generate(() -> SyncFuzzer.script(random, 6)).limit(100).toList();

@@ -34,8 +34,8 @@ public final class Rig {
     return tap;
   }
 
-  public void hear(Tap tap, Device sender, Item item) {
-    Frame frame = new Frame(Frame.tagOf(sender.venue()), sender.id(), false, List.of(item));
+  public void hear(Tap tap, Device sender, Item... items) {
+    Frame frame = new Frame(Frame.tagOf(sender.venue()), sender.id(), false, List.of(items));
     sync.heard(tap, PEER, frame.encode());
   }
 

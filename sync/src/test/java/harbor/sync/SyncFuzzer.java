@@ -5,6 +5,7 @@ import harbor.room.event.Event;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Traffic;
 import harbor.sync.link.Link;
@@ -26,11 +27,21 @@ public final class SyncFuzzer {
   private SyncFuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] script) {
+    play(script, 244);
+  }
+
+  /** Plays a script on the links that leave the least room, and on those that cut the most. */
+  static void playOnSmallLinks(byte[] script) {
+    play(script, Fragments.FRAME_BYTES_MIN);
+    play(script, Link.MTU_MIN);
+  }
+
+  private static void play(byte[] script, int bluetoothMtu) {
     Rig rig = new Rig(Samples.ANA, EVENTS.subList(0, EVENTS.size() * 3 / 4));
     List<Tap> taps =
         List.of(
-            rig.attach(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244),
-            rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244),
+            rig.attach(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, bluetoothMtu),
+            rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, bluetoothMtu),
             rig.attach(Link.Medium.WIFI, Link.Mode.BROADCAST, 1_200),
             rig.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU));
     rig.sync.seekCustody(EVENTS.get(0).id());

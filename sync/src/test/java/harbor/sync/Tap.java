@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
@@ -8,15 +9,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A link that keeps what is sent, and insists that every frame fits and can be read. */
-public record Tap(Link.Medium medium, Link.Mode mode, int mtu, List<Item> sent) implements Link {
+public record Tap(Link.Medium medium, Link.Mode mode, int mtu, List<Item> sent, Fragments fragments)
+    implements Link {
   public Tap(Link.Medium medium, Link.Mode mode, int mtu) {
-    this(medium, mode, mtu, new ArrayList<>());
+    this(medium, mode, mtu, new ArrayList<>(), new Fragments());
   }
 
   @Override
-  public void send(long peer, byte[] frame) {
-    if (frame.length > mtu) throw new AssertionError("a frame of " + frame.length + " bytes");
-    sent.addAll(Frame.decode(frame).items());
+  public void send(long peer, byte[] bytes) {
+    if (bytes.length > mtu) throw new AssertionError("a frame of " + bytes.length + " bytes");
+    byte[] frame = fragments.reassemble(bytes);
+    if (frame != null) sent.addAll(Frame.decode(frame).items());
   }
 
   public <T extends Item> List<T> sent(Class<T> type) {

@@ -55,6 +55,10 @@ final class Exposition {
   private void addReach(Reading reading) {
     gauge("online", "1 on the home server, or with a stream to it.", reading.status().online());
     gauge("neighbours", "Other nodes heard lately, on any link.", reading.status().neighbours());
+    counters(
+        "unknown_items",
+        "Items of frames that were skipped, being of a later version.",
+        Map.of(Labels.EMPTY, (double) reading.unknownItems()));
     Function<Reading.Gateway, Labels> named =
         gateway -> Labels.of("user", Ids.user(gateway.user()), "name", gateway.name());
     gauges(

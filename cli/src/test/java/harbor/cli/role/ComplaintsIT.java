@@ -42,7 +42,7 @@ class ComplaintsIT {
     fails(2, ANA + " --api-port 70000", "'70000' is not a port");
     fails(2, ANA + " --home nowhere", "'nowhere' is not HOST:PORT");
     fails(2, ANA + " --quota lots", "is not a size");
-    fails(2, ANA + " --radio wifi:unicast:99@127.0.0.1:9", "the MTU must be from 244");
+    fails(2, ANA + " --radio wifi:unicast:99@127.0.0.1:9", "the MTU must be from 100");
     fails(2, ANA + " --radio wifi:unicast:999@127.0.0.1:9", "needs a --station");
     fails(1, ANA + " --api-port 0 --lan nothing0", "no network interface nothing0");
   }

@@ -10,6 +10,7 @@ import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ public final class Attacker implements Receiver {
   private final Consumer<Line> lines;
   private final boolean dials;
   private final Means means;
+  private final Fragments fragments = new Fragments();
   private final Transmitter transmitter;
   private boolean hostile;
 
@@ -142,7 +144,9 @@ public final class Attacker implements Receiver {
 
   /** It wants its own events to spread, so it gives those to whoever asks it, and nothing else. */
   @Override
-  public void heard(Link link, long peer, byte[] frame) {
+  public void heard(Link link, long peer, byte[] bytes) {
+    byte[] frame = fragments.reassemble(bytes);
+    if (frame == null) return;
     means.hearsay().note(frame);
     DeviceId self = means.device().id();
     for (Item item : Hearsay.itemsOf(frame)) {

@@ -4,6 +4,7 @@ import harbor.lab.air.Air;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Venue;
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /** Says the same to everyone in reach, on every link, with no regard for pace. */
 final class Transmitter {
-  /** What every link can carry. */
+  /** The largest frame that attacks build. On a smaller link it goes in fragments. */
   static final int MTU = 244;
 
   private record Route(Link link, long peer) {}
@@ -50,9 +51,11 @@ final class Transmitter {
 
   void send(byte[] frame) {
     for (Route route : routes) {
-      if (frame.length > route.link.mtu()) continue;
-      route.link.send(route.peer, frame);
-      bytesSent += Air.cost(route.link.medium(), frame);
+      if (frame.length > Math.max(MTU, route.link.mtu())) continue;
+      for (byte[] part : Fragments.split(frame, route.link.mtu())) {
+        route.link.send(route.peer, part);
+        bytesSent += Air.cost(route.link.medium(), part);
+      }
     }
   }
 

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads cells, and keeps track of how steps tune them. */
 final class CellParser {
-  private static final int MTU_MIN = 100;
   private static final int MTU_MAX = 65_000;
   private static final double KBIT_MIN = 0.001;
   private static final double RANGE_METRES_MIN = 0.1;
@@ -44,7 +43,7 @@ final class CellParser {
             internet
                 ? Link.Mode.UNICAST
                 : floor != null ? Link.Mode.BROADCAST : fields.choice("mode", Link.Mode.values()),
-            internet ? Link.STREAM_MTU : fields.whole("mtu", MTU_MIN, MTU_MAX),
+            internet ? Link.STREAM_MTU : fields.whole("mtu", Link.MTU_MIN, MTU_MAX),
             nodes.all(fields, "nodes"),
             !internet && fields.has("pairs") ? pairs(fields) : null,
             firstConditions(fields, internet),

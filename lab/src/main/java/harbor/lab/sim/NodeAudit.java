@@ -8,6 +8,7 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.wire.Malformed;
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ final class NodeAudit implements Audit {
   /** Since the last advance. */
   private final List<Frame> heard = new ArrayList<>();
 
+  private final Fragments outgoing = new Fragments();
   private boolean destroyed;
 
   NodeAudit(String node, SlowDisk disk, Auditor auditor) {
@@ -50,7 +52,9 @@ final class NodeAudit implements Audit {
   }
 
   @Override
-  public void sends(byte[] frame) {
+  public void sends(byte[] bytes) {
+    byte[] frame = outgoing.reassemble(bytes);
+    if (frame == null) return;
     for (Item item : Frame.decode(frame).items()) {
       if (item instanceof Item.Receipt receipt) {
         EventStore events = durable();
@@ -68,7 +72,7 @@ final class NodeAudit implements Audit {
   public void hears(byte[] frame) {
     try {
       heard.add(Frame.decode(frame));
-    } catch (Malformed garbage) { // It tells the node nothing.
+    } catch (Malformed garbage) { // Or a fragment, which alone tells the node nothing.
     }
   }
 

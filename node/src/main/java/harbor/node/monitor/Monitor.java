@@ -116,6 +116,7 @@ public final class Monitor {
             roster.gateways(replica.history()),
             replica.underway(),
             status.online() ? 0 : streams.messagesSinceCut(),
+            replica.unknownItems(),
             waits,
             space.get(),
             clients.get());

@@ -15,6 +15,7 @@ import java.util.Locale;
  * @param onlineChangedAt since when {@link Status#online} has been as it is: Unix time
  * @param gateways empty but on the home server
  * @param messagesSinceCut anyone's, stored here since the node was last online, or else its start
+ * @param unknownItems items of frames that were skipped, being of a later version
  */
 public record Reading(
     long steadyMillis,
@@ -25,6 +26,7 @@ public record Reading(
     List<Gateway> gateways,
     Underway underway,
     int messagesSinceCut,
+    long unknownItems,
     Waits waits,
     Space space,
     Clients clients) {

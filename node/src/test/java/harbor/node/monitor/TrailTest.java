@@ -36,6 +36,7 @@ class TrailTest {
         List.of(),
         new Underway(0, 0),
         0,
+        0,
         Waits.NONE,
         new Space(0, 0),
         new Reading.Clients(0, 0, 0));

@@ -378,6 +378,12 @@ public sealed interface Item {
     CROSSING
   }
 
+  /**
+   * The form of every item that a later version adds. It states its length, so a node that does not
+   * know its kind can skip it. This version knows no kinds.
+   */
+  record Extension(int kind, byte[] body) implements Item {}
+
   /** Send me the enrolments of these devices. */
   record WhoIs(@Nullable DeviceId to, List<DeviceId> devices) implements Addressed {}
 }

@@ -69,10 +69,14 @@ final class ItemCodec {
   private static final int LAST = 4;
   private static final int CHECKSUM_BYTES = 4;
 
+  /** The whole first byte of an extension: the last flags of the last type. */
+  private static final int EXTENSION = 0xff;
+
   private ItemCodec() {}
 
   static Item read(WireReader in) {
     int head = in.u8();
+    if (head == EXTENSION) return new Item.Extension(in.varint(), in.bytes(in.varint()));
     boolean bulk = has(head, BULK);
     return switch (Type.of(head)) {
       case EVENT -> slice(null, head, in);
@@ -207,6 +211,9 @@ final class ItemCodec {
     } else if (item instanceof Item.Recalled recalled) {
       Fields.hints(recalled.hints(), head(Type.RECALL, ANSWER, recalled.to(), out));
       out.fixed(CHECKSUM_BYTES, checksum(recalled));
+    } else if (item instanceof Item.Extension extension) {
+      out.u8(EXTENSION).varint(extension.kind());
+      out.varint(extension.body().length).bytes(extension.body());
     }
     return out.toBytes();
   }

@@ -2,6 +2,7 @@ package harbor.sync.lane;
 
 import harbor.room.event.Event;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
@@ -50,6 +51,7 @@ public final class Lane {
   public final Link link;
   public final long peer;
   public final Crowd crowd;
+  public final Fragments fragments = new Fragments();
   public final Ledger ledger;
   public final Offers offers;
   public final AnswerBudget budget;
@@ -102,7 +104,7 @@ public final class Lane {
     this.restraint = new Restraint(this, local);
     this.ownTalk = new OwnTalk(restraint.rota, local.timers);
     this.flush = local.timers.alarm(this::flush);
-    this.room = link.mtu() - header(false).length;
+    this.room = Fragments.frameBytesMax(link) - header(false).length;
     this.heardAt = local.timers.now();
   }
 
@@ -398,11 +400,11 @@ public final class Lane {
         || outbox.queuedBytes(Priority.LIVE) + outbox.queuedBytes(Priority.RECONCILIATION)
             > 4 * room) pingIfDue();
     WireWriter frame = new WireWriter().bytes(header(backlogged));
-    outbox.pack(frame, link.mtu(), local.timers.now());
+    outbox.pack(frame, Fragments.frameBytesMax(link), local.timers.now());
     restraint.addPulse(frame, hub);
-    Item last = trailer == null ? null : trailer.take(link.mtu() - frame.size());
+    Item last = trailer == null ? null : trailer.take(Fragments.frameBytesMax(link) - frame.size());
     if (last != null) frame.bytes(Frame.encode(last));
-    outbox.packRiders(frame, link.mtu());
+    outbox.packRiders(frame, Fragments.frameBytesMax(link));
     pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : outbox.queuedBytes(Priority.LIVE));
     emit(frame);
   }
@@ -412,10 +414,12 @@ public final class Lane {
   }
 
   private void emit(WireWriter frame) {
-    restraint.sent(frame.size() + FRAMING_BYTES);
-    pacer.sent(frame.size() + FRAMING_BYTES);
+    List<byte[]> parts = Fragments.split(frame.toBytes(), link.mtu());
+    int airBytes = parts.stream().mapToInt(part -> part.length + FRAMING_BYTES).sum();
+    restraint.sent(airBytes);
+    pacer.sent(airBytes);
     sentAt = local.timers.now();
-    link.send(peer, frame.toBytes());
+    for (byte[] part : parts) link.send(peer, part);
   }
 
   private boolean hasBacklog() {

@@ -2,6 +2,7 @@ package harbor.sync.lane;
 
 import harbor.room.event.Event;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
@@ -81,7 +82,7 @@ final class Restraint {
 
   /** A hub adds its clock to a frame that has room, and one who holds back its cycle. */
   void addPulse(WireWriter frame, boolean hub) {
-    if (!lane.isBroadcast() || frame.size() + 2 > lane.link.mtu()) return;
+    if (!lane.isBroadcast() || frame.size() + 2 > Fragments.frameBytesMax(lane.link)) return;
     boolean busy = lane.idleMillis() < 500 || unpacedBytesPerSecond() > Congestion.LOAD_MIN;
     long gap = busy ? STAMP_GAP_BUSY_MILLIS : STAMP_GAP_IDLE_MILLIS;
     if (hub && timers.since(stampedAt) > gap) {

@@ -24,6 +24,9 @@ public interface Link {
     UNICAST
   }
 
+  /** The smallest MTU that sync works with. */
+  int MTU_MIN = 100;
+
   /** The largest frame on a stream. */
   int STREAM_MTU = 16_000;
 
@@ -31,7 +34,7 @@ public interface Link {
 
   Mode mode();
 
-  /** The largest frame, at least 244 bytes. */
+  /** The most that one call of {@link #send} takes, at least {@link #MTU_MIN}. */
   int mtu();
 
   /** Whether frames to a peer arrive, and in order, for as long as it is one and is not swamped. */

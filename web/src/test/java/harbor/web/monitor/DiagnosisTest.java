@@ -100,6 +100,7 @@ class DiagnosisTest {
         List.copyOf(gateways),
         new Underway(onlyHere, onlyHere),
         0,
+        0,
         waits,
         new Space(1_000, freeBytes),
         new Reading.Clients(0, connections, 100));

@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
  */
 public record RadioSpec(
     Link.Medium medium, Link.Mode mode, boolean connects, int mtu, InetSocketAddress air) {
-  private static final int MTU_MIN = 244;
 
   public RadioSpec {
     if (medium == Link.Medium.INTERNET) {
@@ -19,9 +18,9 @@ public record RadioSpec(
     if (connects && medium != Link.Medium.BLUETOOTH) {
       throw new IllegalArgumentException("only bluetooth has the mode both");
     }
-    if (mtu < MTU_MIN || mtu > AirDatagram.FRAME_BYTES_MAX) {
+    if (mtu < Link.MTU_MIN || mtu > AirDatagram.FRAME_BYTES_MAX) {
       throw new IllegalArgumentException(
-          "the MTU must be from " + MTU_MIN + " to " + AirDatagram.FRAME_BYTES_MAX);
+          "the MTU must be from " + Link.MTU_MIN + " to " + AirDatagram.FRAME_BYTES_MAX);
     }
   }
 }
