@@ -70,6 +70,10 @@ final class Attendee {
     return does(room, new Action.Post(text, null));
   }
 
+  void bansFromTheVenue(UserId user) {
+    sign(EventId.VENUE, new Action.Ban(user));
+  }
+
   void renames(String name) {
     sign(EventId.VENUE, new Action.Rename(name));
   }

@@ -2,6 +2,9 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.event.EventId;
+import harbor.room.Action;
+import harbor.matrix.view.Ids;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Sessions;
 import harbor.room.event.Cut;
@@ -167,6 +170,22 @@ class HostingTest {
     assertThat(whoIs(client)).isEqualTo(UNKNOWN);
     assertThat(logIn("u17", password).error()).isEqualTo("403 M_FORBIDDEN");
     assertThat(Browser.present(gateway, answer).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
+    assertThat(ana.askForChallenge(gateway).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
+    assertThat(whoIs(bystander)).isEqualTo("@u18:harbor");
+  }
+
+  @Test
+  void anOrganisersBanFromTheVenueEndsSessionsAndAnAttendeesIsRefused() {
+    Client client = ana.signIn(gateway);
+    Client bystander = ben.signIn(gateway);
+    String ban = "{'user_id': '@u17:harbor'}";
+    assertThat(bystander.call("POST", Client.HARBOR + "/ban", ban).status()).isEqualTo(403);
+    assertThat(whoIs(client)).isEqualTo("@u17:harbor");
+
+    Attendee olga = new Attendee(5, Role.ORGANISER, "Olga");
+    olga.bansFromTheVenue(new UserId(17));
+    olga.tells(gateway);
+    assertThat(whoIs(client)).isEqualTo(UNKNOWN);
     assertThat(ana.askForChallenge(gateway).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
     assertThat(whoIs(bystander)).isEqualTo("@u18:harbor");
   }

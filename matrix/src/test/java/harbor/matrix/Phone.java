@@ -120,7 +120,7 @@ final class Phone implements AutoCloseable {
     return client(PASSWORD);
   }
 
-  /** Returns once all of them are durable. */
+  /** Returns once all of them are durable, and have taken effect. */
   void receive(List<Event> events) {
     List<CompletableFuture<@Nullable Refused>> results = new ArrayList<>();
     for (Event event : events) {
@@ -129,6 +129,8 @@ final class Phone implements AutoCloseable {
       results.add(result);
     }
     for (var result : results) assertThat(result.join()).isNull();
+    // The node confirms first, and then tells its listeners.
+    node.ask(replica -> true).join();
   }
 
   /** The room's events, after the enrolments that they rely on. */

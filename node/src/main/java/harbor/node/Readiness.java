@@ -197,6 +197,8 @@ final class Readiness {
     if (!author.equals(self)
         ? mayLackEventsOf(author, request.room())
         : lacksOwnEvents() || mayLackOwnEvents()) throw catchingUp();
+    // A ban from the whole venue keeps nothing, so it does not matter what the node lacks.
+    if (request.room().equals(EventId.VENUE)) return;
     if (cuts && (backlog || mayWithdrawWhatItShowed())) throw catchingUp();
   }
 

@@ -35,6 +35,9 @@ final class Bodies {
     if (action instanceof Action.Configure set) return new Body.Setting(set.key(), set.value());
     if (action instanceof Action.Rename rename) return new Body.Profile(rename.name());
     if (action instanceof Action.Acknowledge receipt) return receiptFor(receipt.events());
+    if (room == null && action instanceof Action.Ban ban) {
+      return new Body.SetMembership(Kind.BAN, ban.user(), null, Cut.KEEPS_NOTHING);
+    }
     if (room == null) throw new Refused(Verdict.WRONG_ROOM);
     if (action instanceof Action.Join join) return new Body.Join(currentRule(room), join.reason());
     if (action instanceof Action.Invite invite)

@@ -185,6 +185,7 @@ public final class History {
       @Nullable EventId lastSigned)
       throws Refused {
     if (accounts.overdrawn().contains(author.user())) throw allowanceSpent();
+    if (isBanned(author.user())) throw new Refused(Verdict.REVOKED);
     RoomEvent event = composer.compose(author, room, action, nowMillis, timeMin, lastSigned);
     requireAllowanceFor(event);
     return event;
@@ -288,6 +289,11 @@ public final class History {
 
   public boolean isRevoked(DeviceId device) {
     return rooms.revocations().cover(device);
+  }
+
+  /** Whether an organiser has banned the user from the whole venue. */
+  public boolean isBanned(UserId user) {
+    return rooms.revocations().banned().contains(user);
   }
 
   /** A placed revocation of the device or of its badge, if there is one. */

@@ -34,6 +34,7 @@ final class Rooms {
   private final History.Observer observer;
   private final Map<EventId, LiveRoom> loaded = new LinkedHashMap<>();
   private final Timeline venue;
+  private final VenueBans bans;
   private Revocations revocations;
 
   // What the next settle has to take in.
@@ -46,8 +47,9 @@ final class Rooms {
     this.store = store;
     this.cuts = cuts;
     this.observer = observer;
-    this.revocations = new Revocations(store.revocations(), accounts.overdrawn(), cuts);
-    this.venue = new Timeline(store, EventId.VENUE, placed -> revocations.verdictInVenue(placed));
+    this.bans = new VenueBans(store, accounts);
+    this.revocations = readRevocations();
+    this.venue = new Timeline(store, EventId.VENUE, placed -> verdictInVenue(placed, revocations));
   }
 
   /** Null unless the id is that of a placed creation. */
@@ -69,10 +71,20 @@ final class Rooms {
   }
 
   Verdict verdict(Placed placed) {
-    if (placed.room().equals(EventId.VENUE)) return revocations.verdictInVenue(placed);
+    if (placed.room().equals(EventId.VENUE)) return verdictInVenue(placed, revocations);
     // The creation of a void room may not be held.
     if (revocations.voids(placed)) return Verdict.REVOKED;
     return requireNonNull(get(placed.room())).state().verdict(placed);
+  }
+
+  private Verdict verdictInVenue(Placed placed, Revocations under) {
+    if (placed.kind() != Kind.BAN || under.revokes(placed)) return under.verdictInVenue(placed);
+    return bans.isEntitled(placed) ? Verdict.ACCEPTED : Verdict.LEVEL_TOO_LOW;
+  }
+
+  private Revocations readRevocations() {
+    Revocations byKey = new Revocations(store.revocations(), accounts.overdrawn(), cuts);
+    return byKey.banning(bans.bannedUnder(byKey));
   }
 
   /** The last two accepted events of the venue or of a room that exists, the latest first. */
@@ -91,6 +103,7 @@ final class Rooms {
     if (placed.room().equals(EventId.VENUE)) {
       tellOfVenue(new Change(placed, null, verdict(placed)));
       if (placed.event() instanceof Revocation revocation) revoke(Set.of(revocation.user()));
+      else if (bans.note(placed)) revoke(Set.of());
       return;
     }
     LiveRoom room = loaded.get(placed.room());
@@ -99,15 +112,19 @@ final class Rooms {
     unsettled.add(room);
   }
 
-  /** Takes in a new revocation or overdraft of these users. */
-  void revoke(Set<UserId> users) {
+  /** Takes in a new revocation or overdraft of these users, and any change in who is banned. */
+  void revoke(Set<UserId> revoked) {
     Revocations before = revocations;
-    revocations = new Revocations(store.revocations(), accounts.overdrawn(), cuts);
+    revocations = readRevocations();
+    Set<UserId> users = new TreeSet<>(revoked);
+    for (UserId user : before.banned()) if (!revocations.banned().contains(user)) users.add(user);
+    for (UserId user : revocations.banned()) if (!before.banned().contains(user)) users.add(user);
+    if (users.isEmpty()) return;
     newlyRevoked.addAll(users);
     unsettled.addAll(loaded.values());
     for (UserId user : users) {
       for (Placed each : Pages.ofSender(store, EventId.VENUE, user)) {
-        Verdict was = before.verdictInVenue(each);
+        Verdict was = verdictInVenue(each, before);
         if (was != verdict(each)) tellOfVenue(new Change(each, was, verdict(each)));
       }
     }

@@ -14,6 +14,7 @@ import { OutgoingRow } from "./OutgoingRow";
 import { continues, rowsOf, type Row } from "./rows";
 import { RowWindow } from "./RowWindow";
 import { counted, dayOf, sameDay } from "./words";
+import { VenueBan } from "../members/VenueBan";
 
 const LOAD_WITHIN_ROWS = 60;
 
@@ -40,6 +41,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
   const view = useSignal<{ from: string; atEnd: boolean }>();
   const [menu, setMenu] = useState<{ id: string; anchor: Element }>();
   const [deleting, setDeleting] = useState<string>();
+  const [banning, setBanning] = useState<string>();
   const onMenu = useCallback((id: string, anchor: Element) => setMenu({ id, anchor }), []);
   const live = session.connection.value === "live";
   const late = reading.late.value;
@@ -142,9 +144,11 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
           message={chosen}
           anchor={menu.anchor}
           onDelete={() => setDeleting(chosen.id)}
+          onBan={() => setBanning(chosen.sender)}
           onClose={() => setMenu(undefined)}
         />
       )}
+      {banning && <VenueBan room={room} user={banning} onClose={() => setBanning(undefined)} />}
       {deleting && (
         <DeleteDialog room={room} id={deleting} onClose={() => setDeleting(undefined)} />
       )}

@@ -5,6 +5,7 @@ import { Menu } from "../ui/Menu";
 import { attempt, toggleReaction } from "./Reactions";
 import { mayPin, pinsIn, setPin } from "../model/pins";
 import { toast } from "../ui/Toasts";
+import { mayBanFromVenue } from "../members/VenueBan";
 
 const REACTIONS = ["👍", "❤️", "😂", "🎉", "😮", "🙏"];
 
@@ -13,11 +14,12 @@ interface Props {
   message: Message;
   anchor: Element;
   onDelete(): void;
+  onBan(): void;
   onClose(): void;
 }
 
 /** What can be done with a message. */
-export function MessageMenu({ room, message, anchor, onDelete, onClose }: Props) {
+export function MessageMenu({ room, message, anchor, onDelete, onBan, onClose }: Props) {
   const { user } = room.session;
   const own = message.sender === user;
   const joined = room.membership.value === "join";
@@ -48,6 +50,12 @@ export function MessageMenu({ room, message, anchor, onDelete, onClose }: Props)
             danger: true,
             onSelect: onDelete,
           },
+        mayBanFromVenue(room, message.sender) && {
+          label: "Ban from the venue",
+          icon: "shield",
+          danger: true,
+          onSelect: onBan,
+        },
       ]}
     >
       {mayPost && (

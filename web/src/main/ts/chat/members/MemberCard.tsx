@@ -7,6 +7,7 @@ import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
 import { StaffMark } from "./StaffMark";
+import { mayBanFromVenue, VenueBan } from "./VenueBan";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
   return {
@@ -26,6 +27,8 @@ interface Props {
 /** Who someone is, and what the user may do about them. */
 export function MemberCard({ room, member, onClose }: Props) {
   const chosen = useSignal<Deed | undefined>(undefined);
+  const banning = useSignal(false);
+  if (banning.value) return <VenueBan room={room} user={member.user} onClose={onClose} />;
   if (chosen.value) {
     const { question, verb, danger, consequence, perform } = chosen.value;
     return (
@@ -56,6 +59,11 @@ export function MemberCard({ room, member, onClose }: Props) {
           <Icon name={deed.icon} /> {deed.label}
         </button>
       ))}
+      {mayBanFromVenue(room, member.user) && (
+        <button type="button" class="action danger" onClick={() => (banning.value = true)}>
+          <Icon name="shield" /> Ban from the venue
+        </button>
+      )}
     </Dialog>
   );
 }

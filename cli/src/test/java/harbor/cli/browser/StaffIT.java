@@ -7,8 +7,12 @@ import static com.microsoft.playwright.options.AriaRole.MENUITEM;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static harbor.cli.role.SmallVenue.ANA;
 import static harbor.cli.role.SmallVenue.BEN;
+import static harbor.cli.role.SmallVenue.GATEWAY;
 import static java.util.Objects.requireNonNull;
 
+import java.nio.file.Files;
+import harbor.cli.role.Shell;
+import java.util.regex.Pattern;
 import com.microsoft.playwright.Locator;
 import harbor.cli.role.RunningNode;
 import java.util.List;
@@ -120,6 +124,52 @@ class StaffIT extends BrowserTest {
     ana.tab().audit("pins");
     ana.tab().button("^Unpin$").first().click();
     assertThat(ben.tab().button("^Pinned:")).not().containsText("more");
+  }
+
+  @Test
+  void oneActRemovesASpammersMessagesAndRoomsEverywhereEvenAcrossASplit() throws Exception {
+    // Olga has only a browser here, which signs the ban with its own key.
+    olgasPhone.node().join(venue.room);
+    Host gateway = start(GATEWAY);
+    olgasPhone.say(venue.room, "Welcome");
+    gateway.node().join(venue.room);
+    gateway.awaitText(venue.room, "Welcome");
+    String code = Files.readString(folder.resolve("v/badges/u6.badge")).strip();
+    Tab browser = browsers.open(gateway.publicAddress() + "/#badge=" + code);
+    browser.page().locator("form button.primary").click();
+    browser.page().waitForURL(url -> url.contains("#/"));
+    Chat olga = Chat.open(browser, venue.room);
+    Chat ana = enter(anasPhone, venue.room);
+    bensPhone.node().join(venue.room);
+    String his = bensPhone.createRoom("Free coins");
+    anasPhone.node().join(his);
+    ana.send("Good morning");
+    bensPhone.sayMany(venue.room, "Spam", 5);
+    assertThat(olga.message("Spam 5.")).isVisible();
+    assertThat(ana.page().locator("nav")).containsText("Free coins");
+    ana.openMenuOf(ana.message("Spam 5."));
+    assertThat(ana.tab().find(MENUITEM, "Reply")).isVisible();
+    assertThat(ana.tab().find(MENUITEM, "Ban")).hasCount(0);
+    ana.page().keyboard().press("Escape");
+
+    gateway.leaveHall();
+    bensPhone.say(venue.room, "Spam that Olga never saw");
+    assertThat(ana.message("never saw")).isVisible();
+    olga.choose(olga.message("Spam 5."), "Ban from the venue");
+    olga.tab().find(TEXTBOX, "badge number, u4").fill("u4");
+    olga.tab().audit("venue-ban");
+    olga.tab().button("^Ban from the venue$").click();
+    assertThat(olga.page().locator("body")).not().containsText("Spam");
+    gateway.enterHall();
+
+    for (Chat each : List.of(ana, olga)) {
+      assertThat(each.message("Good morning")).isVisible();
+      assertThat(each.page().locator("body")).not().containsText(Pattern.compile("Spam|coins"));
+    }
+    ana.tab().audit("venue-banned");
+    Shell.await(
+        "Ben's own phone agrees",
+        () -> bensPhone.node().call("GET", "v3/joined_rooms", "").path("joined_rooms").isEmpty());
   }
 
   private static Locator banner(Tab tab) {

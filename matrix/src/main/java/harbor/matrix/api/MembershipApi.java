@@ -1,5 +1,6 @@
 package harbor.matrix.api;
 
+import harbor.room.event.EventId;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
@@ -29,6 +30,12 @@ final class MembershipApi {
     api.add("POST", "/rooms/:room/kick", upon(Action.Kick::new));
     api.add("POST", "/rooms/:room/ban", upon(Action.Ban::new));
     api.add("POST", "/rooms/:room/unban", upon(Action.Unban::new));
+    api.addExtension("POST", "/ban", MembershipApi::banFromVenue);
+  }
+
+  private static CompletableFuture<JsonNode> banFromVenue(Exchange exchange) {
+    UserId user = Ids.parseUser(exchange.call().body().text("user_id"));
+    return exchange.submit(EventId.VENUE, new Action.Ban(user)).thenApply(Exchange::receipt);
   }
 
   private CompletableFuture<JsonNode> join(Exchange exchange) {

@@ -1,8 +1,10 @@
 package harbor.matrix.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import harbor.room.graph.Placed;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Clock;
 import harbor.node.Listener;
@@ -67,6 +69,12 @@ public final class Sessions {
                   @Override
                   public void changed(Change change) {
                     if (change.placed().kind() == Kind.REVOCATION) known.clear();
+                  }
+
+                  @Override
+                  public void placed(Placed placed) {
+                    if (placed.kind() != Kind.BAN) return;
+                    if (replica.history().isBanned(requireNonNull(placed.subject()))) known.clear();
                   }
                 }));
   }

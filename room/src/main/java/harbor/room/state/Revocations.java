@@ -1,5 +1,6 @@
 package harbor.room.state;
 
+import java.util.Collections;
 import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
@@ -15,19 +16,38 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The venue's placed revocations, and the overdrawn badges, at one moment. Immutable. */
+/** The venue's placed revocations, the overdrawn badges and the banned users, at one moment. Immutable. */
 public final class Revocations {
   private final Set<UserId> overdrawn;
+  private final Set<UserId> banned;
   private final Cuts cuts;
-  private final Map<UserId, List<Revocation>> byUser = new HashMap<>();
+  private final Map<UserId, List<Revocation>> byUser;
 
   public Revocations(List<Placed> revocations, Set<UserId> overdrawn, Cuts cuts) {
     this.overdrawn = new HashSet<>(overdrawn);
+    this.banned = Set.of();
     this.cuts = cuts;
+    this.byUser = new HashMap<>();
     for (Placed placed : revocations) {
       Revocation revocation = (Revocation) placed.event();
       byUser.computeIfAbsent(revocation.user(), unused -> new ArrayList<>()).add(revocation);
     }
+  }
+
+  private Revocations(Revocations base, Set<UserId> banned) {
+    this.overdrawn = base.overdrawn;
+    this.banned = new HashSet<>(banned);
+    this.cuts = base.cuts;
+    this.byUser = base.byUser;
+  }
+
+  /** These, with the users who are banned from the whole venue. */
+  public Revocations banning(Set<UserId> users) {
+    return new Revocations(this, users);
+  }
+
+  public Set<UserId> banned() {
+    return Collections.unmodifiableSet(banned);
   }
 
   /** Whether the event lies beyond the cut of a revocation of its device, or is void. */
@@ -40,21 +60,22 @@ public final class Revocations {
     return false;
   }
 
-  /** Whether an overdrawn badge signed the event, or created its room. */
+  /** Whether an overdrawn or banned badge signed the event, or created its room. */
   public boolean voids(Placed placed) {
     return isVoid(placed.id()) || isVoid(placed.room());
   }
 
   boolean voidMoreThan(Revocations earlier) {
-    return overdrawn.size() > earlier.overdrawn.size();
+    return overdrawn.size() > earlier.overdrawn.size() || !earlier.banned.containsAll(banned);
   }
 
   boolean isVoid(EventId id) {
-    return !overdrawn.isEmpty() && overdrawn.contains(id.author()) && !id.equals(EventId.VENUE);
+    if ((overdrawn.isEmpty() && banned.isEmpty()) || id.equals(EventId.VENUE)) return false;
+    return overdrawn.contains(id.author()) || banned.contains(id.author());
   }
 
   public boolean cover(DeviceId device) {
-    return covering(device) != null;
+    return banned.contains(device.user()) || covering(device) != null;
   }
 
   public @Nullable Revocation covering(DeviceId device) {
@@ -62,7 +83,7 @@ public final class Revocations {
   }
 
   public boolean coverWholeBadge(UserId user) {
-    return of(user).stream().anyMatch(each -> each.device() == null);
+    return banned.contains(user) || of(user).stream().anyMatch(each -> each.device() == null);
   }
 
   /** The verdict on an event of the venue's own room, where nothing else can take a right away. */

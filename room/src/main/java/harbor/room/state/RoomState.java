@@ -191,7 +191,7 @@ public final class RoomState {
     return authorization.isLicence(levels);
   }
 
-  Revocations revocations() {
+  public Revocations revocations() {
     return revocations;
   }
 

@@ -2,6 +2,9 @@ package harbor.room.model;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import harbor.room.identity.UserId;
+import harbor.room.identity.Role;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Sections 3 and 4 of the protocol, from scratch: which events are held, and which placed. */
 final class Placement {
   final Overdrawn overdrawn;
+  final Set<UserId> banned = new HashSet<>();
+  private final List<Enrolment> enrolments;
   private final Map<EventId, Placed> placed = new LinkedHashMap<>();
 
   /** The events that may be stored, of those offered. */
@@ -60,6 +65,30 @@ final class Placement {
         }
       }
     } while (placed.size() > before);
+    enrolments = only(Enrolment.class, held);
+    List<Placed> bans =
+        inOrder().stream().filter(each -> isEntitledInVenue(each) && !isRevoked(each)).toList();
+    for (Placed ban : bans) banned.add(ban.subject());
+  }
+
+  boolean isEntitledInVenue(Placed event) {
+    return event.kind() == Kind.BAN
+        && event.room().equals(EventId.VENUE)
+        && !overdrawn.badges.contains(event.subject())
+        && hasOnly(Role.ORGANISER, event.roomEvent().sender())
+        && hasOnly(Role.ATTENDEE, requireNonNull(event.subject()));
+  }
+
+  private boolean hasOnly(Role role, UserId user) {
+    return enrolments.stream()
+        .map(Enrolment::badge)
+        .noneMatch(badge -> badge.user().equals(user) && badge.role() != role);
+  }
+
+  /** For verdicts. Only an overdraft changes what is placed. */
+  boolean isVoid(@Nullable EventId id) {
+    return overdrawn.isVoid(id)
+        || (id != null && !id.equals(EventId.VENUE) && banned.contains(id.author()));
   }
 
   /** By time, then by id. */
@@ -88,7 +117,7 @@ final class Placement {
   }
 
   boolean isVoid(Placed event) {
-    return overdrawn.isVoid(event.id()) || overdrawn.isVoid(event.room());
+    return isVoid(event.id()) || isVoid(event.room());
   }
 
   boolean isRevoked(Placed event) {

@@ -81,9 +81,10 @@ final class Reference {
     List<Placed> all = placement.inOrder();
     Map<EventId, Walk> walks = new HashMap<>();
     for (Placed event : all) {
-      if (placement.overdrawn.isVoid(event.room())) {
+      if (placement.isVoid(event.room())) {
         // Its time depends on whether it was placed before the overdraft, and nobody sees it.
         facts.put(Topic.VERDICT, event.event(), REVOKED);
+        if (!placement.overdrawn.isVoid(event.room())) verdicts.put(event, REVOKED);
         continue;
       }
       if (event.kind() == CREATE) walks.put(event.id(), new Walk(new Terms(placement, event)));
@@ -111,6 +112,7 @@ final class Reference {
   private Verdict verdictInVenue(Placed event) {
     if (is(event, ENROLMENT, REVOCATION)) return ACCEPTED;
     if (placement.isRevoked(event)) return REVOKED;
+    if (is(event, Kind.BAN)) return placement.isEntitledInVenue(event) ? ACCEPTED : Verdict.LEVEL_TOO_LOW;
     if (is(event, Kind.OPAQUE)) return Verdict.UNKNOWN_KIND;
     return is(event, PROFILE, HOME_RECEIPT) ? ACCEPTED : WRONG_ROOM;
   }
@@ -198,7 +200,7 @@ final class Reference {
   }
 
   private boolean isBadgeRevoked(UserId user) {
-    return verdicts.keySet().stream()
+    return placement.banned.contains(user) || verdicts.keySet().stream()
         .anyMatch(
             placed ->
                 placed.event() instanceof Revocation revocation

@@ -127,6 +127,13 @@ final class Replica implements History.Observer {
     }
   }
 
+  @Override
+  public void reset(EventId room) {
+    for (Entry entry : requireNonNull(history.room(room)).pageAfter(null, Integer.MAX_VALUE)) {
+      believed.replace(entry.placed().event(), entry.verdict());
+    }
+  }
+
   /** Everything that the engine shows. Asking opens every room. */
   Facts facts() {
     Facts facts = new Facts();
@@ -135,7 +142,7 @@ final class Replica implements History.Observer {
       Placed at = history.placed(event.id());
       if (at == null) continue;
       facts.put(Topic.VERDICT, event, history.verdict(at));
-      if (history.isVoid(at.room())) continue;
+      if (history.isVoid(at.room()) || isBanned(at.room())) continue;
       facts.put(Topic.PLACEMENT, event, at);
       if (event.kind() == Kind.CREATE) describe(requireNonNull(history.room(event.id())), facts);
     }
@@ -163,5 +170,9 @@ final class Replica implements History.Observer {
       facts.put(Topic.EDIT, entry.placed().event(), entry.edit());
       facts.put(Topic.REDACTION, entry.placed().event(), entry.redaction());
     }
+  }
+
+  private boolean isBanned(EventId room) {
+    return !room.equals(EventId.VENUE) && history.isBanned(room.author());
   }
 }

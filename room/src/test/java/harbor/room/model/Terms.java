@@ -85,7 +85,7 @@ final class Terms {
   }
 
   @Nullable Placed inRoom(@Nullable EventId id) {
-    if (placement.overdrawn.isVoid(id)) return null;
+    if (placement.isVoid(id)) return null;
     return id != null && placement.get(id).room().equals(create.id()) ? placement.get(id) : null;
   }
 

@@ -1,0 +1,36 @@
+import { HARBOR } from "../../common/api";
+import { badgeOf } from "../model/Roll";
+import type { Room } from "../model/Room";
+import { FormDialog } from "../ui/FormDialog";
+
+export const mayBanFromVenue = ({ session, state }: Room, user: string) =>
+  state.roll.isStaff(session.user) && !state.roll.isStaff(user);
+
+interface Props {
+  room: Room;
+  user: string;
+  onClose(): void;
+}
+
+/** It cannot be undone, so the organiser types the badge's number as well. */
+export function VenueBan({ room, user, onClose }: Props) {
+  const badge = badgeOf(user);
+  return (
+    <FormDialog
+      title={`Ban ${room.state.nameOf(user)} from the venue?`}
+      verb="Ban from the venue"
+      danger
+      onSubmit={() => room.session.request("POST", `${HARBOR}/ban`, { user_id: user })}
+      onClose={onClose}
+    >
+      <p>
+        All their messages go, in every room. So do the rooms that they made, with what others said
+        there, and their invitations. Their badge stops working. <b>You cannot undo this.</b>
+      </p>
+      <label class="field">
+        Type their badge number, {badge}
+        <input pattern={`[uU]?${badge.slice(1)}`} autocomplete="off" required />
+      </label>
+    </FormDialog>
+  );
+}
