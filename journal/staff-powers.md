@@ -16,3 +16,6 @@ An urgent announcement is a message and a pin, so editing, deleting and exportin
 
 Organisers cannot ban each other, so bans need no order. Unlike an overdraft, a ban can fall, when the organiser's badge is revoked. So it does not stop a node from storing the user's events,
 and each open room is read again when one falls.
+
+**Slow mode and archiving** are settings that the sender's own node observes. A rule for verdicts would rest on the sender's clock, which a spammer chooses. Archiving by power levels
+would be a demotion, and withdraw what was said in good faith across a split. A modified node can ignore both settings, and is then dealt with by a ban.

@@ -2,9 +2,6 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.room.event.EventId;
-import harbor.room.Action;
-import harbor.matrix.view.Ids;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Sessions;
 import harbor.room.event.Cut;

@@ -187,6 +187,8 @@ public final class History {
     if (accounts.overdrawn().contains(author.user())) throw allowanceSpent();
     if (isBanned(author.user())) throw new Refused(Verdict.REVOKED);
     RoomEvent event = composer.compose(author, room, action, nowMillis, timeMin, lastSigned);
+    Room opened = rooms.get(room);
+    if (opened != null) PostingLimits.check(store, opened, author.id(), action, nowMillis);
     requireAllowanceFor(event);
     return event;
   }

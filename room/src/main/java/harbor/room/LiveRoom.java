@@ -81,10 +81,13 @@ final class LiveRoom implements Room {
     RoomState before = state;
     // A resolution leaves out what a banned user signed, so a ban that falls calls for a new start.
     boolean unbans = !revocations.banned().containsAll(before.revocations().banned());
-    state = before.resolvedWith(unbans ? store.stateEvents(id()) : List.copyOf(deferred.values()), revocations);
+    state =
+        before.resolvedWith(
+            unbans ? store.stateEvents(id()) : List.copyOf(deferred.values()), revocations);
     digest = null;
     List<Change> changes = new ArrayList<>();
-    Collection<Placed> flips = unbans ? null : Flips.between(before, state, newlyRevoked, store, budget);
+    Collection<Placed> flips =
+        unbans ? null : Flips.between(before, state, newlyRevoked, store, budget);
     if (flips == null) {
       timeline.forget();
       amendments.forget();

@@ -2,7 +2,6 @@ package harbor.room;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.room.limit.Accounts;
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -10,6 +9,7 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Accounts;
 import harbor.room.state.Revocations;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +48,8 @@ final class VenueBans {
 
   /** Nodes hold different enrolments of an overdrawn badge, which is void already. */
   boolean isEntitled(Placed ban) {
-    return !accounts.overdrawn().contains(ban.subject()) && isOnly(Role.ORGANISER, ban.roomEvent().sender())
+    return !accounts.overdrawn().contains(ban.subject())
+        && isOnly(Role.ORGANISER, ban.roomEvent().sender())
         && isOnly(Role.ATTENDEE, requireNonNull(ban.subject()));
   }
 

@@ -17,6 +17,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
   const { text, replyTo, editing } = draft.now.value;
   const field = useRef<HTMLTextAreaElement>(null);
   const [problem, setProblem] = useState<string>();
+  const slow = room.state.slowModeSeconds.value;
   const mention = useCompletion(room, () => field.current!);
 
   useLayoutEffect(() => grow(field.current!), [text]);
@@ -73,7 +74,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
           rows={1}
           dir="auto"
           aria-label="Message"
-          placeholder="Message"
+          placeholder={slow ? `Slow mode: one every ${slow} s` : "Message"}
           enterkeyhint="send"
           value={text}
           onKeyDown={onKeyDown}

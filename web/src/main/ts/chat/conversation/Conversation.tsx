@@ -31,9 +31,10 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   );
 }
 
-function obstacleIn({ membership, mayPost }: Room): string | undefined {
+function obstacleIn({ membership, mayPost, state }: Room): string | undefined {
   if (membership.value === "ban") return "You cannot post here: you were banned.";
   if (membership.value !== "join") return "Only members can post here.";
+  if (state.archived.value) return "This room is archived.";
   return mayPost.value ? undefined : "Only moderators can post here.";
 }
 

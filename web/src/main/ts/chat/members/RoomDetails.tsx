@@ -10,6 +10,7 @@ import { Icon, type IconName } from "../ui/Icon";
 import { counted } from "../ui/words";
 import { Invite } from "./Invite";
 import { MemberList } from "./MemberList";
+import { isAnnouncements } from "../rooms/order";
 
 interface DialogProps {
   room: Room;
@@ -62,14 +63,18 @@ function Edit({ room, onClose }: DialogProps) {
   const before = useSignal({
     name: room.state.name.peek(),
     topic: room.state.topic.peek() ?? "",
+    slow_mode: room.state.setting("slow_mode") ?? "",
+    archived: room.state.setting("archived") ?? "",
   }).value;
   const save = async (fields: Record<string, string>) => {
     for (const [key, old] of Object.entries(before)) {
-      const value = fields[key]?.trim();
+      const value = fields[key]?.trim() ?? old;
       if (value === old) continue;
-      await room.session.request("PUT", roomPath(room.id, "state", `m.room.${key}`), {
-        [key]: value,
-      });
+      const [slot, content] =
+        key === "name" || key === "topic"
+          ? [[`m.room.${key}`], { [key]: value }]
+          : [["chat.harbor.setting", key], { value }];
+      await room.session.request("PUT", roomPath(room.id, "state", ...slot), content);
     }
   };
   return (
@@ -82,6 +87,27 @@ function Edit({ room, onClose }: DialogProps) {
         Topic
         <textarea name="topic" defaultValue={before.topic} maxLength={500} rows={3} />
       </label>
+      <label class="field">
+        Slow mode, for all but moderators
+        <select name="slow_mode">
+          {[...new Set(["", "10", "30", "120", before.slow_mode])].map((seconds) => (
+            <option value={seconds} selected={seconds === before.slow_mode}>
+              {seconds ? `One message every ${seconds} s` : "Off"}
+            </option>
+          ))}
+        </select>
+      </label>
+      {!isAnnouncements(room) && (
+        <label class="field">
+          Status
+          <select name="archived">
+            <option value="">Open</option>
+            <option value="true" selected={before.archived === "true"}>
+              Archived: nobody can post
+            </option>
+          </select>
+        </label>
+      )}
     </FormDialog>
   );
 }

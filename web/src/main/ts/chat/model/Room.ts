@@ -39,7 +39,10 @@ export class Room {
     this.session.outbox.entries.value.filter((entry) => entry.room === this.id),
   );
   readonly mayPost = computed(
-    () => this.membership.value === "join" && this.state.may(this.session.user, "events_default"),
+    () =>
+      this.membership.value === "join" &&
+      !this.state.archived.value &&
+      this.state.may(this.session.user, "events_default"),
   );
   readonly mention = computed(() =>
     mentionPattern(this.session.user, this.state.nameOf(this.session.user)),

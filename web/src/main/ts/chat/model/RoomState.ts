@@ -16,6 +16,8 @@ export class RoomState {
 
   readonly name = computed(() => this.text("m.room.name", "", "name") || "Unnamed room");
   readonly topic = computed(() => this.text("m.room.topic", "", "topic"));
+  readonly archived = computed(() => this.setting("archived") === "true");
+  readonly slowModeSeconds = computed(() => Number(this.setting("slow_mode")) || 0);
   readonly joinRule = computed(() => this.text("m.room.join_rules", "", "join_rule"));
   readonly levels = computed(() => this.content("m.room.power_levels", "") as Levels | undefined);
   readonly members = computed(() => this.roll.members.value);

@@ -17,7 +17,8 @@ export function listedRooms(session: Session): { present: Room[]; past: Room[] }
   return { present: rooms.filter((room) => !isPast(room)), past: rooms.filter(isPast) };
 }
 
-const isPast = ({ membership }: Room) => membership.value === "leave" || membership.value === "ban";
+const isPast = ({ membership, state }: Room) =>
+  membership.value === "leave" || membership.value === "ban" || state.archived.value;
 
 function rankOf(room: Room): string {
   const tier = room.membership.value === "invite" ? 2 : Number(isAnnouncements(room));

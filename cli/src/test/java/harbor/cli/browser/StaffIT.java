@@ -1,6 +1,7 @@
 package harbor.cli.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.COMBOBOX;
 import static com.microsoft.playwright.options.AriaRole.DIALOG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.MENUITEM;
@@ -10,13 +11,13 @@ import static harbor.cli.role.SmallVenue.BEN;
 import static harbor.cli.role.SmallVenue.GATEWAY;
 import static java.util.Objects.requireNonNull;
 
-import java.nio.file.Files;
-import harbor.cli.role.Shell;
-import java.util.regex.Pattern;
 import com.microsoft.playwright.Locator;
 import harbor.cli.role.RunningNode;
+import harbor.cli.role.Shell;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,7 +105,14 @@ class StaffIT extends BrowserTest {
     assertThat(ana.tab().find(MENUITEM, "Pin")).hasCount(0);
     ana.page().keyboard().press("Escape");
     String state = "rooms/" + RunningNode.id(room) + "/state/";
-    bensPhone.call("PUT", state + "m.room.power_levels", Map.of("users", Map.of("@u3:harbor", 50)));
+    String levels = "{\"users\": {\"@u3:harbor\": 50}}";
+    Shell.await(
+        "a node that has just started may change levels",
+        () ->
+            bensPhone
+                .node()
+                .call("PUT", "v3/" + state + "m.room.power_levels", levels)
+                .has("event_id"));
     ben.send("Ana moderates");
     assertThat(ana.message("Ana moderates")).isVisible();
 
@@ -136,7 +144,7 @@ class StaffIT extends BrowserTest {
     gateway.awaitText(venue.room, "Welcome");
     String code = Files.readString(folder.resolve("v/badges/u6.badge")).strip();
     Tab browser = browsers.open(gateway.publicAddress() + "/#badge=" + code);
-    browser.page().locator("form button.primary").click();
+    browser.button("Start chatting").click();
     browser.page().waitForURL(url -> url.contains("#/"));
     Chat olga = Chat.open(browser, venue.room);
     Chat ana = enter(anasPhone, venue.room);
@@ -170,6 +178,40 @@ class StaffIT extends BrowserTest {
     Shell.await(
         "Ben's own phone agrees",
         () -> bensPhone.node().call("GET", "v3/joined_rooms", "").path("joined_rooms").isEmpty());
+  }
+
+  @Test
+  void aModeratorSlowsARoomAndThenArchivesIt() throws Exception {
+    String room = anasPhone.createRoom("Workshop");
+    Chat ana = enter(anasPhone, room);
+    Chat ben = enter(bensPhone, room);
+    // Longer than the menu offers, so that no pause of the machine can outlast it.
+    String setting = "rooms/" + RunningNode.id(room) + "/state/chat.harbor.setting/slow_mode";
+    anasPhone.call("PUT", setting, Map.of("value", "9999"));
+    assertThat(ben.composer()).hasAttribute("placeholder", Pattern.compile("^Slow mode"));
+    ben.send("First");
+    ben.send("Second");
+    assertThat(ben.row("Second")).containsText("Not sent. Slow mode is on");
+    ben.tab().audit("slow-mode");
+
+    ana.tab().find(LINK, "^Members$").click();
+    editRoom(ana.tab(), "Slow mode", "");
+    assertThat(ben.composer()).hasAttribute("placeholder", "Message");
+    ben.tab().button("Try again").click();
+    anasPhone.awaitText(room, "Second");
+
+    editRoom(ana.tab(), "Status", "true");
+    assertThat(ben.page().getByText("This room is archived.")).isVisible();
+    assertThat(ben.message("First")).isVisible();
+    ana.tab().button("Edit room").click();
+    ana.tab().audit("edit-room");
+  }
+
+  private static void editRoom(Tab tab, String field, String value) {
+    tab.button("Edit room").click();
+    tab.find(COMBOBOX, field).selectOption(value);
+    tab.button("^Save$").click();
+    assertThat(tab.find(DIALOG, "Edit room")).hasCount(0);
   }
 
   private static Locator banner(Tab tab) {

@@ -1,12 +1,12 @@
 package harbor.matrix.api;
 
-import harbor.room.event.EventId;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.Actions;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
+import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

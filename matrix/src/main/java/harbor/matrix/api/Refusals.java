@@ -39,6 +39,7 @@ final class Refusals {
       case ALLOWANCE_SPENT ->
           new MatrixError(
               403, "CHAT.HARBOR_ALLOWANCE_SPENT", "This badge has sent all that it may.");
+      case RESTRICTED -> MatrixError.forbidden(String.valueOf(refusal.getMessage()));
       case STORAGE_FULL ->
           new MatrixError(507, "CHAT.HARBOR_STORAGE_FULL", "This device is out of storage.");
       case STORAGE_FAILED -> storageFailed();

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import harbor.room.graph.Placed;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Clock;
 import harbor.node.Listener;
@@ -14,6 +13,7 @@ import harbor.room.Change;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Sha256;

@@ -144,6 +144,12 @@ public sealed interface Body {
     public static final String NAME = "name";
     public static final String TOPIC = "topic";
 
+    /** The seconds that a member waits between two messages. */
+    public static final String SLOW_MODE = "slow_mode";
+
+    /** "true" while nobody is to post. */
+    public static final String ARCHIVED = "archived";
+
     /** In the announcements: where phones dial, as HOST:PORT, with commas between. */
     public static final String HOME = "home";
 

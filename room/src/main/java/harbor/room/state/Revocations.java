@@ -1,6 +1,5 @@
 package harbor.room.state;
 
-import java.util.Collections;
 import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
@@ -9,6 +8,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The venue's placed revocations, the overdrawn badges and the banned users, at one moment. Immutable. */
+/**
+ * The venue's placed revocations, the overdrawn badges and the banned users, at one moment.
+ * Immutable.
+ */
 public final class Revocations {
   private final Set<UserId> overdrawn;
   private final Set<UserId> banned;

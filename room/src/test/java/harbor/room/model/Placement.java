@@ -2,9 +2,6 @@ package harbor.room.model;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import harbor.room.identity.UserId;
-import harbor.room.identity.Role;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
@@ -15,10 +12,13 @@ import harbor.room.event.Notary;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.limit.Allowance;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -112,7 +112,8 @@ final class Reference {
   private Verdict verdictInVenue(Placed event) {
     if (is(event, ENROLMENT, REVOCATION)) return ACCEPTED;
     if (placement.isRevoked(event)) return REVOKED;
-    if (is(event, Kind.BAN)) return placement.isEntitledInVenue(event) ? ACCEPTED : Verdict.LEVEL_TOO_LOW;
+    if (is(event, Kind.BAN))
+      return placement.isEntitledInVenue(event) ? ACCEPTED : Verdict.LEVEL_TOO_LOW;
     if (is(event, Kind.OPAQUE)) return Verdict.UNKNOWN_KIND;
     return is(event, PROFILE, HOME_RECEIPT) ? ACCEPTED : WRONG_ROOM;
   }
@@ -200,12 +201,13 @@ final class Reference {
   }
 
   private boolean isBadgeRevoked(UserId user) {
-    return placement.banned.contains(user) || verdicts.keySet().stream()
-        .anyMatch(
-            placed ->
-                placed.event() instanceof Revocation revocation
-                    && revocation.device() == null
-                    && revocation.user().equals(user));
+    return placement.banned.contains(user)
+        || verdicts.keySet().stream()
+            .anyMatch(
+                placed ->
+                    placed.event() instanceof Revocation revocation
+                        && revocation.device() == null
+                        && revocation.user().equals(user));
   }
 
   private @Nullable String displayName(UserId user) {

@@ -3,7 +3,6 @@ package harbor.room.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.room.identity.UserId;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -18,6 +17,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -62,7 +62,8 @@ class VenueBanTest extends Story {
         node.directory();
       }
       assertThat(node.directory()).extracting(Room::id).containsExactly(hall.roomId);
-      assertThat(requireNonNull(node.room(hall.roomId)).pageAfter(null, 99)).isEqualTo(hall.timeline());
+      assertThat(requireNonNull(node.room(hall.roomId)).pageAfter(null, 99))
+          .isEqualTo(hall.timeline());
       assertThat(requireNonNull(node.room(his)).membership(cy.user())).isEqualTo(Membership.NONE);
       assertThat(node.displayName(ben.user())).isEqualTo("Ben");
       assertThat(node.isRevoked(ben.id())).isTrue();
