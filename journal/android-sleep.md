@@ -14,4 +14,4 @@ The cost of each waking is not in that. A phone that gets a frame more often tha
 **What we nearly missed.** Java's steady clock stops while the processor sleeps. A phone that is awake for an eighth of the time would have greeted every 40 s or more, and been dropped after 20.
 So the node's clock adds the time asleep (`SuspendedTime`), and the pause between two scans is measured in the same way.
 
-Only inputs take the lock, never the node's own timers: a timer that took it would keep the phone awake until the next timer, for ever.
+Only inputs and the radio's own work take the lock, never the node's timers: a timer that took it would keep the phone awake until the next timer, for ever.

@@ -21,7 +21,7 @@
 | BlueZ's emulator, `btvirt` | Four nodes converged, but the kernel reported two connections with one handle, and a second connection between the same two controllers. After the daemon's restart it got data for an unknown handle. A test on it would pass by luck |
 | Our own controllers, 170 lines of Python (chosen) | No such reports. They also repeat advertisements, and stop one that is answered, as real ones do. They were written from our reading of the specification, and lose nothing |
 | `-icount`, so that the guest's clock ignores the host's load | One thread, and 22 s of the guest's time took over two minutes. The test would have taken more than ten |
-| Four virtual cores in real time (chosen) | Two to four minutes on a busy machine. No step is timed: each is repeated until it succeeds, for up to ten minutes |
+| Four virtual cores in real time (chosen) | Two to four minutes on a busy machine. No step is timed: each is repeated until it succeeds, for up to ten minutes. On two cores shared with two busy loops it passed in nine minutes, and the longest step took two |
 
 The kernel and the daemons are unpacked, not installed: installing would change a developer's boot loader and start services.
 

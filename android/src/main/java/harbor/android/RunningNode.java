@@ -8,8 +8,11 @@ import harbor.android.notice.Mailbox;
 import harbor.android.notice.MessageNotices;
 import harbor.android.power.WakeLocks;
 import harbor.android.store.Vault;
+import harbor.matrix.view.RoomView;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.sync.link.Power;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
@@ -103,7 +106,12 @@ final class RunningNode implements AutoCloseable {
   }
 
   private NodeState look(Replica replica, Door door, HomeLink home, @Nullable WifiLink wifi) {
-    home.learnFrom(OwnRooms.open(replica), replica);
+    for (Room room : OwnRooms.open(replica)) {
+      if (!RoomView.isAnnouncements(room, replica)) continue;
+      home.learn(room.setting(Body.Setting.HOME));
+      if (wifi != null) wifi.learn(room.setting(Body.Setting.GATEWAYS));
+      break;
+    }
     NodeState state = new NodeState.Running(door, NodeState.Pulse.of(replica, wifi));
     if (!state.equals(reported)) reports.accept(state);
     reported = state;

@@ -8,6 +8,9 @@ import android.net.wifi.WifiManager;
 import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.room.identity.Role;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.util.List;
 import org.junit.Rule;
 import org.junit.Test;
@@ -91,6 +94,31 @@ public class NetworksTest {
     phone.await(() -> multicastLocks() == 0);
     phone.turnScreenOn(true);
     phone.await(() -> multicastLocks() == 1);
+  }
+
+  @Test
+  public void asksTheGatewayOnItsBadgeAndLaterTheOneThatIsAnnounced() throws Exception {
+    try (DatagramSocket printed = gatewayAt(71);
+        DatagramSocket moved = gatewayAt(72)) {
+      BadgeLink badge = new BadgeLink(phone.badge(2, Role.ORGANISER, "Olga"), "", "127.0.0.71");
+      Caller olga = new Caller(phone.enrol(badge));
+      phone.connect(ShadowNetwork.newInstance(100), "lo");
+      printed.receive(new DatagramPacket(new byte[100], 100));
+
+      String news = olga.createRoom("News");
+      olga.set(news, "announcements", "true");
+      olga.set(news, "gateways", "127.0.0.72");
+
+      moved.receive(new DatagramPacket(new byte[100], 100));
+    }
+  }
+
+  /** Receiving fails if nothing comes. */
+  private static DatagramSocket gatewayAt(int host) throws Exception {
+    InetAddress address = InetAddress.getByAddress(new byte[] {127, 0, 0, (byte) host});
+    DatagramSocket socket = new DatagramSocket(LocalNetwork.GATEWAY_PORT, address);
+    socket.setSoTimeout(90_000);
+    return socket;
   }
 
   private int multicastLocks() {

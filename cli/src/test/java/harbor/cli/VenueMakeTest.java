@@ -138,9 +138,10 @@ class VenueMakeTest {
     make(0);
     assertThat(node().directory().get(0).setting("home")).isEqualTo("a.example:8428,b.example:9");
 
-    Files.writeString(conf, "name = Fest\nhome = c.example");
+    Files.writeString(conf, "name = Fest\nhome = c.example\naddress = http://192.0.2.1");
     make(0);
     assertThat(node().directory().get(0).setting("home")).isEqualTo("c.example:8428");
+    assertThat(node().directory().get(0).setting("gateways")).isEqualTo("192.0.2.1");
   }
 
   @Test

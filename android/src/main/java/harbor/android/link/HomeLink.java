@@ -3,12 +3,8 @@ package harbor.android.link;
 import android.content.Context;
 import android.net.ConnectivityManager;
 import android.net.Network;
-import harbor.matrix.view.RoomView;
-import harbor.node.Replica;
 import harbor.node.link.badge.BadgeLink;
 import harbor.node.link.internet.HomeDialler;
-import harbor.room.Room;
-import harbor.room.event.Body;
 import harbor.web.assembly.Assembly;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,18 +28,11 @@ public final class HomeLink extends ConnectivityManager.NetworkCallback implemen
     connectivity.registerDefaultNetworkCallback(this);
   }
 
-  /** On the node's thread. */
-  public void learnFrom(List<Room> rooms, Replica replica) {
-    for (Room room : rooms) {
-      if (!RoomView.isAnnouncements(room, replica)) continue;
-      String announced = room.setting(Body.Setting.HOME);
-      if (announced != null) learn(announced);
-      return;
-    }
-  }
-
-  private synchronized void learn(String latest) {
-    if (latest.equals(setting)) return;
+  /**
+   * @param latest the setting in the announcements, if there is one
+   */
+  public synchronized void learn(@Nullable String latest) {
+    if (latest == null || latest.equals(setting)) return;
     setting = latest;
     aim();
   }

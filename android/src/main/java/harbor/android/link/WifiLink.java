@@ -37,6 +37,7 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
   private final WifiManager.@Nullable MulticastLock multicast;
   private @Nullable Network current;
   private long withoutInternetSinceMillis = NEVER;
+  private String announcedGateways = "";
   private boolean listening = true;
   private boolean closed;
 
@@ -67,6 +68,17 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
             .removeCapability(NetworkCapabilities.NET_CAPABILITY_INTERNET)
             .build(),
         this);
+  }
+
+  /**
+   * The gateways may have moved since the badge was printed.
+   *
+   * @param latest the setting in the announcements, if there is one
+   */
+  public synchronized void learn(@Nullable String latest) {
+    if (latest == null || latest.equals(announcedGateways)) return;
+    announcedGateways = latest;
+    lan.usePeers(BadgeLink.gatewaysIn(latest));
   }
 
   /** It follows every new network at once, and comes again when an address changes. */

@@ -42,6 +42,7 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
   /** Everyone is in the announcements, so that is where the apps learn of the venue. */
   private void describeVenue(Room announcements, Plan plan) throws Refused {
     set(announcements, Setting.HOME, Objects.requireNonNullElse(plan.home(), ""));
+    set(announcements, Setting.GATEWAYS, String.join(",", plan.gatewayHosts()));
     set(announcements, "event", plan.name());
     set(announcements, "address", Objects.toString(plan.address(), ""));
   }

@@ -153,6 +153,9 @@ public sealed interface Body {
     /** In the announcements: where phones dial, as HOST:PORT, with commas between. */
     public static final String HOME = "home";
 
+    /** In the announcements: the gateways' IPv4 addresses, with commas between. */
+    public static final String GATEWAYS = "gateways";
+
     public Setting {
       Limits.text(key, 64);
       Limits.text(value, TEXT_BYTES_MAX);
