@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Makes cuts, and tells what they keep. */
 public final class Cuts {
@@ -72,7 +73,7 @@ public final class Cuts {
     return ends.stream()
         .skip(Math.max(0, ends.size() - CHAINS_KEPT))
         .map(id -> requireNonNull(store.placed(id)))
-        .toList();
+        .collect(Collectors.toList());
   }
 
   /**

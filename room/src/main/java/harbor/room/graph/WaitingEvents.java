@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The events in memory that wait for a need. They are few, so plain maps will do. */
@@ -47,7 +48,7 @@ final class WaitingEvents {
 
   List<Event> under(int key, int limit) {
     Set<Event> events = byKey.get(key);
-    return events == null ? List.of() : events.stream().limit(limit).toList();
+    return events == null ? List.of() : events.stream().limit(limit).collect(Collectors.toList());
   }
 
   List<Integer> keys() {

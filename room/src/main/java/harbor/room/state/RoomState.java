@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * One resolution of a room's state events, and the verdicts that follow from it.
@@ -55,7 +56,10 @@ public final class RoomState {
     this.revocations = revocations;
     graph =
         new StateGraph(
-            creation, stateEvents.stream().filter(each -> !revocations.voids(each)).toList());
+            creation,
+            stateEvents.stream()
+                .filter(each -> !revocations.voids(each))
+                .collect(Collectors.toList()));
     contenders = new Contenders(graph, revocations);
     Resolution resolution = Resolution.of(graph, contenders, cuts, revocations);
     order = resolution.order();
