@@ -1,6 +1,7 @@
 """A printed badge, read and used as docs/protocol.md says. The signing is RFC 8032's, and is not fit for real secrets."""
 
 import base64
+import copy
 import hashlib
 
 P = 2**255 - 19
@@ -20,8 +21,17 @@ def decode(text):
 
 class Badge:
     def __init__(self, printed):
-        data = decode(printed.strip().rpartition("/")[2])
+        data = decode(printed.strip().partition("?")[0].rpartition("/")[2])
         self.venue_key, self.public, self.seed = data[:32], data[32:-32], data[-32:]
+
+    def with_seed(self, seed):
+        """Signs as a device of the same venue."""
+        device = copy.copy(self)
+        device.seed = seed
+        return device
+
+    def verifying_key(self):
+        return times_base(self._secret())
 
     def enrolment(self, device_key):
         event = ENROLMENT + self.public + device_key
@@ -30,12 +40,14 @@ class Badge:
     def sign(self, purpose, content):
         label = f"harbor/1/{purpose}".encode()
         statement = bytes([len(label)]) + label + self.venue_key + content
-        expanded = hashlib.sha512(self.seed).digest()
-        secret = int.from_bytes(expanded[:32], "little") & (1 << 254) - 8 | 1 << 254
-        nonce = hashed(expanded[32:] + statement)
+        secret = self._secret()
+        nonce = hashed(hashlib.sha512(self.seed).digest()[32:] + statement)
         commitment = times_base(nonce)
         response = (nonce + hashed(commitment + times_base(secret) + statement) * secret) % L
         return commitment + response.to_bytes(32, "little")
+
+    def _secret(self):
+        return int.from_bytes(hashlib.sha512(self.seed).digest()[:32], "little") & (1 << 254) - 8 | 1 << 254
 
 
 def hashed(data):

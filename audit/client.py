@@ -9,7 +9,6 @@ from urllib.parse import quote
 
 API = "/_matrix/client/v3"
 EXTENSIONS = "/_matrix/client/unstable/chat.harbor"
-PATIENCE_S = 45
 FILTER = quote(json.dumps({"room": {"timeline": {"limit": 50}, "include_leave": True}}))
 
 
@@ -29,6 +28,8 @@ def appeared(change):
 
 
 class Client:
+    patience_s = 45
+
     def __init__(self, name, user, node):
         self.name, self.user, self.node, self.record = name, user, node, node.record
         self.device = None  # the key of a hosted one
@@ -52,7 +53,7 @@ class Client:
         """Returns the status, which is None if no answer came, and the response."""
         token = self.token if token is ... else token
         began, status, response = self.record.now(), None, {}
-        connection = http.client.HTTPConnection("127.0.0.1", life.port, timeout=PATIENCE_S)
+        connection = http.client.HTTPConnection("127.0.0.1", life.port, timeout=self.patience_s)
         try:
             connection.request(method, path, None if body is None else json.dumps(body),
                                {"Authorization": f"Bearer {token}"} if token else {})

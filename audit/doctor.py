@@ -3,6 +3,7 @@
 import copy
 import multiprocessing
 
+import browser_promises
 import client_promises
 import promises
 from history import NEVER, History
@@ -417,3 +418,30 @@ def an_export_from_an_old_disk_passes_for_whole(h, alter):
     for export in h.lines["export"]:
         if not export["final"]:
             alter(export).update(warnings=[], lines=[])
+
+
+def browsers_last_word(h):
+    signed = next(signed for signed in h.lines["signed"] if signed["last"])
+    return signed, browser_promises.ids_by_name(h)[signed["name"]]
+
+
+@lie(browser_promises.browsers_lose_nothing)
+def a_browsers_message_is_lost(h, alter):
+    drop(alter(lounge(h)), browsers_last_word(h)[1])
+
+
+@lie(browser_promises.browsers_lose_nothing)
+def a_second_host_makes_a_second_event(h, alter):
+    alter(h.lines["uploaded"][0])["id"] = "$0"
+
+
+@lie(browser_promises.browsers_keep_order)
+def a_browsers_last_word_comes_too_early(h, alter):
+    last, _ = browsers_last_word(h)
+    first = next(signed for signed in h.lines["signed"] if (signed["node"], signed["room"]) == (last["node"], last["room"]))
+    alter(first)["name"], alter(last)["name"] = last["name"], first["name"]
+
+
+@lie(browser_promises.browsers_are_served)
+def a_new_host_forbids_a_member(h, alter):
+    alter(next(line for line in h.lines["browser"] if line["verb"] == "draft")).update(status=403, error="M_FORBIDDEN")

@@ -124,9 +124,10 @@ def try_revocation(venue):
 
 def look_for_secrets(venue, tokens):
     secrets = {f"the password of {name}": node.password for name, node in venue.nodes.items()}
-    secrets |= {f"the badge of {name}": file.read_text().strip()[-40:] for name, file in venue.badges.items()}
+    secrets |= {f"the badge of {name}": file.read_text().strip().partition("?")[0][-40:] for name, file in venue.badges.items()}
     secrets |= {f"token {number}": token for number, token in enumerate(tokens)}
     secrets |= {f"secret {number} of {name}": secret for name in GUESTS for number, secret in enumerate(venue.clients[name].secrets)}
+    secrets |= {f"token {number} of {name}": token for name, browser in venue.browsers.items() for number, token in enumerate(browser.secrets)}
 
     def search(file, wanted):
         content = file.read_bytes()

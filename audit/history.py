@@ -22,6 +22,7 @@ class History:
                 self.lines[line["kind"]].append(line)
         (self.venue,) = self.lines["venue"]
         self.rooms, self.users = self.venue["rooms"], self.venue["users"]
+        self.browsers = self.venue.get("browsers", {})
         self.writes = self.lines["write"]
         self.views = [view for view in self.lines["view"] if view["events"] is not None]
         self.finals = [view for view in self.views if view["final"]]
@@ -176,6 +177,7 @@ class History:
         readings = sum(change["read_again"] for sync in stock for change in sync["rooms"].values())
         return (f"{len(self.users) - guests} nodes, {guests} guests; {count('write')} writes, {len(self.confirmed)} events confirmed, "
                 f"{sum(bool(write['device']) for write in self.confirmed.values())} by guests; {count('signed in')} sign-ins; "
+                f"{count('signed')} messages by browsers, which went to a host {sum(line['verb'] == 'login' for line in self.lines['browser'])} times; "
                 f"{len(stock)} plain syncs with {readings} readings; {count('sync')} syncs, {count('view')} whole reads; {count('start')} starts, "
                 f"{count('lost')} disks lost, {count('island')} splits, {count('full')} full disks; "
                 f"{sum(not self.is_owed(write) for write in self.confirmed.values())} events were on lost disks alone")

@@ -105,7 +105,7 @@ def same_state(h):
                and f"{at(state)} its state differs from that of {other['node']}")
         removals = [removal for removal in h.removals.values() if removal["room"] == room]
         banned = sorted(removal["subject"] for removal in removals if removal["verb"] == "ban")
-        invited = len(h.venue["invited"]) if room == h.rooms["private"] else len(set(h.users.values()))
+        invited = len(h.venue["invited"]) if room == h.rooms["private"] else len({*h.users.values(), *h.browsers.values()})
         invited += 1  # the venue's own user, who created the room
         joined = invited - sum(h.rejoined_at(removal) == NEVER for removal in removals)
         yield (sorted(summary["banned"]), summary["joined"]) != (banned, joined) and f"{at(state)} wrong members: {summary}"
@@ -300,7 +300,8 @@ def full_disk_refuses(h):
 def only_what_was_sent(h):
     """No text is made up, changed, blanked or put in another's name, and none that was refused appears."""
     acted = [tries[0] for tries in h.attempts.values() if any(map(may_have_acted, tries))]
-    sent = {write["text"]: write for write in acted}
+    sent = {write["text"]: write for write in acted + h.lines["signed"]}
+    users = h.users | h.browsers
     redacted = {write["target"]: write["began"] for write in reversed(acted) if write["text"] is None}
     for line, room, _, events in h.moments():
         for event in (each for each in events if each["type"] == "m.room.message"):
@@ -308,7 +309,7 @@ def only_what_was_sent(h):
                 yield line["t"] < redacted.get(event["id"], NEVER) and f"{at(line)} {event['id']} has lost its text"
                 continue
             write = h.confirmed.get(event["id"]) or sent.get(event["text"])
-            true = write and (h.users[write["node"]], write["room"], write["text"], write["target"])
+            true = write and (users[write["node"]], write["room"], write["text"], write["target"])
             yield (true != (event["sender"], room, event["text"], event["target"])
                    and f"{at(line)} nobody sent {event['id']} as it is shown: {event['text'][:30]}")
 

@@ -29,6 +29,7 @@ class Story:
             followers = [self._spawn(each.follow, self.end) for each in (*venue.clients.values(), *venue.stock.values())]
             self._gather()
             talkers = [self._spawn(self._talk, name) for name in venue.clients]
+            talkers += [self._spawn(self._roam, name) for name in venue.browsers]
             talkers += [self._spawn(self._look_around), self._spawn(self._set_topics)]
             troubles = [self._spawn(faults.Hall(venue, hall).run) for hall in HALLS]
             for thread in [*troubles, self._spawn(faults.trouble_at_home, venue)]:
@@ -67,6 +68,9 @@ class Story:
                 venue.clients[name].join(room)
 
         self._each([name for name in venue.clients if name != NEW_DEVICE], arrive)
+        for name, browser in venue.browsers.items():
+            for room in venue.rooms_of(name):
+                browser.join(room)
         self._await_agreement("gathered", GATHER_S)
 
     def _talk(self, name):
@@ -92,6 +96,11 @@ class Story:
             if status == 403:
                 drafts.pop()
                 client.join(room, seconds=0)
+
+    def _roam(self, name):
+        random = self.venue.random(f"talk {name}")
+        while not self.hush.wait(random.expovariate(1 / TALK_GAP_S)):
+            self.venue.browsers[name].say(random.choice(self.venue.rooms_of(name)[:2]))
 
     @staticmethod
     def _compose(client, life, room, random):
@@ -132,6 +141,8 @@ class Story:
             client.insist(**client.draft(room, f"talk of {name}, the last"), last=True)
 
         self._each(self._running(), last_word)
+        for browser in self.venue.browsers.values():
+            browser.say(self.venue.rooms["lounge"], last=True)
         self._await_agreement("settled", SETTLE_S)
         until = time.monotonic() + READING_S
         while time.monotonic() < until and not all(map(self._is_in_order, self.venue.stock.values())):

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from badge import Badge
+from browser import Browser
 from client import Client
 from guest import Guest
 from node import HARBOR, Node
@@ -16,6 +17,7 @@ HALLS = {hall: [f"{hall}-gateway"] + [f"{hall}{n}" for n in range(1, 5)] for hal
 MODERATOR, BANNED, KICKED = "a1", "b1", "c1"
 GUESTS = {f"{host}+{n}": host for host, count in {"a-gateway": 4, "b-gateway": 2, "c-gateway": 2, "home": 2}.items()
           for n in range(1, count + 1)}
+BROWSERS = ["browser1", "browser2", "browser3"]
 BANNED_GUEST, REVOKED_GUEST = "a-gateway+4", "c-gateway+2"
 TWINS = {"c-gateway+1": "home+1"}  # one badge, signed in at two hosts
 INVITED = [MODERATOR, "c2", "a-gateway+1"]
@@ -42,7 +44,7 @@ class Venue:
         self._issue("home", ["home"])
         self._issue("gateway", [hall[0] for hall in HALLS.values()])
         self._issue("organiser", [MODERATOR])
-        self._issue("attendee", [name for name in [*NAMES[:-1], *GUESTS] if name not in self.badges and name not in TWINS])
+        self._issue("attendee", [name for name in [*NAMES[:-1], *GUESTS, *BROWSERS] if name not in self.badges and name not in TWINS])
         self.badges |= {name: self.badges[other] for name, other in (TWINS | {NEW_DEVICE: BANNED}).items()}
         fast, slow = self.random("clocks").sample(NAMES[:-1], 2)
         skews_ms = {fast: 3 * HOUR_MS, slow: -3 * HOUR_MS}
@@ -52,6 +54,9 @@ class Venue:
         for name, host in GUESTS.items():
             badge = Badge(self.badges[name].read_text())
             self.clients[name] = Guest(name, self._user(name), self.nodes[host], badge, by_password=name in STOCK)
+        hosts = [self.nodes[name] for name in sorted(set(GUESTS.values()))]
+        self.browsers = {name: Browser(name, self._user(name), hosts, Badge(self.badges[name].read_text()), self.random(name))
+                         for name in BROWSERS}
         self.stock = {name: StockSync(self.clients[name]) for name in STOCK}
         self.rooms = {
             "moderated": self._room("Moderated"),
@@ -62,6 +67,7 @@ class Venue:
         record.note("venue", seed=seed, rooms=self.rooms, halls=HALLS, skews_ms=skews_ms,
                     cells=[cell.members for cell in CELLS] + [["home", *(h[0] for h in HALLS.values())]],
                     users={name: client.user for name, client in self.clients.items()}, hosts=GUESTS,
+                    browsers={name: browser.user for name, browser in self.browsers.items()},
                     moderator=MODERATOR, invited=INVITED, stock=STOCK, new_device=NEW_DEVICE)
 
     def random(self, purpose):
