@@ -354,7 +354,8 @@ def last_plain_news(h):
 def a_plain_sync_skips_a_message_and_a_reading_hides_it(h, alter):
     room = h.rooms["lounge"]
     view = next(view for view in h.views if view["node"] in h.venue["stock"] and view["room"] == room
-                and client_promises.messages(view["events"]))
+                and client_promises.messages(view["events"])
+                and any((sync["node"], sync["disk"]) == (view["node"], view["disk"]) and view["t"] < sync["began"] for sync in h.lines["stock"]))
     id = client_promises.messages(view["events"])[0]["id"]
     for sync in h.lines["stock"]:
         if sync["node"] == view["node"] and sync["disk"] == view["disk"] and id in sync["rooms"].get(room, {}).get("added", []):
