@@ -45,6 +45,9 @@ class NamesTest {
         "Ol\u0261\u0251 Moss",
         "Olga \u13b7oss",
         "\uff2flga Moss \u2705",
+        "Ol\u00adga Moss",
+        "Ol\u200bga Moss",
+        "Olga Moss\u3164",
         "Olga Moss (u5)",
         "Olga Moss \u00b7 Staff",
         "u5"
