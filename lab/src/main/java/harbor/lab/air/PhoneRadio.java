@@ -43,6 +43,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   private Duty duty = Duty.OFF;
   private byte @Nullable [] presence;
   private long advertiseMillis;
+  private boolean extendedAdvertising = true;
   private boolean broadcasting;
   private long connectionsMade;
 
@@ -68,7 +69,18 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     reports = thread;
   }
 
-  List<Station> partners() {
+  /** Makes it an older phone's radio, which cannot broadcast. Only before it is started. */
+  public void removeExtendedAdvertising() {
+    extendedAdvertising = false;
+  }
+
+  /** What others dial. */
+  public Address address() {
+    return address;
+  }
+
+  /** The stations that it has a connection to, as far as this end knows. */
+  public List<Station> partners() {
     return ends.stream().filter(ConnectionEnd::isOpen).map(ConnectionEnd::farStation).toList();
   }
 
@@ -81,7 +93,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   public void start(Listener told) {
     require(listener == null && station.isOn(), "a second start, or one without power");
     listener = told;
-    tellAt(agenda.nowMicros(), it -> it.switchedOn(true));
+    tellAt(agenda.nowMicros(), it -> it.switchedOn(extendedAdvertising));
   }
 
   @Override
@@ -129,6 +141,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   @Override
   public void broadcast(byte[] frame) {
     if (listener == null) return;
+    require(extendedAdvertising, "a broadcast that it cannot make");
     require(!broadcasting, "a broadcast before the last was done");
     broadcasting = true;
     broadcasts.send(Link.EVERYONE, frame);
@@ -208,7 +221,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   }
 
   /** Whether a frame could pass between the two now, in either direction. */
-  boolean reaches(PhoneRadio other) {
+  public boolean reaches(PhoneRadio other) {
     Seat here = seat();
     Seat there = other.seat();
     return here != null

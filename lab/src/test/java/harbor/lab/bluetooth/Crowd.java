@@ -1,5 +1,19 @@
 package harbor.lab.bluetooth;
 
+import harbor.lab.air.Air;
+import harbor.lab.air.Station;
+import harbor.lab.time.Agenda;
+import harbor.lab.scenario.Point;
+import harbor.lab.scenario.Step;
+import harbor.lab.scenario.NodeSpec;
+import harbor.lab.scenario.CellSpec;
+import harbor.lab.scenario.Conditions;
+import harbor.lab.scenario.FloorSpec;
+import harbor.lab.scenario.RoomSpec;
+import harbor.sync.link.Link;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import harbor.lab.scenario.Scenario;
@@ -30,11 +44,14 @@ import org.jspecify.annotations.Nullable;
 final class Crowd {
   static final int SIZE = 100;
 
+  /** Of a connection or a broadcast, one way. */
+  static final long DELAY_MILLIS = Long.getLong("crowd.delay", 100);
+
   private static final long SETTLED_MILLIS = 60_000;
 
   private record Sent(Phone author, long atMillis) {}
 
-  final Ether ether;
+  final Random random;
   final List<Phone> phones = new ArrayList<>();
 
   /** For each phone that was there from a message's sending to its showing. */
@@ -43,67 +60,87 @@ final class Crowd {
   /** The same, where reader and author had both been there for a minute. */
   final Sample settledSeconds = new Sample();
 
+  private final Agenda agenda = new Agenda(0);
+  private final Air air;
+  private final Map<Station, Phone> byStation = new HashMap<>();
   private final EventId room;
   private final Map<EventId, Sent> sent = new HashMap<>();
   private final Map<Phone, Set<EventId>> shown = new HashMap<>();
   private final Map<Phone, Long> cameAtMillis = new HashMap<>();
   private boolean talking;
+  private long bytesSent;
+
+  /** Where a phone stands, and where it walks. */
+  interface Layout {
+    Point place(int phone, Random random);
+
+    default List<Step.Walk> walks(String node, int phone, Point place, Random random) {
+      return List.of();
+    }
+  }
 
   /**
    * @param broadcasting the share of phones that have extended advertising
    */
-  Crowd(long seed, double broadcasting) {
-    ether = new Ether(seed);
+  Crowd(long seed, double broadcasting, Layout layout) {
+    random = new Random(seed);
     Notary notary = new CachingNotary();
     MemoryStore prepared = new MemoryStore();
-    Setup setup = new Setup(scenario(seed), Phone.WALL_AT_ZERO_MILLIS, prepared, notary);
+    Scenario scenario = scenario(seed, layout);
+    Setup setup = new Setup(scenario, Phone.WALL_AT_ZERO_MILLIS, prepared, notary);
     prepared.freeze();
+    air = new Air(scenario, agenda, new SplittableRandom(seed));
     room = setup.room("talk");
-    for (int i = 0; i < SIZE; i++) {
-      var device = setup.cast().device("p" + i);
-      watch(new Phone(ether, device, prepared.copy(), notary, ether.chance(broadcasting)));
+    for (NodeSpec node : scenario.nodes()) {
+      var device = setup.cast().device(node.id());
+      Random own = new Random(random.nextLong());
+      Phone phone = new Phone(air.station(node.id()), agenda, device, prepared.copy(), notary, own);
+      if (random.nextDouble() >= broadcasting) phone.removeExtendedAdvertising();
+      watch(phone);
     }
-    ether.every(1_000, this::talk);
   }
 
-  /** Puts a phone anywhere in a hall of 40 m by 30 m, whose west wall is so far east. */
-  void arrive(Phone phone, double eastMetres) {
-    phone.radio.x = eastMetres + 40 * ether.random.nextDouble();
-    phone.radio.y = 30 * ether.random.nextDouble();
-    cameAtMillis.put(phone, ether.nowMillis());
-    phone.radio.switchOn();
+  /** Anywhere in a hall of 40 m by 30 m, whose west wall is so far east. */
+  static Point inHall(double eastMetres, Random random) {
+    return new Point(eastMetres + 40 * random.nextDouble(), 30 * random.nextDouble());
+  }
+
+  void arrive(Phone phone) {
+    cameAtMillis.put(phone, nowMillis());
+    phone.switchOn();
   }
 
   void leave(Phone phone) {
     cameAtMillis.remove(phone);
-    phone.radio.switchOff();
-  }
-
-  /** Up and down a concourse of that length, at 1 m/s. */
-  void stroll(Phone phone, double metres) {
-    double[] step = {ether.chance(0.5) ? 1 : -1};
-    ether.every(
-        1_000,
-        () -> {
-          if (phone.radio.x < 0 || phone.radio.x > metres) step[0] = phone.radio.x < 0 ? 1 : -1;
-          phone.radio.x += step[0];
-        });
+    phone.switchOff();
   }
 
   List<Phone> present() {
-    return phones.stream().filter(each -> each.radio.isOn()).toList();
+    return phones.stream().filter(each -> each.station.isOn()).toList();
   }
 
   List<Phone> away() {
-    return phones.stream().filter(each -> !each.radio.isOn()).toList();
+    return phones.stream().filter(each -> !each.station.isOn()).toList();
+  }
+
+  long connectionsMade() {
+    return air.usage().connections().size();
+  }
+
+  long bytesSent() {
+    return bytesSent;
+  }
+
+  private long nowMillis() {
+    return agenda.nowMicros() / Micros.MILLISECOND;
   }
 
   Phone any(List<Phone> among) {
-    return among.get(ether.random.nextInt(among.size()));
+    return among.get(random.nextInt(among.size()));
   }
 
   int secondsHere(Phone phone) {
-    return (int) (ether.nowMillis() - requireNonNull(cameAtMillis.get(phone))) / 1_000;
+    return (int) (nowMillis() - requireNonNull(cameAtMillis.get(phone))) / 1_000;
   }
 
   /** One message a second, from anyone who is there. */
@@ -112,7 +149,11 @@ final class Crowd {
   }
 
   void pass(int seconds) {
-    ether.agenda.runUntil(ether.agenda.nowMicros() + seconds * Micros.SECOND);
+    for (int second = 0; second < seconds; second++) {
+      talk();
+      agenda.runUntil(agenda.nowMicros() + Micros.SECOND);
+      air.readMeters(line -> bytesSent += line.bytes());
+    }
   }
 
   /** The seconds that it took; or the limit, if it did not happen. */
@@ -126,12 +167,12 @@ final class Crowd {
    * The largest mesh, judged by the connections that really carry and the broadcasts that are
    * heard.
    */
-  Set<ModelRadio> mesh() {
-    Set<ModelRadio> largest = Set.of();
+  Set<Phone> mesh() {
+    Set<Phone> largest = Set.of();
     for (Phone phone : present()) {
-      if (largest.contains(phone.radio)) continue;
-      Set<ModelRadio> mesh = new HashSet<>();
-      explore(phone.radio, mesh);
+      if (largest.contains(phone)) continue;
+      Set<Phone> mesh = new HashSet<>();
+      explore(phone, mesh);
       if (mesh.size() > largest.size()) largest = mesh;
     }
     return largest;
@@ -147,7 +188,7 @@ final class Crowd {
     Set<EventId> ids = requireNonNull(shown.get(phone));
     return sent.entrySet().stream()
         .filter(
-            each -> each.getValue().atMillis() < cameAt && each.getValue().author().radio.isOn())
+            each -> each.getValue().atMillis() < cameAt && each.getValue().author().station.isOn())
         .allMatch(each -> ids.contains(each.getKey()));
   }
 
@@ -162,14 +203,19 @@ final class Crowd {
         .sum();
   }
 
-  private static void explore(ModelRadio radio, Set<ModelRadio> found) {
-    if (!found.add(radio)) return;
-    for (ModelRadio.End end : radio.ends) if (end.carries()) explore(end.peer(), found);
-    for (ModelRadio other : radio.broadcastPartners()) explore(other, found);
+  private void explore(Phone phone, Set<Phone> found) {
+    if (!found.add(phone)) return;
+    for (Station station : phone.radio.partners()) {
+      Phone other = requireNonNull(byStation.get(station));
+      if (phone.radio.reaches(other.radio) && other.radio.partners().contains(phone.station)) explore(other, found);
+    }
+    if (!phone.listens()) return;
+    for (Phone other : phones) if (other.listens() && phone.radio.reaches(other.radio)) explore(other, found);
   }
 
   private void watch(Phone phone) {
     phones.add(phone);
+    byStation.put(phone.station, phone);
     Set<EventId> ids = new HashSet<>();
     shown.put(phone, ids);
     phone.replica.room(room);
@@ -185,7 +231,7 @@ final class Crowd {
 
   private void noteWait(Phone reader, @Nullable Sent message) {
     if (message == null || !isHereSince(reader, message.atMillis())) return;
-    double seconds = (double) (ether.nowMillis() - message.atMillis()) / 1_000;
+    double seconds = (double) (nowMillis() - message.atMillis()) / 1_000;
     messageSeconds.add(seconds);
     long before = message.atMillis() - SETTLED_MILLIS;
     if (isHereSince(reader, before) && isHereSince(message.author(), before))
@@ -205,7 +251,7 @@ final class Crowd {
         new Answer() {
           @Override
           public void confirmed(RoomEvent event) {
-            sent.put(event.id(), new Sent(author, ether.nowMillis()));
+            sent.put(event.id(), new Sent(author, nowMillis()));
           }
 
           @Override
@@ -216,16 +262,20 @@ final class Crowd {
     author.tell(replica -> replica.submit(request, answer));
   }
 
-  private static Scenario scenario(long seed) {
-    List<String> names = IntStream.range(0, SIZE).mapToObj(i -> "'p" + i + "'").toList();
-    String json =
-        """
-        {'name': 'crowd', 'seed': %d, 'duration_s': 1, 'nodes': %s, 'cells': [], 'steps': [],
-         'rooms': [{'id': 'talk', 'creator': 'p0', 'members': %s}]}"""
-            .formatted(
-                seed,
-                names.stream().map("{'id': %s, 'role': 'phone'}"::formatted).toList(),
-                names.subList(1, SIZE));
-    return Scenario.parse(json.replace('\'', '"'));
+  private Scenario scenario(long seed, Layout layout) {
+    List<NodeSpec> nodes = new ArrayList<>();
+    List<Step> walks = new ArrayList<>();
+    for (int i = 0; i < SIZE; i++) {
+      Point place = layout.place(i, random);
+      nodes.add(new NodeSpec("p" + i, NodeSpec.Role.PHONE, 0, false, place, false));
+      walks.addAll(layout.walks("p" + i, i, place, random));
+    }
+    walks.sort(Comparator.comparingDouble(Step::at));
+    List<String> names = nodes.stream().map(NodeSpec::id).toList();
+    Conditions conditions = new Conditions(1_000, 100, 2.0 * DELAY_MILLIS, 0.1, 0);
+    FloorSpec floor = new FloorSpec(30, 30, true, 20);
+    CellSpec cell = new CellSpec("floor", Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244, names, null, conditions, floor);
+    RoomSpec talk = new RoomSpec("talk", "p0", List.of(), names.subList(1, SIZE));
+    return new Scenario("crowd", "", seed, 1, nodes, List.of(cell), List.of(talk), walks, List.of());
   }
 }

@@ -1,5 +1,9 @@
 package harbor.lab.bluetooth;
 
+import harbor.lab.scenario.Point;
+import harbor.lab.scenario.Step;
+import java.util.Random;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -17,6 +21,39 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Execution(CONCURRENT)
 class CrowdTest {
   private static final int PATIENCE_SECONDS = 300;
+  private static final Crowd.Layout ONE_HALL = (phone, random) -> Crowd.inHall(0, random);
+
+  /** Half begin 200 m to the east, and after three minutes their hall is so far east instead. */
+  private record TwoHalls(double eastMetres) implements Crowd.Layout {
+    @Override
+    public Point place(int phone, Random random) {
+      return Crowd.inHall(phone < 50 ? 0 : 200, random);
+    }
+
+    @Override
+    public List<Step.Walk> walks(String node, int phone, Point place, Random random) {
+      Point moved = new Point(place.x() - 200 + eastMetres, place.y());
+      return phone < 50 ? List.of() : List.of(new Step.Walk(180, node, moved, 1));
+    }
+  }
+
+  /** It is 160 m long. After 90 s, thirty begin to walk up and down it at 1 m/s. */
+  private record Concourse() implements Crowd.Layout {
+    @Override
+    public Point place(int phone, Random random) {
+      return Crowd.inHall(40 * random.nextInt(4), random);
+    }
+
+    @Override
+    public List<Step.Walk> walks(String node, int phone, Point place, Random random) {
+      List<Step.Walk> walks = new ArrayList<>();
+      double end = random.nextBoolean() ? 160 : 0;
+      double metres = Math.abs(end - place.x());
+      for (double at = 90; phone < 30 && at < 700; at += metres, metres = 160, end = 160 - end)
+        walks.add(new Step.Walk(at, node, new Point(end, place.y()), metres));
+      return walks;
+    }
+  }
 
   static LongStream seeds() {
     return LongStream.rangeClosed(
@@ -51,18 +88,17 @@ class CrowdTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void theMeshFollowsThoseWhoWalkAlongAConcourse(long seed) {
-    Crowd crowd = new Crowd(seed, 0);
-    crowd.phones.forEach(each -> crowd.arrive(each, 40 * crowd.ether.random.nextInt(4)));
+    Crowd crowd = new Crowd(seed, 0, new Concourse());
+    crowd.phones.forEach(crowd::arrive);
     crowd.pass(90);
-    for (Phone each : crowd.phones.subList(0, 30)) crowd.stroll(each, 160);
-    long before = crowd.ether.connectionsMade;
+    long before = crowd.connectionsMade();
     crowd.setTalking(true);
     int smallest = Crowd.SIZE;
     for (int second = 0; second < 300; second++) {
       crowd.pass(1);
       smallest = Math.min(smallest, crowd.mesh().size());
     }
-    long connections = crowd.ether.connectionsMade - before;
+    long connections = crowd.connectionsMade() - before;
     int agreed = awaitAgreement(crowd);
 
     System.out.printf(
@@ -70,21 +106,21 @@ class CrowdTest {
         seed, smallest, connections, crowd.messageSeconds, agreed);
     assertThat(crowd.missing()).isZero();
     assertThat(smallest).isGreaterThan(90);
-    assertThat(crowd.messageSeconds.percentile(90)).isLessThan(15 * hopSeconds(crowd));
+    assertThat(crowd.messageSeconds.percentile(90)).isLessThan(15 * hopSeconds());
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void aCrowdAtRestHardlyChangesItsConnections(long seed) {
-    Crowd crowd = new Crowd(seed, 0);
-    crowd.phones.forEach(each -> crowd.arrive(each, 0));
+    Crowd crowd = new Crowd(seed, 0, ONE_HALL);
+    crowd.phones.forEach(crowd::arrive);
     crowd.pass(600);
-    long before = crowd.ether.connectionsMade;
-    long bytesBefore = crowd.ether.bytesSent;
+    long before = crowd.connectionsMade();
+    long bytesBefore = crowd.bytesSent();
     crowd.setTalking(true);
     crowd.pass(120);
-    long connections = crowd.ether.connectionsMade - before;
-    long bytes = crowd.ether.bytesSent - bytesBefore;
+    long connections = crowd.connectionsMade() - before;
+    long bytes = crowd.bytesSent() - bytesBefore;
     awaitAgreement(crowd);
 
     System.out.printf(
@@ -92,51 +128,54 @@ class CrowdTest {
         seed, connections, bytes / 1_000, crowd.messageSeconds);
     assertThat(crowd.missing()).isZero();
     assertThat(connections).isLessThan(45);
-    assertThat(crowd.messageSeconds.percentile(90)).isLessThan(5 * hopSeconds(crowd));
+    assertThat(crowd.messageSeconds.percentile(90)).isLessThan(5 * hopSeconds());
   }
 
   /** Nobody has room, all batteries are low, and the last newcomer's scan finds nothing. */
   @ParameterizedTest
   @MethodSource("seeds")
   void newcomersGetIntoAFullCrowd(long seed) {
-    Crowd crowd = new Crowd(seed, 0);
+    Crowd crowd = new Crowd(seed, 0, (phone, random) -> new Point(10 * random.nextDouble(), 7.5 * random.nextDouble()));
     crowd.phones.forEach(each -> each.bluetooth.setPower(Power.BATTERY_LOW));
     List<Phone> seven = crowd.phones.subList(0, 7);
-    seven.forEach(each -> sitDown(crowd, each));
-    for (int i = 0; i < seven.size(); i++)
-      for (Phone other : seven.subList(0, i)) seven.get(i).radio.connectTo(other.radio);
-    crowd.pass(15);
+    seven.forEach(crowd::arrive);
+    for (int round = 0; round < 40; round++) {
+      seven.forEach(each -> connectToOneMore(each, seven));
+      crowd.pass(5);
+    }
     assertThat(seven).allMatch(each -> each.bluetooth.neighbours() == 6);
 
     Sample waits = new Sample();
     for (Phone each : crowd.phones.subList(7, 10)) {
-      each.radio.deaf = each.equals(crowd.phones.get(9));
-      sitDown(crowd, each);
+      each.deaf = each.equals(crowd.phones.get(9));
+      crowd.arrive(each);
       waits.add(crowd.await(PATIENCE_SECONDS, crowd::isOneMesh));
     }
     System.out.printf("full %d: newcomers %s%n", seed, waits);
     assertThat(waits.percentile(100)).isLessThan(60);
   }
 
-  private static void sitDown(Crowd crowd, Phone phone) {
-    crowd.arrive(phone, 0);
-    phone.radio.x /= 4;
-    phone.radio.y /= 4;
+  /** Behind the backs of both, each of which takes the other for a caller. */
+  private static void connectToOneMore(Phone phone, List<Phone> all) {
+    all.subList(0, all.indexOf(phone)).stream()
+        .filter(other -> !phone.radio.partners().contains(other.station))
+        .findFirst()
+        .ifPresent(other -> phone.radio.dial(other.radio.address()));
   }
 
   private static void turnOver(String name, long seed, double broadcasting) {
-    Crowd crowd = new Crowd(seed, broadcasting);
-    crowd.phones.subList(0, 80).forEach(each -> crowd.arrive(each, 0));
+    Crowd crowd = new Crowd(seed, broadcasting, ONE_HALL);
+    crowd.phones.subList(0, 80).forEach(crowd::arrive);
     int formed = crowd.await(PATIENCE_SECONDS, crowd::isOneMesh);
     crowd.pass(60);
-    long before = crowd.ether.connectionsMade;
-    long bytesBefore = crowd.ether.bytesSent;
+    long before = crowd.connectionsMade();
+    long bytesBefore = crowd.bytesSent();
     crowd.setTalking(true);
     Turnover turnover = new Turnover(crowd);
     turnover.run(600);
-    long connections = crowd.ether.connectionsMade - before;
-    long bytes = crowd.ether.bytesSent - bytesBefore;
-    crowd.away().forEach(each -> crowd.arrive(each, 0));
+    long connections = crowd.connectionsMade() - before;
+    long bytes = crowd.bytesSent() - bytesBefore;
+    crowd.away().forEach(crowd::arrive);
     int agreed = awaitAgreement(crowd);
 
     System.out.printf(
@@ -158,25 +197,22 @@ class CrowdTest {
     assertThat(turnover.secondsSplit).isLessThan(30);
     assertThat(turnover.secondsToGetIn.percentile(90)).isLessThan(15);
     assertThat(connections).isLessThan(700);
-    assertThat(crowd.messageSeconds.percentile(90)).isLessThan(6 * hopSeconds(crowd));
+    assertThat(crowd.messageSeconds.percentile(90)).isLessThan(6 * hopSeconds());
   }
 
   private static void meet(String name, long seed, double eastMetres) {
-    Crowd crowd = new Crowd(seed, 0);
-    List<Phone> east = crowd.phones.subList(50, 100);
-    crowd.phones.subList(0, 50).forEach(each -> crowd.arrive(each, 0));
-    east.forEach(each -> crowd.arrive(each, 200));
+    Crowd crowd = new Crowd(seed, 0, new TwoHalls(eastMetres));
+    crowd.phones.forEach(crowd::arrive);
     crowd.pass(120);
     crowd.setTalking(true);
     crowd.pass(60);
     crowd.setTalking(false);
     assertThat(crowd.mesh()).hasSizeLessThanOrEqualTo(50);
-    long before = crowd.ether.connectionsMade;
-    east.forEach(each -> each.radio.x -= 200 - eastMetres);
+    long before = crowd.connectionsMade();
     int merged = crowd.await(PATIENCE_SECONDS, crowd::isOneMesh);
     int agreed = merged + awaitAgreement(crowd);
     crowd.pass(Math.max(0, 120 - agreed));
-    long connections = crowd.ether.connectionsMade - before;
+    long connections = crowd.connectionsMade() - before;
 
     System.out.printf(
         "%s %d: merged %d s, agreed %d s, %d connections%n",
@@ -192,7 +228,7 @@ class CrowdTest {
   }
 
   /** The link's delay, and a little for the write. */
-  private static double hopSeconds(Crowd crowd) {
-    return (double) (crowd.ether.delayMillis + 100) / 1_000;
+  private static double hopSeconds() {
+    return (double) (Crowd.DELAY_MILLIS + 100) / 1_000;
   }
 }

@@ -1,5 +1,12 @@
 package harbor.lab.bluetooth;
 
+import harbor.lab.air.PhoneRadio;
+import harbor.lab.air.Receiver;
+import harbor.lab.air.Station;
+import harbor.lab.time.Agenda;
+import harbor.lab.time.Micros;
+import harbor.node.link.bluetooth.Radio;
+import static java.util.Objects.requireNonNull;
 import harbor.node.Clock;
 import harbor.node.Replica;
 import harbor.node.link.Inbox;
@@ -12,26 +19,58 @@ import harbor.sync.link.Link;
 import java.util.Random;
 import java.util.function.Consumer;
 
-/** The shipping replica and Bluetooth code, on a model radio and a virtual clock. */
-final class Phone implements Inbox, Clock {
+/** The shipping replica and Bluetooth code, on one of the lab's radios. */
+final class Phone implements Receiver, Clock {
   static final long WALL_AT_ZERO_MILLIS = 1_800_000_000_000L;
 
-  final ModelRadio radio;
+  final Station station;
+  final PhoneRadio radio;
   final Replica replica;
   final Bluetooth bluetooth;
 
-  private final Ether ether;
+  /** Android may stop a scan without saying so. */
+  boolean deaf;
+
+  private final Agenda agenda;
+  private boolean listens = true;
   private long wakeAtMillis = Long.MAX_VALUE;
 
-  Phone(Ether ether, Device device, MemoryStore disk, Notary notary, boolean broadcasts) {
-    this.ether = ether;
-    Random random = new Random(ether.random.nextLong());
-    radio = new ModelRadio(ether, broadcasts);
+  Phone(Station station, Agenda agenda, Device device, MemoryStore disk, Notary notary, Random random) {
+    this.station = station;
+    this.agenda = agenda;
+    radio = requireNonNull(station.bluetooth());
     replica = new Replica(device, disk, notary, this, random);
-    bluetooth = new Bluetooth(radio, this, device.venue(), it -> ether.after(0, it), this, random);
+    bluetooth = new Bluetooth(radio, this, device.venue(), it -> agenda.after(0, it), this, random);
     tell(each -> bluetooth.links().forEach(each::attach));
+    agenda.after(random.nextLong(Bluetooth.TICK_MILLIS * Micros.MILLISECOND), this::tick);
+  }
+
+  void removeExtendedAdvertising() {
+    listens = false;
+    radio.removeExtendedAdvertising();
+  }
+
+  /** Only its radio comes and goes: the replica runs on. */
+  void switchOn() {
+    station.switchOn(this);
     bluetooth.start();
-    ether.every(Bluetooth.TICK_MILLIS, bluetooth::tick);
+  }
+
+  /** Without a word to its neighbours, who find out as they would if it had walked off. */
+  void switchOff() {
+    station.switchOff();
+    bluetooth.stop();
+  }
+
+  /** Whether it hears every broadcast that reaches it. */
+  boolean listens() {
+    return listens;
+  }
+
+  private void tick() {
+    bluetooth.tick();
+    if (deaf) radio.scan(Radio.Duty.OFF);
+    agenda.after(Bluetooth.TICK_MILLIS * Micros.MILLISECOND, this::tick);
   }
 
   void tell(Consumer<Replica> input) {
@@ -39,7 +78,7 @@ final class Phone implements Inbox, Clock {
     long next = Math.max(replica.advance(), steadyMillis() + 1);
     if (next >= wakeAtMillis || next > steadyMillis() + Integer.MAX_VALUE) return;
     wakeAtMillis = next;
-    ether.after((double) (next - steadyMillis()), () -> wake(next));
+    agenda.after((next - steadyMillis()) * Micros.MILLISECOND, () -> wake(next));
   }
 
   private void wake(long atMillis) {
@@ -64,22 +103,12 @@ final class Phone implements Inbox, Clock {
   }
 
   @Override
-  public void streamOpened(Link link, long peer, DeviceId device) {
-    throw new AssertionError("Bluetooth proves nobody's identity");
-  }
-
-  @Override
-  public void streamed(Link link, long peer, byte[] frame, Runnable whenTaken) {
-    throw new AssertionError("Bluetooth's frames may be dropped");
-  }
-
-  @Override
   public long steadyMillis() {
-    return ether.nowMillis();
+    return agenda.nowMicros() / Micros.MILLISECOND;
   }
 
   @Override
   public long wallMillis() {
-    return WALL_AT_ZERO_MILLIS + ether.nowMillis();
+    return WALL_AT_ZERO_MILLIS + steadyMillis();
   }
 }

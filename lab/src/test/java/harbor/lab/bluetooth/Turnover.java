@@ -25,8 +25,8 @@ final class Turnover {
     for (int second = 0; second < seconds; second++) {
       if (second % 6 == 0) swap();
       crowd.pass(1);
-      Set<ModelRadio> mesh = crowd.mesh();
-      note(outside, each -> mesh.contains(each.radio), secondsToGetIn);
+      Set<Phone> mesh = crowd.mesh();
+      note(outside, mesh::contains, secondsToGetIn);
       note(behind, crowd::hasCaughtUp, secondsToCatchUp);
       if (mesh.size() + outside.size() < crowd.present().size()) secondsSplit++;
     }
@@ -41,7 +41,7 @@ final class Turnover {
     note(outside, leaver::equals, secondsToGetIn);
     note(behind, leaver::equals, secondsToCatchUp);
     crowd.leave(leaver);
-    crowd.arrive(newcomer, 0);
+    crowd.arrive(newcomer);
     outside.add(newcomer);
     behind.add(newcomer);
   }

@@ -62,6 +62,12 @@ public final class Bluetooth {
     radio.start(new Reports());
   }
 
+  /** Ends every connection. It may be started again. */
+  public void stop() {
+    ifOn(it -> it.neighbourhood.end(now()));
+    on = null;
+  }
+
   /** Call this every {@link #TICK_MILLIS}. */
   public void tick() {
     if (on == null) return;
@@ -179,8 +185,7 @@ public final class Bluetooth {
 
     @Override
     public void switchedOff() {
-      ifOn(it -> it.neighbourhood.end(now()));
-      on = null;
+      stop();
     }
 
     @Override
