@@ -8,6 +8,8 @@ numbers are guesses. It reaches 30 m, sends 100 kbit/s, and takes 100 ms a hop. 
 A third of the phones have only GATT. Radios do not disturb one another, which flatters every policy, and broadcast most.
 The lab's scenarios could not be used, since their pairs are fixed in the file.
 
+`ModelRadio` has since given way to the lab's floors, and phones that broadcast keep fewer connections: see [the link code in the lab](link-code-in-the-lab.md).
+
 ## Four policies
 
 All keep six neighbours at most, so the seventh place is always free. A caller is let in, and another neighbour is given up.

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import harbor.lab.record.Activity;
 import harbor.lab.record.Line;
 import harbor.lab.record.RecordReader;
+import harbor.lab.record.Usage;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -167,6 +169,21 @@ class ProcessesIT {
       }
     }
     return waits.stream().sorted().toList();
+  }
+
+  @Test
+  void aProcessInAPocketKnowsItAndTalksOverAConnection() throws Exception {
+    Path out = OUT.resolve("pocket");
+    try (Launched lab = run(EVERY_STEP.resolveSibling("pocket.json"), out)) {
+      assertThat(lab.exitCode()).withFailMessage(lab::transcript).isZero();
+    }
+    RecordReader.read(out.resolve("record.jsonl.gz"), lines::add);
+    Usage usage = all(Line.Cost.class).get(0).usage();
+
+    assertThat(usage.total("ben", Activity.CONNECTION_SECONDS)).isPositive();
+    assertThat(usage.total("ben", Activity.ADVERTISEMENTS_SENT))
+        .as("fewer than a phone whose screen is on")
+        .isLessThan(0.8 * usage.total("ana", Activity.ADVERTISEMENTS_SENT));
   }
 
   @Test

@@ -114,8 +114,10 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
 
   /** A phone that does not listen to multicast can sleep, and is reached by unicast instead. */
   public synchronized void setListening(boolean wanted) {
+    boolean stops = listening && !wanted && !closed;
     listening = wanted;
     updateMulticastLock();
+    if (stops) lan.multicastStopped();
   }
 
   /** Without the lock, the Wi-Fi chip drops multicast and broadcast. */

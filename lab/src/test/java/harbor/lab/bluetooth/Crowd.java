@@ -1,24 +1,20 @@
 package harbor.lab.bluetooth;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.lab.air.Air;
 import harbor.lab.air.Station;
-import harbor.lab.time.Agenda;
-import harbor.lab.scenario.Point;
-import harbor.lab.scenario.Step;
-import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
 import harbor.lab.scenario.FloorSpec;
+import harbor.lab.scenario.NodeSpec;
+import harbor.lab.scenario.Point;
 import harbor.lab.scenario.RoomSpec;
-import harbor.sync.link.Link;
-import java.util.Random;
-import java.util.SplittableRandom;
-import java.util.Comparator;
-import static java.util.Objects.requireNonNull;
-
 import harbor.lab.scenario.Scenario;
+import harbor.lab.scenario.Step;
 import harbor.lab.setup.Setup;
 import harbor.lab.sim.CachingNotary;
+import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Answer;
 import harbor.node.Listener;
@@ -30,14 +26,17 @@ import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.event.RoomEvent;
+import harbor.sync.link.Link;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A hundred members of one room, who have nothing but Bluetooth. All begin away. */
@@ -207,10 +206,12 @@ final class Crowd {
     if (!found.add(phone)) return;
     for (Station station : phone.radio.partners()) {
       Phone other = requireNonNull(byStation.get(station));
-      if (phone.radio.reaches(other.radio) && other.radio.partners().contains(phone.station)) explore(other, found);
+      if (phone.radio.reaches(other.radio) && other.radio.partners().contains(phone.station))
+        explore(other, found);
     }
     if (!phone.listens()) return;
-    for (Phone other : phones) if (other.listens() && phone.radio.reaches(other.radio)) explore(other, found);
+    for (Phone other : phones)
+      if (other.listens() && phone.radio.reaches(other.radio)) explore(other, found);
   }
 
   private void watch(Phone phone) {
@@ -274,8 +275,18 @@ final class Crowd {
     List<String> names = nodes.stream().map(NodeSpec::id).toList();
     Conditions conditions = new Conditions(1_000, 100, 2.0 * DELAY_MILLIS, 0.1, 0);
     FloorSpec floor = new FloorSpec(30, 30, true, 20);
-    CellSpec cell = new CellSpec("floor", Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244, names, null, conditions, floor);
+    CellSpec cell =
+        new CellSpec(
+            "floor",
+            Link.Medium.BLUETOOTH,
+            Link.Mode.BROADCAST,
+            244,
+            names,
+            null,
+            conditions,
+            floor);
     RoomSpec talk = new RoomSpec("talk", "p0", List.of(), names.subList(1, SIZE));
-    return new Scenario("crowd", "", seed, 1, nodes, List.of(cell), List.of(talk), walks, List.of());
+    return new Scenario(
+        "crowd", "", seed, 1, nodes, List.of(cell), List.of(talk), walks, List.of());
   }
 }

@@ -1,14 +1,14 @@
 package harbor.lab.bluetooth;
 
-import harbor.lab.scenario.Point;
-import harbor.lab.scenario.Step;
-import java.util.Random;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.scenario.Point;
+import harbor.lab.scenario.Step;
 import harbor.sync.link.Power;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +135,11 @@ class CrowdTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void newcomersGetIntoAFullCrowd(long seed) {
-    Crowd crowd = new Crowd(seed, 0, (phone, random) -> new Point(10 * random.nextDouble(), 7.5 * random.nextDouble()));
+    Crowd crowd =
+        new Crowd(
+            seed,
+            0,
+            (phone, random) -> new Point(10 * random.nextDouble(), 7.5 * random.nextDouble()));
     crowd.phones.forEach(each -> each.bluetooth.setPower(Power.BATTERY_LOW));
     List<Phone> seven = crowd.phones.subList(0, 7);
     seven.forEach(crowd::arrive);

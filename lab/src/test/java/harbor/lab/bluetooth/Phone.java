@@ -1,20 +1,19 @@
 package harbor.lab.bluetooth;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.lab.air.PhoneRadio;
 import harbor.lab.air.Receiver;
 import harbor.lab.air.Station;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
-import harbor.node.link.bluetooth.Radio;
-import static java.util.Objects.requireNonNull;
 import harbor.node.Clock;
 import harbor.node.Replica;
-import harbor.node.link.Inbox;
 import harbor.node.link.bluetooth.Bluetooth;
+import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.MemoryStore;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;
-import harbor.room.identity.DeviceId;
 import harbor.sync.link.Link;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -35,7 +34,13 @@ final class Phone implements Receiver, Clock {
   private boolean listens = true;
   private long wakeAtMillis = Long.MAX_VALUE;
 
-  Phone(Station station, Agenda agenda, Device device, MemoryStore disk, Notary notary, Random random) {
+  Phone(
+      Station station,
+      Agenda agenda,
+      Device device,
+      MemoryStore disk,
+      Notary notary,
+      Random random) {
     this.station = station;
     this.agenda = agenda;
     radio = requireNonNull(station.bluetooth());

@@ -88,9 +88,7 @@ final class Matchmaker {
     if (nowMillis < pausedUntilMillis) return null;
     boolean isShort = neighbours.size() < neighboursWanted(self, wanted);
     if (isShort && neighbours.isEmpty()) return best(others(neighbours), nowMillis);
-    int foreign = 0;
-    for (Sighting each : sightings.values()) if (isForeign(each.presence(), self)) foreign++;
-    if (foreign > 0 && happens((1L + inSight() - foreign) * MERGE_MEAN_MILLIS))
+    if (happens(MERGE_MEAN_MILLIS) && isOurTurnToMerge(self))
       return best(those(others(neighbours), each -> isForeign(each.presence(), self)), nowMillis);
     Predicate<Sighting> welcome = each -> !isShunned(each, nowMillis);
     if (isShort || (self.hops() == Presence.FAR && happens(TURN_MEAN_MILLIS)))
@@ -98,6 +96,13 @@ final class Matchmaker {
     if (self.hops() < 2 || !happens(SHORTCUT_MEAN_MILLIS)) return null;
     Predicate<Sighting> shortcut = each -> each.presence().isListener() && hasRoom(each);
     return best(those(others(neighbours), welcome.and(shortcut)), nowMillis);
+  }
+
+  /** Of all in its mesh who sight another, about one should dial. */
+  private boolean isOurTurnToMerge(Presence self) {
+    int foreign = 0;
+    for (Sighting each : sightings.values()) if (isForeign(each.presence(), self)) foreign++;
+    return foreign > 0 && random.nextInt(1 + inSight() - foreign) == 0;
   }
 
   private List<Sighting> others(List<Channel> neighbours) {

@@ -1,15 +1,21 @@
 package harbor.node.link.lan;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Whose multicast this node has heard lately, and whose it should have heard and did not. */
 final class Earshot {
   private static final int SENDERS_MAX = 1_024;
+
+  /** However long ago they were heard: they are whom to ask if multicast stops. */
+  private static final int SENDERS_KEPT = 8;
+
   private static final int SUSPECTS_MAX = 8;
   private static final long MEMORY_MILLIS = 10_000;
 
@@ -17,15 +23,17 @@ final class Earshot {
   private static final long ANYONE_MEMORY_MILLIS = 40_000;
 
   /** The longest silent first. */
-  private final Map<InetSocketAddress, Long> heardAtMillis = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<InetSocketAddress, Long> heardAtMillis = new LinkedHashMap<>();
 
   /** Those whose last announcement came without their beacon, the oldest first. */
   private final Set<InetSocketAddress> suspects = new LinkedHashSet<>();
 
   private long anyoneUntilMillis = Long.MIN_VALUE;
   private int beaconsMissed;
+  private long nowMillis;
 
   void heard(InetSocketAddress sender, long nowMillis) {
+    heardAtMillis.remove(sender);
     heardAtMillis.put(sender, nowMillis);
     if (heardAtMillis.size() > SENDERS_MAX) removeOldest(heardAtMillis.keySet());
     suspects.remove(sender);
@@ -48,13 +56,23 @@ final class Earshot {
 
   void forgetOld(long nowMillis) {
     Iterator<Long> oldestFirst = heardAtMillis.values().iterator();
-    while (oldestFirst.hasNext() && nowMillis - oldestFirst.next() > MEMORY_MILLIS)
+    while (heardAtMillis.size() > SENDERS_KEPT && nowMillis - oldestFirst.next() > MEMORY_MILLIS)
       oldestFirst.remove();
+    this.nowMillis = nowMillis;
     if (nowMillis > anyoneUntilMillis) anyoneUntilMillis = Long.MIN_VALUE;
   }
 
   boolean hears(InetSocketAddress sender) {
-    return heardAtMillis.containsKey(sender);
+    Long atMillis = heardAtMillis.get(sender);
+    return atMillis != null && nowMillis - atMillis <= MEMORY_MILLIS;
+  }
+
+  /** Multicast has stopped. Returns those who were heard last, the latest last. */
+  List<InetSocketAddress> forgetAll() {
+    List<InetSocketAddress> senders = new ArrayList<>(heardAtMillis.keySet());
+    heardAtMillis.clear();
+    anyoneUntilMillis = Long.MIN_VALUE;
+    return senders.subList(Math.max(0, senders.size() - SENDERS_KEPT), senders.size());
   }
 
   boolean hearsAnyone() {

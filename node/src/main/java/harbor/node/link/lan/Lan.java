@@ -84,6 +84,11 @@ public final class Lan {
     neighbourhood.networkChanged(now());
   }
 
+  /** The device no longer listens for multicast. Left alone, the node would take 40 s to notice. */
+  public void multicastStopped() {
+    neighbourhood.multicastStopped(now());
+  }
+
   /**
    * Takes any bytes at all, except the echo of this node's own multicast.
    *

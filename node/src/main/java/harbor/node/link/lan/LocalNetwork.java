@@ -72,6 +72,11 @@ public final class LocalNetwork {
     return sockets.sender();
   }
 
+  /** See {@link Lan#multicastStopped}. Any thread may call this. */
+  public void multicastStopped() {
+    network.loop().execute(lan::multicastStopped);
+  }
+
   /** Replaces {@link Settings#interfaces}, within 3 s. Any thread may call this. */
   public void useInterfaces(List<String> names) {
     sockets.useInterfaces(names);

@@ -53,9 +53,15 @@ final class Neighbourhood {
     seeker.startOver(nowMillis);
   }
 
+  void multicastStopped(long nowMillis) {
+    earshot.forgetAll().forEach(candidates::add);
+    heardMulticast = false;
+    seeker.startOver(nowMillis);
+  }
+
   void tick(long nowMillis) {
     earshot.forgetOld(nowMillis);
-    if (heardMulticast && !earshot.hearsAnyone()) seeker.startOver(nowMillis);
+    if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
     heardMulticast = earshot.hearsAnyone();
     peers.tick(nowMillis);
     announcer.tick(heardMulticast, nowMillis);

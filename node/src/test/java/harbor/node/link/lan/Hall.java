@@ -79,6 +79,7 @@ final class Hall {
     final Set<Long> peers = new HashSet<>();
     private final int self = random.nextInt();
     private final int phaseMillis = random.nextInt(50) * STEP_MILLIS;
+    boolean listens = true;
     private boolean flooded;
 
     Phone(int number, List<InetSocketAddress> configured) {
@@ -102,7 +103,7 @@ final class Hall {
     private void toAll(Kind kind, byte[] body, BiPredicate<Phone, Phone> passes) {
       Packet packet = count(kind, body);
       for (Phone to : phones.values()) {
-        if (to.equals(this) || !passes.test(this, to)) continue;
+        if (to.equals(this) || !to.listens || !passes.test(this, to)) continue;
         carry(to, () -> to.node.heardInCommon(address, packet, nowMillis));
       }
     }

@@ -122,6 +122,23 @@ class NeighbourhoodTest {
   }
 
   @Test
+  void aPhoneThatStopsListeningAsksThoseItLastHeardAtOnceIfItIsToldAndOtherwiseLater() {
+    hall.startCrowd(20);
+    Phone told = hall.start(100);
+    Phone untold = hall.start(101);
+    hall.pass(120);
+
+    told.listens = false;
+    untold.listens = false;
+    told.node.multicastStopped(hall.nowMillis);
+
+    hall.pass(5);
+    assertThat(told.peers).isNotEmpty();
+    hall.pass(45);
+    assertThat(untold.peers).isNotEmpty();
+  }
+
+  @Test
   void groupsThatFormedApartFindEachOther() {
     blockMulticast();
     hall.reaches = (from, to) -> from.number % 2 == to.number % 2;
