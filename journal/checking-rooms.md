@@ -98,7 +98,14 @@ An engine that ignores licences was tried later, and was first caught by story 1
 The rarest in the table is caught by one story in 2,000, so 10,000 is not too many. The stories are small: they never reach 512 tips,
 are not made to reach long chains or a full `after`, and run on the store in memory.
 
-## Open: a creator's kick under a refused join
+## A creator's kick under a refused join
 
-At commit 6f88591, `ConvergenceTest` with `-Dstories.salt=13` fails on story 4432071479198319712; salts 0, 11 and 12 pass. The engine and the reference agree there, but the promise that an accepted act is a member's
-does not hold: a room's creator signs a kick that cites a join of theirs which is refused, and the kick stands. The creator could have cited the creation instead, and so gains nothing. The cause is not traced.
+With `-Dstories.salt=13`, two stories broke the promise that an accepted act is a member's. The engine and the reference agreed in both, and both are now fixed examples in `ConvergenceTest`.
+
+**Story 4432071479198319712.** The creator's join rested on an invitation. A junior kicked the inviter, and left the invitation out of the cut. The creator's own kick comes first in the walk, while
+the invitation still holds, so it stands, and the join falls afterwards. That is the rule as intended: otherwise a junior could undo a senior's acts by kicking whoever invited them. It holds for any senior guest,
+and the protocol did not say so. Section 9.1 now does, and `SeniorityTest` shows it for a senior and a junior guest. The promise allowed for a cut against the sender, and now also for one against an inviter.
+
+**Story 2956958023192923597** was a false alarm. The smaller history in which the promise judges the join had no revocations, so a revoked closing stood there. It now has them.
+
+With "a power event's join is not judged" planted in the reference, the promise caught 66 of 10,000 stories before, 65 after the first change, and 69 after both. Salts 0 and 13 pass.

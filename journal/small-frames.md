@@ -35,6 +35,8 @@ An answer to a recall can take 212.
 - `small-frames`, ten seeds: 3.08 to 3.17×, p90 3.9 to 4.3 s, caught up within 15 s.
 - At 100 bytes, one seed: `crowd-links` (unicast) 2.37× against 1.78×, and `hostile`, keep their promises.
 - On their own links, the records of `crowd`, `crowd-links`, `gateways` and `hostile` were the same before and after.
+- `lab fuzz --with frame_sizes` failed 3 of 1,000 seeds, and with floors and connections too, 2 of 300. In four (263, 380; 65, 94) nodes on Wi-Fi without multicast never converge, and they fail with
+  frames of the usual sizes as well. Seed 336 is the size's doing: a besieged cell of 204 bytes idles at 201.5 B/s, against a limit of 200.
 
 **What it does not give.** Scenarios with limits set for 244 bytes converge on small links, but miss those limits. At 100 bytes `corridor` has a p90 of 10.5 s (limit 10), and
 `keynote-narrow`, with frames of 243 bytes, caught up in 91 s (limit 60). A listener counts a reassembled frame as one packet, so it underrates the channel's load by up to a fifth.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -49,6 +50,16 @@ class ConvergenceTest {
 
     Promises.neverSwap(partial, whole);
     Promises.hold(new Outcome(story, whole));
+  }
+
+  @Example
+  void aSeniorsKickMayOutlastTheInvitationThatItsJoinRestsOn() {
+    anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(4432071479198319712L);
+  }
+
+  @Example
+  void aRevokedClosingShutsNobodyOut() {
+    anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(2956958023192923597L);
   }
 
   /** Wholly shuffled, backwards, or roughly as signed: each makes the engine wait differently. */

@@ -23,6 +23,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Verdict;
@@ -169,17 +170,30 @@ final class Promises {
         act -> ahead.stream().anyMatch(each -> each.equals(act) || contest.follows(each, act));
     // A cut that is needed but not cited, say as a tip, may rightly come after the event. That is
     // no excuse where nothing could have put the sender out.
-    if (!needed.stream().allMatch(cited) && needed.stream().anyMatch(act -> couldOust(act, join)))
-      return true;
+    if (!needed.stream().allMatch(cited)
+        && needed.stream().anyMatch(act -> couldOust(room, act, join))) return true;
     smaller.remove(event.event());
     smaller.addAll(Placement.only(Enrolment.class, outcome.story.events));
+    // Without them a revoked closing would stand here, and shut the join out.
+    smaller.addAll(Placement.only(Revocation.class, outcome.story.events));
     return new Reference(List.copyOf(smaller), outcome.story.witness).verdicts.get(join)
         == Verdict.ACCEPTED;
   }
 
-  private static boolean couldOust(Placed act, Placed join) {
-    if (is(act, KICK, BAN)) return subject(act).equals(sender(join));
-    return act.kind() == SET_JOIN_RULE && rule(act) == JoinRule.INVITE;
+  /** A join falls with its invitation, and an invitation with its author's own membership. */
+  private static boolean couldOust(Terms room, Placed act, Placed join) {
+    if (act.kind() == SET_JOIN_RULE) return rule(act) == JoinRule.INVITE;
+    for (Placed grant = join;
+        grant != null && is(grant, JOIN, INVITE);
+        grant = room.membership(grant)) {
+      UserId user = sender(grant);
+      if (is(act, KICK, BAN) && subject(act).equals(user)) return true;
+      if (is(act, SET_POWER)
+          && is(grant, INVITE)
+          && room.level(user, levels(act)) < room.required(grant, levels(room.power(grant))))
+        return true;
+    }
+    return false;
   }
 
   /** Throw someone out, then close the room: they stay out, unless invited or it opens again. */

@@ -23,6 +23,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeniorityTest extends Story {
@@ -325,6 +326,24 @@ class SeniorityTest extends Story {
     hall.meet(garden);
 
     assertThat(hall.verdict(ban)).isEqualTo(Verdict.ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, ACCEPTED", "50, NOT_JOINED"})
+  void kickingAnInviterUndoesAGuestsBanUnlessTheGuestIsSenior(int guestLevel, Verdict expected)
+      throws Refused {
+    hall.setLevel(ana, stranger, guestLevel);
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    Site garden = hall.split();
+    hall.act(admin, new Action.Kick(cy.user()));
+    garden.act(cy, new Action.Invite(stranger.user()));
+    Event join = garden.act(stranger, new Action.Join());
+    Event ban = garden.act(stranger, new Action.Ban(ben.user()));
+
+    hall.meet(garden);
+
+    assertThat(hall.verdict(join)).isEqualTo(Verdict.NOT_INVITED);
+    assertThat(hall.verdict(ban)).isEqualTo(expected);
   }
 
   @Test
