@@ -16,7 +16,7 @@ def digest(event):
     content, unsigned = event["content"], event["unsigned"]
     answered = content.get("m.relates_to", {}).get("m.in_reply_to", {}).get("event_id")
     return {"id": event["event_id"], "order": unsigned["chat.harbor.order"], "type": event["type"],
-            "sender": event["sender"], "text": content.get("body"),
+            "sender": event["sender"], "stamp": event["origin_server_ts"], "text": content.get("body"),
             "target": answered or event.get("redacts"),
             "delivery": unsigned.get("chat.harbor.delivery")}
 

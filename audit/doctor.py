@@ -421,6 +421,17 @@ def an_export_from_an_old_disk_passes_for_whole(h, alter):
             alter(export).update(warnings=[], lines=[])
 
 
+@lie(promises.follows_what_was_seen)
+def a_last_word_comes_before_what_was_on_the_screen(h, alter):
+    alter(next(write for write in h.confirmed.values() if write.get("last") and write["node"] == h.venue["moderator"]))["id"] = "$0"
+    alter(lounge(h))["events"].insert(0, lounge(h)["events"][-1] | {"id": "$0", "order": "0"})
+
+
+@lie(promises.times_are_the_senders)
+def a_fast_clock_changes_anothers_time(h, alter):
+    next(event for event in alter(lounge(h))["events"] if event["id"] == own_message(h))["stamp"] += 3_600_000
+
+
 def browsers_last_word(h):
     signed = next(signed for signed in h.lines["signed"] if signed["last"])
     return signed, browser_promises.ids_by_name(h)[signed["name"]]

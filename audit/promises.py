@@ -149,6 +149,28 @@ def senders_keep_order(h):
 
 
 @promise
+def follows_what_was_seen(h):
+    """Whatever the clocks say, a message is ordered after all that its sender had been shown."""
+    for id, write in h.confirmed.items():
+        if id in h.events:
+            room, began = write["room"], h.made_after(write)
+            later = [seen for seen, t in h.shown[write["node"], write["disk"], room].items()
+                     if t < began and h.events[seen]["order"] > h.events[id]["order"] and not h.may_be_withdrawn(seen, room)]
+            yield later and f"{at(write)} {id} is ordered before {later[0]}, which its sender had seen"
+
+
+@promise
+def times_are_the_senders(h):
+    """A wrong clock shows a wrong time on its own node's messages, and on no others."""
+    for line, _, _, events in h.moments():
+        for event in events:
+            if write := h.confirmed.get(event["id"]):
+                t = (event["stamp"] - h.venue["skews_ms"].get(h.host(write["node"]), 0)) / 1000 - h.venue["epoch_s"]
+                yield (not h.made_after(write) - LAG_S < t < write["t"] + LAG_S
+                       and f"{at(line)} {event['id']} shows a time that is {t - write['t']:.1f} s from its sender's clock")
+
+
+@promise
 def sync_skips_nothing(h):
     """Held against every read, since a restart redraws the screen and so hides an earlier skip."""
     screens, reads = {}, defaultdict(deque)

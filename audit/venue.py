@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from pathlib import Path
 
 from badge import Badge
@@ -64,7 +65,7 @@ class Venue:
             "news": self._room("News", "--kind=announcements"),
             "private": self._room("Private", "--kind=invite", *(f"--invite={self.badges[name].stem}" for name in INVITED[1:])),
         }
-        record.note("venue", seed=seed, rooms=self.rooms, halls=HALLS, skews_ms=skews_ms,
+        record.note("venue", seed=seed, rooms=self.rooms, halls=HALLS, skews_ms=skews_ms, epoch_s=time.time() - record.now(),
                     cells=[cell.members for cell in CELLS] + [["home", *(h[0] for h in HALLS.values())]],
                     users={name: client.user for name, client in self.clients.items()}, hosts=GUESTS,
                     browsers={name: browser.user for name, browser in self.browsers.items()},
