@@ -28,6 +28,8 @@ These are bytes a second for 100 idle phones at 10% loss, from `NeighbourhoodTes
 - **A star, not a mesh.** On one shared channel every tree costs the same copies, and each further edge only adds upkeep. The price: a hub that answers pings and relays nothing is not routed around.
 - **A frame's header went from 9 bytes to 1.** It was 5% of the bytes in a talking hall. Frames name their venue themselves, and the source address names the sender.
 - **Swallowed multicast still counts.** Sync's beacons into a filtered network broke the fuzzer's idle limit on 2 of 250 seeds, until the link stopped sending them.
+- **While frames go by multicast, announcements slow to one in 20 s.** A new filter is then noticed within 50 s instead of 25.
+- **Wrong guess:** that a gateway which only visits a filtered cell should be the address that all are told. If it was destroyed first, nobody there ever met: 4 of 1,300 fuzz seeds.
 - **Wrong guess:** that two missed beacons would do for everyone. A phone that had never heard multicast then needed two of a newcomer's three announcements, and two tests failed. It now acts on the first.
 - **Nearly missed:** the Android app stops listening for multicast in a pocket, and then hears no announcements either. It now asks those whom it heard last.
 
@@ -38,6 +40,7 @@ Now phones that hear broadcasts pass the mesh's beat in their advertisements, an
 
 - One connection for every phone that cannot broadcast was too few. With a phone leaving every 6 s, someone was cut off for 324 s of 600. With three it was 0 to 4 s.
 - A reserve connection with no timeout at all let a silent stranger hold a place for ever, which the fuzz test found. Its neighbour's advertisements now count as its sign of life.
+- A connection that a walk has stretched to the edge of the fringe can last for ever, with each greeting sent dozens of times. A listener now closes one whose other end is out of sight.
 
 With the chat steps taken out of the scenarios, on one seed:
 

@@ -169,11 +169,14 @@ public final class Air {
     return nodes.stream().map(this::station).toList();
   }
 
-  /** The gateways that ever stand in a cell, or else the first node that does. */
-  private static List<String> wellKnownIn(CellSpec cell, Scenario scenario) {
+  /**
+   * The gateways that a cell lists, or else its first node. If it lists nobody, those who enter it
+   * count.
+   */
+  static List<String> wellKnownIn(CellSpec cell, Scenario scenario) {
     Set<String> nodes = new LinkedHashSet<>(cell.nodes());
     for (Step.Enter step : scenario.steps(Step.Enter.class))
-      if (step.cell().equals(cell.id())) nodes.addAll(step.nodes());
+      if (cell.nodes().isEmpty() && step.cell().equals(cell.id())) nodes.addAll(step.nodes());
     List<String> gateways =
         scenario.nodes().stream()
             .filter(node -> node.role() == NodeSpec.Role.GATEWAY && nodes.contains(node.id()))

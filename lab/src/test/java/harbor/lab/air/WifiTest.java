@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.lab.record.Line;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Conditions;
+import harbor.lab.scenario.Scenario;
 import harbor.sync.link.Link.Medium;
 import harbor.sync.link.Link.Mode;
 import java.util.ArrayList;
@@ -38,6 +39,22 @@ class WifiTest {
     assertThat(bench.ben.peers).isEmpty();
     assertThat(bench.cy.numbers()).containsExactly(7);
     assertThat(bench.ben.heard).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatOnlyVisitsDoesNotReplaceTheFirstNode() {
+    Scenario scenario =
+        Scenario.parse(
+            """
+            {'name': 'visit', 'duration_s': 9, 'rooms': [],
+             'nodes': [{'id': 'ana', 'role': 'phone'}, {'id': 'g', 'role': 'gateway'}],
+             'cells': [{'id': 'hall', 'kind': 'wifi', 'mode': 'unicast', 'nodes': ['ana'],
+                        'channel_kbit': 1000, 'link_kbit': 1000, 'rtt_ms': 20, 'loss': 0, 'mtu': 1400}],
+             'steps': [{'at': 1, 'do': 'enter', 'cell': 'hall', 'nodes': ['g']}]}
+            """
+                .replace('\'', '"'));
+
+    assertThat(Air.wellKnownIn(scenario.cells().get(0), scenario)).containsExactly("ana");
   }
 
   @Test

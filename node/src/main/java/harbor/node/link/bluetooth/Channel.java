@@ -14,6 +14,9 @@ final class Channel {
   /** Only greetings count: a connection that has lost bytes yields frames, but none of those. */
   static final long SILENCE_MILLIS = 20_000;
 
+  /** Ten of the rarest advertisements. */
+  private static final long OUT_OF_SIGHT_MILLIS = 40_000;
+
   final Radio.Connection connection;
   final long peer;
   final long beganAtMillis;
@@ -25,6 +28,7 @@ final class Channel {
   private final Framer framer = new Framer();
   private @Nullable Greeting heard;
   private long heardAtMillis;
+  private long missedSinceMillis;
   private @Nullable Greeting told;
   private long toldAtMillis;
   private boolean open;
@@ -36,6 +40,7 @@ final class Channel {
     this.peer = peer;
     this.dialled = dialled;
     this.beganAtMillis = nowMillis;
+    this.missedSinceMillis = nowMillis;
   }
 
   void opened() {
@@ -62,6 +67,18 @@ final class Channel {
 
   void advertised(long nowMillis) {
     if (isInReserve()) heardAtMillis = nowMillis;
+    missedSinceMillis = nowMillis;
+  }
+
+  /**
+   * Whether its other end has gone out of sight. Such a connection is at the edge of its range,
+   * where the radio repeats each frame many times.
+   *
+   * @param watching whether this phone would have heard its advertisements
+   */
+  boolean isOutOfSight(boolean watching, long nowMillis) {
+    if (!watching) missedSinceMillis = nowMillis;
+    return nowMillis - missedSinceMillis >= OUT_OF_SIGHT_MILLIS;
   }
 
   /** Greets if there is news, or if the other end needs a sign of life. */

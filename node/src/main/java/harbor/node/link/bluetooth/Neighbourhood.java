@@ -90,8 +90,12 @@ final class Neighbourhood {
   void tick(boolean listens, int wantedNearListener, long nowMillis) {
     listener = listens;
     wanted = wantedNearListener;
+    // With nobody at all in sight, the scan may have died.
+    boolean watching = listener && inSight() > 0;
     for (Channel each : new ArrayList<>(channels.values()))
-      if (each.isDead(nowMillis) || isUnwanted(each, nowMillis)) close(each, nowMillis);
+      if (each.isDead(nowMillis)
+          || each.isOutOfSight(watching, nowMillis)
+          || isUnwanted(each, nowMillis)) close(each, nowMillis);
     name.tick(nowMillis);
     matchmaker.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
@@ -110,8 +114,9 @@ final class Neighbourhood {
     Presence presence = Presence.decode(tag, bytes);
     if (presence == null || presence.phone() == self) return;
     matchmaker.sighted(new Sighting(address, presence, signalDbm, nowMillis));
-    if (!listener || !presence.isListener()) return;
-    name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
+    if (!listener) return;
+    if (presence.isListener())
+      name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
     for (Channel each : neighbours)
       if (each.phone() == presence.phone()) each.advertised(nowMillis);
   }

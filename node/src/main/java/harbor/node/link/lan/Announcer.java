@@ -17,6 +17,9 @@ final class Announcer {
   /** Where multicast works, announcements only serve to notice that it has stopped. */
   private static final int MULTICAST_PAUSE_MILLIS = 6_000;
 
+  /** While frames go by multicast, their absence would be noticed too. */
+  private static final int BUSY_PAUSE_MILLIS = 20_000;
+
   private static final int UNHEARD_PAUSE_MILLIS_MAX = 128_000;
 
   // Otherwise one node that never stops announcing could keep all the others unknown.
@@ -31,6 +34,7 @@ final class Announcer {
   private long turnMillis;
   private long latestMillis;
   private long heardUntilMillis = Long.MIN_VALUE;
+  private long busyUntilMillis = Long.MIN_VALUE;
   private boolean beaconedThisTick;
 
   Announcer(Wire wire, Random random) {
@@ -58,8 +62,13 @@ final class Announcer {
 
   void heardAnother(boolean hearsMulticast, long nowMillis) {
     heardUntilMillis = nowMillis + MEMORY_MILLIS;
-    pauseMillis = hearsMulticast ? MULTICAST_PAUSE_MILLIS : PAUSE_MILLIS;
+    if (!hearsMulticast) pauseMillis = PAUSE_MILLIS;
+    else pauseMillis = nowMillis < busyUntilMillis ? BUSY_PAUSE_MILLIS : MULTICAST_PAUSE_MILLIS;
     turnMillis = nowMillis + between(pauseMillis);
+  }
+
+  void frameWentBy(long nowMillis) {
+    busyUntilMillis = nowMillis + 2 * BUSY_PAUSE_MILLIS;
   }
 
   boolean hearsOthers(long nowMillis) {

@@ -25,6 +25,7 @@ final class Neighbourhood {
   private final Peers peers;
   private final Seeker seeker;
   private boolean heardMulticast;
+  private boolean sentFrame;
 
   Neighbourhood(
       int self,
@@ -61,6 +62,8 @@ final class Neighbourhood {
 
   void tick(long nowMillis) {
     earshot.forgetOld(nowMillis);
+    if (sentFrame) announcer.frameWentBy(nowMillis);
+    sentFrame = false;
     if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
     heardMulticast = earshot.hearsAnyone();
     peers.tick(nowMillis);
@@ -70,6 +73,7 @@ final class Neighbourhood {
   }
 
   void send(long peer, byte[] frame) {
+    sentFrame |= peer == Link.EVERYONE;
     if (peer != Link.EVERYONE) peers.send(peer, frame);
     // Peers and no sign of multicast mean that it is filtered. Beacons will tell if that ends.
     else if (earshot.hearsAnyone() || peers.isEmpty()) wire.multicast(Kind.GROUP_FRAME, frame);
@@ -82,7 +86,9 @@ final class Neighbourhood {
       case GROUP_FRAME, BEACON -> {
         earshot.heard(from, nowMillis);
         candidates.remove(from);
-        if (packet.kind() == Kind.GROUP_FRAME) observer.heard(Link.EVERYONE, packet.body());
+        if (packet.kind() == Kind.BEACON) return;
+        announcer.frameWentBy(nowMillis);
+        observer.heard(Link.EVERYONE, packet.body());
       }
       case ANNOUNCE -> {
         if (packet.body().length < Greeting.BYTES) return;

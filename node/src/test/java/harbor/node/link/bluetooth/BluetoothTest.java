@@ -302,6 +302,20 @@ class BluetoothTest {
     assertThat(pipe.bytesWritten).isEqualTo(bytesBefore);
   }
 
+  @Test
+  void aListenerGivesUpAPhoneThatStillGreetsButIsOutOfSight() {
+    Bench able = new Bench(true);
+    Pipe near = able.call().greet(able.mate(50, 1));
+    Pipe far = able.call().greet(able.mate(51, 1));
+
+    for (int second = 0; second < 45; second++) {
+      able.sight(able.mate(50, 1), -60);
+      able.passInCompany(1);
+    }
+
+    assertThat(List.of(near.closed, far.closed)).containsExactly(false, true);
+  }
+
   private static Pipe dialListener(Bench able) {
     able.sight(able.listener(7), -60);
     able.pass(Bluetooth.TICK_MILLIS);

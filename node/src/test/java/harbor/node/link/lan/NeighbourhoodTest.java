@@ -8,6 +8,7 @@ import harbor.node.link.lan.Hall.Phone;
 import harbor.node.link.lan.Packet.Kind;
 import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
+import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,24 @@ class NeighbourhoodTest {
 
     assertThat(withMulticast).isLessThan(100);
     assertThat(withOneAddress).isLessThan(600);
+  }
+
+  @Test
+  void whileOnePhoneMulticastsFramesDiscoveryAllButRestsYetNoticesAFilter() {
+    hall.startCrowd(100);
+    Phone hub = hall.start(0);
+    long discoveryBytes = 0;
+    for (int round = 0; round < 80; round++) {
+      hub.node.send(Link.EVERYONE, new byte[1]);
+      long bytes = 5 * hall.bytesPerSecondOver(5);
+      if (round >= 20) discoveryBytes += bytes;
+    }
+    assertThat(discoveryBytes / 300).isLessThan(25);
+
+    blockMulticast();
+    hall.pass(50);
+
+    assertThat(hall.floodByUnicast()).isEqualTo(101);
   }
 
   @Test
