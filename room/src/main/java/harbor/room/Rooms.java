@@ -7,7 +7,6 @@ import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.EventStore;
-import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Accounts;
@@ -122,8 +121,12 @@ final class Rooms {
     if (users.isEmpty()) return;
     newlyRevoked.addAll(users);
     unsettled.addAll(loaded.values());
+    // Of the venue's events only profiles are told of, so the user's others need not be read.
+    if (revocations.banned().containsAll(before.banned())) venue.forgetTail();
+    else venue.forget();
     for (UserId user : users) {
-      for (Placed each : Pages.ofSender(store, EventId.VENUE, user)) {
+      for (Placed each : store.about(user)) {
+        if (each.kind() != Kind.PROFILE || !each.room().equals(EventId.VENUE)) continue;
         Verdict was = verdictInVenue(each, before);
         if (was != verdict(each)) tellOfVenue(new Change(each, was, verdict(each)));
       }

@@ -92,13 +92,18 @@ final class Timeline {
       if (tail.size() > TAIL_EVENTS) tail.remove(TAIL_EVENTS);
     } else if (tail != null && tail.contains(placed)) {
       tail = null;
-    } else if (++rejectedArrivals % STEP_EVENTS == 0) {
+    } else if (change.before() == null && ++rejectedArrivals % STEP_EVENTS == 0) {
       page(true, placed.key(), 1, 2 * STEP_EVENTS);
     }
   }
 
   void forget() {
     runs.clear();
+    forgetTail();
+  }
+
+  /** Enough after changes that only withdraw, since those leave every run true. */
+  void forgetTail() {
     tail = null;
   }
 
