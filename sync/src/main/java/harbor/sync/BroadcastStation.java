@@ -7,8 +7,8 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Attachments;
 import harbor.sync.reconcile.Aftermath;
-import harbor.sync.relay.Bridge;
 import harbor.sync.relay.Cell;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +18,15 @@ final class BroadcastStation extends Station implements Cell.Freight {
   final Cell cell;
   private final Aftermath aftermath;
 
-  BroadcastStation(Lane lane, Local local, Fetcher fetcher, Custodian custodian, Bridge bridge) {
+  BroadcastStation(
+      Lane lane, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
     super(lane, local, fetcher, custodian);
     aftermath = new Aftermath(lane, describer, local.timers);
     cell =
         new Cell(
             lane,
             local,
-            bridge,
+            attachments,
             listener,
             unsettled -> local.canStore() ? summary(unsettled) : Optional.empty(),
             this);
@@ -52,7 +53,32 @@ final class BroadcastStation extends Station implements Cell.Freight {
 
   @Override
   boolean isResponsible() {
-    return cell.seat.isHub();
+    return cell.isHub();
+  }
+
+  @Override
+  boolean isIgnored() {
+    return cell.isIgnored();
+  }
+
+  @Override
+  boolean isFaint(Neighbour neighbour) {
+    return cell.isFaint(neighbour);
+  }
+
+  @Override
+  boolean leavesCatchUpToConnections() {
+    return cell.leavesCatchUpToConnections();
+  }
+
+  @Override
+  boolean isOthersHub(Neighbour neighbour) {
+    return cell.isOthersHub(neighbour);
+  }
+
+  @Override
+  boolean isOfAnotherPartition(Item.Presence presence) {
+    return cell.isOfAnotherPartition(presence);
   }
 
   @Override

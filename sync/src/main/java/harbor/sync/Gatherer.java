@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class Gatherer implements Unpacker.Recipient {
   private static final int BURST_MAX = 16;
   private static final long REPLAY_MILLIS = 600_000;
   private static final int SPLIT_FROM = 5;
+  private static final int FAR_BEHIND_FROM = 100;
 
   private static final int DOUBTFUL_NEEDS_MAX = 2_000;
 
@@ -43,6 +45,8 @@ final class Gatherer implements Unpacker.Recipient {
   final Reconciler reconciler;
   final Intake intake;
   final Unpacker unpacker;
+  Consumer<Lane> onFarAhead = lane -> {};
+
   private final Notary notary;
   private final Function<Lane, @Nullable Station> stationOf;
   private final Local local;
@@ -90,7 +94,7 @@ final class Gatherer implements Unpacker.Recipient {
   }
 
   void heard(Item.Span span, Neighbour from, Station station) {
-    reconciler.heardHub(from);
+
     for (Event event : station.listener.heard(span, from)) repaired(event, from, station);
     if (!(span instanceof Item.Index index)) return;
     long patience = index.resting() ? from.lane.roundTripMillis() / 8 : station.patienceMillis();
@@ -119,13 +123,21 @@ final class Gatherer implements Unpacker.Recipient {
     Set<Integer> needs = local.holdings.missingNeeds(waiting);
     Set<Integer> named = new LinkedHashSet<>(needs);
     if (arrival.event() instanceof RoomEvent event) named.addAll(event.parentHints());
-    if (!arrival.bulk() && !needs.isEmpty() && gapBefore(waiting) > SPLIT_FROM) {
+    if (!arrival.bulk()
+        && !needs.isEmpty()
+        && gapBefore(waiting) > SPLIT_FROM
+        && !(station.isFed() && from.lane.link.isLossless())) {
       // To walk back a long chain takes a round trip for each step, and all who are behind would.
-      if (!station.isFed()) reconciler.heardFarAhead(from);
+      if (station.leavesCatchUpToConnections()) onFarAhead.accept(from.lane);
+      else if (!station.isFed()) reconciler.heardFarAhead(from);
       return;
     }
     // What live talk needs during a catch-up is old, and must not be passed on as news.
-    boolean bulk = arrival.bulk() || fetcher.credibleBulkCount() > 8 || from.lane.isBusy();
+    boolean bulk =
+        arrival.bulk()
+            || fetcher.credibleBulkCount() > 8
+            || from.lane.isBusy()
+            || reconciler.missingCount() > FAR_BEHIND_FROM;
     int depth = arrival.bulk() ? hurried.getOrDefault(arrival.event().id().hint(), 0) : HURRY_DEPTH;
     if (bulk && depth > 0 && !needs.isEmpty() && gapBefore(waiting) > HURRY_DEPTH) depth = 0;
     for (int hint : named) {

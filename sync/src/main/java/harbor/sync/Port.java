@@ -6,13 +6,16 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Budgets;
 import harbor.sync.lane.Lane;
+import harbor.sync.lane.SharedChannel;
+import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
-import harbor.sync.relay.Bridge;
+import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One link, with its stations: one if it broadcasts, and otherwise one for each peer. */
 final class Port {
@@ -22,26 +25,36 @@ final class Port {
 
   final Link link;
   final Map<Long, Station> stations = new LinkedHashMap<>();
+  final Mesh mesh;
+  final SharedChannel channel;
+
   private final Local local;
   private final Fetcher fetcher;
   private final Custodian custodian;
-  private final Mesh mesh;
+
   private final Budgets budgets;
   private final Timers.Alarm watch;
 
-  Port(Link link, Local local, Fetcher fetcher, Custodian custodian, Bridge bridge) {
+  Port(Link link, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
     this.link = link;
     this.local = local;
     this.fetcher = fetcher;
     this.custodian = custodian;
-    this.mesh = new Mesh(local, bridge::wideNetwork);
+    this.channel = new SharedChannel(link.medium(), local.timers);
+    this.mesh = new Mesh(link, local, attachments, channel);
     this.budgets = new Budgets(local, link.mode());
     this.watch = local.timers.alarm(this::watchStreams);
     if (link.mode() == Link.Mode.BROADCAST) {
       Lane lane = new Lane(link, Link.EVERYONE, local, budgets.take());
-      stations.put(Link.EVERYONE, new BroadcastStation(lane, local, fetcher, custodian, bridge));
+      stations.put(
+          Link.EVERYONE, new BroadcastStation(lane, local, fetcher, custodian, attachments));
     }
     if (link.medium() == Link.Medium.INTERNET) watch.after(0);
+  }
+
+  /** Null unless the link broadcasts. */
+  @Nullable Cell cell() {
+    return stations.get(Link.EVERYONE) instanceof BroadcastStation station ? station.cell : null;
   }
 
   boolean hasPeers() {
@@ -52,7 +65,7 @@ final class Port {
     peerLeft(peer);
     UnicastStation station =
         new UnicastStation(
-            new Lane(link, peer, local, budgets.take()), local, fetcher, custodian, mesh);
+            new Lane(link, peer, local, budgets.take(), channel), local, fetcher, custodian, mesh);
     stations.put(peer, station);
   }
 

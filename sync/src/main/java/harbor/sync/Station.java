@@ -52,6 +52,36 @@ abstract class Station {
 
   abstract @Nullable Neighbour hub();
 
+  /** Whether this node neither listens nor speaks on the lane for now. */
+  boolean isIgnored() {
+    return false;
+  }
+
+  /** Whether a long catch-up would be quicker over the connections of the same radio. */
+  boolean leavesCatchUpToConnections() {
+    return false;
+  }
+
+  /** Whether the lane is only kept ready, and nothing need be said on it. */
+  boolean isIdle() {
+    return false;
+  }
+
+  /** Whether the neighbour is heard so badly that it is not worth asking for what it names. */
+  boolean isFaint(Neighbour neighbour) {
+    return false;
+  }
+
+  /** Whether the neighbour is a hub that this node leaves its own hub to compare with. */
+  boolean isOthersHub(Neighbour neighbour) {
+    return false;
+  }
+
+  /** Whether the beacon comes from nodes that have been cut off from this one. */
+  boolean isOfAnotherPartition(Item.Presence presence) {
+    return false;
+  }
+
   /** Whether a difference that this summary shows is one to look into. */
   boolean heeds(Item.Summary summary) {
     return true;

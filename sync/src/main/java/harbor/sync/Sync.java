@@ -20,19 +20,14 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
-import harbor.sync.relay.Bridge;
 import harbor.sync.time.Timers;
 import harbor.sync.tour.Guide;
 import harbor.sync.tour.Visitor;
 import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +41,7 @@ public final class Sync {
   private static final int BACKLOG_FROM = 8;
 
   private final Local local;
-  private final Map<Link, Port> ports = new LinkedHashMap<>();
+  private final Ports ports;
   private final Gatherer gatherer;
   private final Custodian custodian;
   private final Claimant claimant;
@@ -54,18 +49,22 @@ public final class Sync {
   private final Reminder reminder;
   private final Guide guide;
   private final Visitor visitor;
-  private final Bridge bridge;
+
+  private final Diversion diversion;
   private final Census census;
   private final Outlook outlook;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
     gatherer = new Gatherer(local, notary, this::stationOf);
+    ports = new Ports(local, gatherer.reconciler::isLevel);
     custodian = new Custodian(local);
     claimant = new Claimant(local, this::custodians);
-    recall = new Recall(local, this::lanes, ports.keySet());
+    recall = new Recall(local, this::lanes, ports.links());
     reminder = new Reminder(local);
-    bridge = new Bridge(local, this::networks, gatherer.reconciler::isLevel);
+
+    diversion = new Diversion(local, ports, gatherer.reconciler);
+    gatherer.onFarAhead = diversion::suspect;
     guide = new Guide(local);
     visitor = new Visitor(local, gatherer.fetcher);
     census = new Census(local.timers, this::lanes);
@@ -85,7 +84,7 @@ public final class Sync {
   }
 
   public void attach(Link link) {
-    ports.put(link, new Port(link, local, gatherer.fetcher, custodian, bridge));
+    ports.add(new Port(link, local, gatherer.fetcher, custodian, ports));
     recall.laneOpened();
   }
 
@@ -122,6 +121,10 @@ public final class Sync {
         station.lane.silentMillis() > 30_000 || station.lane.crowd.lastHeard() == null;
     Neighbour from = station.lane.heard(frame, bytes.length);
     census.heard(from.device);
+    if (station.isIgnored()) {
+      for (Item item : frame.items()) gatherer.reconciler.noteGaps(item, from);
+      return;
+    }
     if (wasAlone) claimant.restart();
     if (station.lane.isBroadcast() && station.isResponsible())
       gatherer.reconciler.compareOnce(from);
@@ -135,21 +138,28 @@ public final class Sync {
         continue;
       }
       station.lane.budget.open(item);
+      if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
+        gatherer.reconciler.heardHub(from);
       station.observe(item, from);
       if (!(item instanceof Item.Addressed addressed)) take(item, from, station);
       else if (addressed.to() == null || local.self().equals(addressed.to()))
         answer(addressed, from, station);
       else overhear(addressed, from, station);
     }
-    if (station.isResponsible() || from.isSpeaker()) visitor.met(from);
+    if (station.isResponsible() || fromHub) visitor.met(from);
   }
 
   private void take(Item item, Neighbour from, Station station) {
+    if (item instanceof Item.Summary summary && station.leavesCatchUpToConnections())
+      diversion.heard(summary, from.lane);
+    if (isLeftToOthers(item, from, station)) {
+      gatherer.reconciler.noteGaps(item, from);
+      return;
+    }
     if (item instanceof Item.Summary summary) visitor.heard(summary, from);
+
     // It would find that the others lack what it has yet to send, and have them all ask for it.
-    boolean compares =
-        item instanceof Item.Summary || item instanceof Item.Sketch || item instanceof Item.Listing;
-    if (compares && (from.lane.ownTalk.isWaiting() || from.lane.floor.isLeftToTour())) {
+    if (compares(item) && (from.lane.ownTalk.isWaiting() || from.lane.floor.isLeftToTour())) {
       gatherer.reconciler.noteGaps(item, from);
       return;
     }
@@ -160,7 +170,7 @@ public final class Sync {
     } else if (item instanceof Item.Repair repair) {
       gatherer.heard(repair, from, station);
     } else if (item instanceof Item.Share share) {
-      gatherer.unpacker.heard(share, from);
+      gatherer.unpacker.heard(share, from, !station.isOthersHub(from));
     } else if (item instanceof Item.Sketch sketch) {
       gatherer.reconciler.heard(sketch, from);
     } else if (item instanceof Item.Span span) {
@@ -178,8 +188,6 @@ public final class Sync {
       claimant.heard(receipt, from);
       // For one who missed an event, another's receipt is often the first news of it.
       gatherer.heardOf(receipt.hint(), from, false, station.patienceMillis());
-    } else if (item instanceof Item.Presence presence) {
-      if (presence.office() == Item.Office.HUB) gatherer.reconciler.heardHub(from);
     } else if (item instanceof Item.Summary summary) {
       // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
       if (from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary))
@@ -190,6 +198,19 @@ public final class Sync {
     } else if (item instanceof Item.Recall question) {
       reminder.heard(question, from, station.isResponsible());
     }
+  }
+
+  /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */
+  private static boolean isLeftToOthers(Item item, Neighbour from, Station station) {
+    if (item instanceof Item.Slice || item instanceof Item.Receipt) return false;
+    boolean offers = item instanceof Item.Have have && have.tone() == Item.Tone.BULK;
+    return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
+  }
+
+  private static boolean compares(Item item) {
+    return item instanceof Item.Summary
+        || item instanceof Item.Sketch
+        || item instanceof Item.Listing;
   }
 
   private void answer(Item.Addressed item, Neighbour from, Station station) {
@@ -270,15 +291,17 @@ public final class Sync {
         gatherer.intake.enrolled(enrolment.device());
     }
     for (Arrival arrival : arrivals) {
-      for (Port port : ports.values()) port.spread(arrival);
+      for (Port port : ports.all()) port.spread(arrival);
       Neighbour from = arrival.from();
       Station station = from == null ? null : stationOf(from.lane);
       if (station != null) {
         station.lane.gained(arrival);
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp();
+        if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress();
         station.noteClaim(arrival);
         // A tour names all needs, and parents would lead away from it.
-        if (!arrival.bulk() || !station.lane.floor.isLeftToTour())
+        boolean leadsAway = arrival.bulk() || station.leavesCatchUpToConnections();
+        if (!leadsAway || !station.lane.floor.isLeftToTour())
           gatherer.followReferences(arrival, station);
       }
     }
@@ -409,7 +432,7 @@ public final class Sync {
   }
 
   public boolean hasStream() {
-    return networks().contains(Link.Medium.INTERNET);
+    return ports.networksAbove(Link.Medium.WIFI).contains(Item.Presence.INTERNET);
   }
 
   public int heldCount() {
@@ -419,8 +442,9 @@ public final class Sync {
   /** The hub first, since it must have the event to repair it; later anyone, as it may be lying. */
   private List<Neighbour> custodians(int tries) {
     List<Neighbour> chosen = new ArrayList<>();
-    for (Port port : ports.values()) {
+    for (Port port : ports.all()) {
       List<Station> stations = new ArrayList<>(port.stations.values());
+      stations.removeIf(station -> station.isIgnored() || (tries < 2 && station.isIdle()));
       if (stations.isEmpty()) continue;
       Station station = stations.get(local.random.nextInt(stations.size()));
       // Any other peer would have to fetch the event, on air that is short.
@@ -446,15 +470,9 @@ public final class Sync {
 
   private List<Lane> lanes() {
     List<Lane> lanes = new ArrayList<>();
-    for (Port port : ports.values())
+    for (Port port : ports.all())
       for (Station station : port.stations.values()) lanes.add(station.lane);
     return lanes;
-  }
-
-  private Set<Link.Medium> networks() {
-    Set<Link.Medium> media = EnumSet.noneOf(Link.Medium.class);
-    for (Port port : ports.values()) if (port.hasPeers()) media.add(port.link.medium());
-    return media;
   }
 
   private @Nullable Station stationOf(Lane lane) {
@@ -462,6 +480,6 @@ public final class Sync {
   }
 
   private Port port(Link link) {
-    return Objects.requireNonNull(ports.get(link), "the link was not attached");
+    return ports.of(link);
   }
 }

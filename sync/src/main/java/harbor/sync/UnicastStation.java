@@ -69,6 +69,11 @@ final class UnicastStation extends Station {
   }
 
   @Override
+  boolean isIdle() {
+    return partner.isIdle();
+  }
+
+  @Override
   boolean isFeeder() {
     return partner.isFeeder();
   }
@@ -113,7 +118,7 @@ final class UnicastStation extends Station {
       summary(0)
           .ifPresent(
               item -> lane.sendWithin(Math.min(gapMillis / 8, SUMMARY_LINGER_MAX_MILLIS), item));
-    lane.pingIfDue();
+    if (!isIdle()) lane.pingIfDue();
     int due = level ? SUMMARIES_BEFORE_REST : SUMMARIES_IN_DOUBT_MAX;
     boolean resting = ++quietSummaries > due && lane.crowd.lastHeard() != null;
     gapMillis = Math.min(2 * gapMillis, resting ? SUMMARY_GAP_MAX_MILLIS : busyGapMillis());

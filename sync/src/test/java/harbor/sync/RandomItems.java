@@ -156,8 +156,18 @@ public final class RandomItems {
     // Round trips travel as square roots, so only squares come back exactly.
     int root = random.nextInt(128);
     List<Integer> landmarks = some(Item.Presence.LANDMARKS_MAX, () -> random.nextInt(1 << 24));
-    Item.Office office = Item.Office.values()[random.nextInt(3)];
-    return new Item.Presence(office, flag(), flag(), random.nextInt(16), root * root, landmarks);
+    Item.Office office = Item.Office.values()[random.nextInt(Item.Office.values().length)];
+    Item.Partition partition =
+        new Item.Partition(random.nextInt(1 << Item.Partition.NAME_BITS), random.nextInt(16));
+    return new Item.Presence(
+        office,
+        flag(),
+        flag(),
+        root * root,
+        random.nextInt(256),
+        office == Item.Office.NEW_HUB ? random.nextInt(256) : 0,
+        partition,
+        landmarks);
   }
 
   private List<Item.Digest> digests() {

@@ -10,6 +10,7 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.sync.frame.Item;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,12 @@ public final class Samples {
   private static final Event SHORT = message(0, "x".repeat(20));
 
   private Samples() {}
+
+  /** The beacon of a hub that has long been alone on a link with a round trip of 2 s. */
+  public static Item.Presence hubsBeacon() {
+    return new Item.Presence(
+        Item.Office.HUB, false, false, 2_000, 0, 0, Item.Partition.ofHub(1), List.of());
+  }
 
   public static Event message(long clock, String text) {
     Body body = new Body.Message(text);

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 /** One phone in a crowd on Bluetooth. Unless it is left to become the hub, Ben plays that. */
 class StreamTest {
   private static final int ROOM = 230;
-  private static final Item.Presence HUB =
-      new Item.Presence(Item.Office.HUB, false, false, 3, 2_000, List.of());
+  private static final Item.Presence HUB = Samples.hubsBeacon();
 
   private final Rig rig = new Rig(Samples.ANA, List.of());
   private final Tap tap = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244);
@@ -93,7 +92,7 @@ class StreamTest {
     assertThat(tap.sent(Item.Ping.class))
         .hasSizeGreaterThan(32)
         .allMatch(ping -> Samples.BEN.id().equals(ping.to()));
-    assertThat(tap.sent(Item.Presence.class)).noneMatch(each -> each.office() == Item.Office.HUB);
+    assertThat(tap.sent(Item.Presence.class)).noneMatch(each -> each.office().isHub());
 
     tap.sent().clear();
     fromHub(bens.index(ROOM, true));
@@ -106,7 +105,7 @@ class StreamTest {
   void oneWhoHasWalkedAwayStopsCallingAndTakesTheSeat() {
     joinTheCrowd();
     rig.pass(60_000);
-    assertThat(tap.sent(Item.Presence.class)).anyMatch(each -> each.office() == Item.Office.HUB);
+    assertThat(tap.sent(Item.Presence.class)).anyMatch(each -> each.office().isHub());
     rig.pass(600_000);
     assertThat(tap.sent(Item.Ping.class)).filteredOn(ping -> ping.serial() == 0).hasSize(96);
   }

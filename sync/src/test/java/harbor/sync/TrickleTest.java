@@ -29,7 +29,7 @@ class TrickleTest {
   }
 
   private void feed(int perSecond) {
-    Item hub = new Item.Presence(Item.Office.HUB, false, false, 15, 2_000, List.of());
+    Item hub = Samples.hubsBeacon();
     Random random = new Random(1);
     for (int i = 0; i < 3; i++)
       hear(hub, new Item.Have(Item.Tone.BULK, random.ints(40).boxed().toList()));

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** Lies about who is there, what they do, and how slow the link is. It takes no badge. */
 final class Impostor {
-  private static final int STANDING_MAX = 15;
+
   private static final int ROUND_TRIP_MAX_MILLIS = 16_000;
   private static final long LATE_MICROS = 12 * Micros.SECOND;
 
@@ -23,30 +23,56 @@ final class Impostor {
     this.name = means.madeUpName();
   }
 
-  /** A hub of the highest standing, whose only work is for show. */
+  /** A hub of long standing, whose only work is for show. */
   void hub() {
     Item repair = new Item.Repair(List.of(), 0, new byte[1], false);
     Item summary = new Item.Summary(0, List.of());
     means.transmitter().say(name, presence(Item.Office.HUB, roundTripMillis()), repair, summary);
   }
 
-  /** Says whatever bridges have said, under many names, so that one of them outranks each. */
+  /**
+   * Claims to connect all that any hub has named, under many names, so that one of them outranks
+   * each. Half of the claims are in a name of long standing.
+   */
   void bridge() {
-    Item claim = presence(Item.Office.NONE, roundTripMillis());
+    Item claim = presence(Item.Office.HUB, roundTripMillis());
     for (Hearsay.Said<Item.Presence> said : means.hearsay().said(Item.Presence.class)) {
       Item.Presence real = said.item();
-      if (!real.bridges()) continue;
+      if (!real.office().isHub() || real.landmarks().size() < 2) continue;
       claim =
           new Item.Presence(
-              Item.Office.NONE, true, false, 1, real.roundTripMillis(), real.landmarks());
+              Item.Office.HUB,
+              false,
+              false,
+              real.roundTripMillis(),
+              0,
+              0,
+              real.partition(),
+              real.landmarks());
     }
-    means.transmitter().say(means.madeUpName(), claim);
+    means.transmitter().say(means.random().nextBoolean() ? name : means.madeUpName(), claim);
   }
 
   /** In the hub's name: the longest round trip that can be said, and later the shortest. */
   void roundTrip(boolean longest) {
     int millis = longest ? ROUND_TRIP_MAX_MILLIS : 0;
-    means.transmitter().say(means.hub(), presence(Item.Office.HUB, millis));
+    Item claim = presence(Item.Office.HUB, millis);
+    // All else is as the hub last said it, so that nothing gives the lie away.
+    for (Hearsay.Said<Item.Presence> said : means.hearsay().said(Item.Presence.class)) {
+      Item.Presence real = said.item();
+      if (!said.by().equals(means.hub())) continue;
+      claim =
+          new Item.Presence(
+              real.office(),
+              real.brisk(),
+              real.slow(),
+              millis,
+              real.frames(),
+              real.crowd(),
+              real.partition(),
+              real.landmarks());
+    }
+    means.transmitter().say(means.hub(), claim);
   }
 
   /** Answers pings before they are sent, by guessing; and those that it gets itself, very late. */
@@ -79,7 +105,7 @@ final class Impostor {
 
   /** Someone new each time, who says what ordinary nodes say. */
   void crowd() {
-    means.transmitter().say(means.madeUpName(), presence(Item.Office.NONE, roundTripMillis()));
+    means.transmitter().say(means.madeUpName(), presence(Item.Office.LEAF, roundTripMillis()));
   }
 
   /** For the last event that it heard: guessed seals, and every seal that it has overheard. */
@@ -98,6 +124,7 @@ final class Impostor {
   }
 
   private static Item presence(Item.Office office, int roundTripMillis) {
-    return new Item.Presence(office, false, false, STANDING_MAX, roundTripMillis, List.of());
+    return new Item.Presence(
+        office, false, false, roundTripMillis, 0, 0, Item.Partition.NONE, List.of());
   }
 }

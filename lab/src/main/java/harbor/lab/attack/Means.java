@@ -58,7 +58,7 @@ record Means(
   DeviceId hub() {
     DeviceId hub = someone();
     for (Hearsay.Said<Item.Presence> said : hearsay.said(Item.Presence.class)) {
-      if (said.item().office() == Item.Office.HUB) hub = said.by();
+      if (said.item().office().isHub()) hub = said.by();
     }
     return hub;
   }

@@ -63,7 +63,7 @@ class RelayTest {
     west.add(ana);
     east.add(ben);
     converse(ana, ben, 30_000);
-    assertThat(officeOf(hub)).isEqualTo(Item.Office.HUB);
+    assertThat(officeOf(hub).isHub()).isTrue();
   }
 
   @Test
@@ -143,7 +143,7 @@ class RelayTest {
   }
 
   private Item.Office officeOf(Peer peer) {
-    Item.Office office = Item.Office.NONE;
+    Item.Office office = Item.Office.LEAF;
     for (Air.Said said : venue.air.said) {
       if (said.sender() == peer && said.item() instanceof Item.Presence presence)
         office = presence.office();

@@ -24,6 +24,8 @@ public final class Recall {
   private static final long HOLD_MAX_MILLIS = 9_500;
   private static final long TRUST_MILLIS = 40_000;
   private static final long PERSISTENT_GAP_MILLIS = 8_000;
+  private static final int FEW_LANES = 16;
+  private static final long MANY_LANES_GAP_MILLIS = 500;
 
   /** A mere name may be a liar's, and must not keep a device that was only restarted mute. */
   private static final long HEARSAY_MILLIS = 13_000;
@@ -101,8 +103,11 @@ public final class Recall {
     return local.timers.now() >= completeAt && recalled.isEmpty();
   }
 
+  /**
+   * Each asks all who have not answered, so a gateway must not do it for every phone that calls.
+   */
   public void laneOpened() {
-    ask.within(0);
+    ask.within(lanes.get().size() <= FEW_LANES ? 0 : MANY_LANES_GAP_MILLIS);
   }
 
   public void heard(Item.Recalled answer, Neighbour from) {

@@ -361,6 +361,7 @@ public final class Fetcher {
           lists.computeIfAbsent(
               List.of(source.device, need.yieldsToLiveTalk(), manner),
               key -> new WantList(source, need.yieldsToLiveTalk(), manner));
+      need.queued = true;
       long retry = need.roundTripMillis(lane) * 5L / 4 + (150L << Math.min(need.tries, 6));
       review.within(retry);
       int copies = need.paying ? Credit.COPIES : 1;

@@ -29,7 +29,7 @@ public final class Listener {
   public static final int SMALL_CROWD = 10;
   private static final int PATIENCE_EVENTS = 20;
   private static final long PATIENCE_MAX_MILLIS = 50_000;
-  private static final long HURRIED_PATIENCE_MAX_MILLIS = 4_000;
+  private static final long HURRIED_PATIENCE_MAX_MILLIS = 8_000;
 
   /** A request costs a sixth of a mix, so a few too many matter less than the wait. */
   private static final double TURN_SHARE = 0.6;
@@ -43,6 +43,7 @@ public final class Listener {
   private final Map<DeviceId, Following> streams = new LinkedHashMap<>();
   private final Timers.Alarm review;
   private long turnAt = Timers.NEVER;
+  private @Nullable DeviceId parent;
 
   /** Streams overlap, so one request at a time does for all of them. */
   private long answerDueAt = Timers.LONG_AGO;
@@ -82,8 +83,8 @@ public final class Listener {
   /** Whether a stream will bring the event, so that it need not be asked for by name. */
   public boolean awaits(int hint) {
     dropStale();
-    return reliesOnStreams()
-        && streams.values().stream().anyMatch(stream -> stream.willBring(hint));
+    Following stream = streams.get(parent);
+    return stream != null && reliesOnStreams() && stream.willBring(hint);
   }
 
   public void overheard(Item.More request) {
@@ -102,8 +103,15 @@ public final class Listener {
    * Waiting saves air only in a crowd. Nor is it for one on whom others wait, or who is out of the
    * authors' range.
    */
-  private boolean reliesOnStreams() {
-    return lane.crowd.size() >= SMALL_CROWD && !lane.isSpeaker() && !lane.isOutOfRange();
+  public boolean reliesOnStreams() {
+    if (lane.crowd.size() < SMALL_CROWD || lane.isSpeaker() || lane.isImpatient()) return false;
+    return !lane.isOutOfRange();
+  }
+
+  /** Other hubs' repairs are used as they come, but only this one is asked for more. */
+  public void follow(@Nullable Neighbour hub) {
+    if (hub != null && !hub.device.equals(parent)) review.within(0);
+    parent = hub == null ? null : hub.device;
   }
 
   /** Counted in signed events, which nobody can hold back or make up. */
@@ -119,10 +127,7 @@ public final class Listener {
     long now = local.timers.now();
     long patience = patienceMillis();
     dropStale();
-    Following first =
-        streams.values().stream()
-            .min(Comparator.comparingLong(stream -> stream.dueAt(patience)))
-            .orElse(null);
+    Following first = streams.get(parent);
     long dueAt = first == null ? Timers.NEVER : Math.max(answerDueAt, first.dueAt(patience));
     if (first == null || dueAt > now || !reliesOnStreams()) {
       turnAt = Timers.NEVER;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Need {
   private static final int SOURCES_MAX = 4;
   private static final int WAITS_MAX = 3;
+  private static final int CONNECTION_PATIENCE_MILLIS = 10_000;
   private static final int TRIES_BEFORE_SUSPECT = 2;
   private static final int DEFERRALS_MAX = 4;
 
@@ -166,7 +167,10 @@ final class Need {
   }
 
   int roundTripMillis(Lane lane) {
-    return yieldsToLiveTalk() ? lane.bulkRoundTripMillis() : lane.roundTripMillis();
+    if (!yieldsToLiveTalk()) return lane.roundTripMillis();
+    // No request is lost there. An answer that is late is waiting for air, and would come twice.
+    boolean waitsForAir = queued && lane.link.isLossless() && !lane.isStream();
+    return Math.max(lane.bulkRoundTripMillis(), waitsForAir ? CONNECTION_PATIENCE_MILLIS : 0);
   }
 
   boolean yieldsToLiveTalk() {

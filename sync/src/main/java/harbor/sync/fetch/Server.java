@@ -193,6 +193,10 @@ public final class Server implements Lane.Backlog {
     for (Event event : oneOfMany ? local.inDemand.withHint(hint) : local.withHint(hint)) {
       Map<EventId, Order> orders = want.bulk() || local.rates.isFlooding(event) ? bulk : live;
       if (orders.size() >= ORDERS_MAX) return;
+      // It is on its way to everyone, and to send it to one first would only delay the rest.
+      Order queued = bulk.get(event.id());
+      if ((queued != null && queued.volunteered) || (volunteering && courier.isCarrying(hint)))
+        continue;
       // Several who insist on different pieces would otherwise be answered a round apart.
       boolean whole =
           want.manner() == Item.Manner.INSISTENT

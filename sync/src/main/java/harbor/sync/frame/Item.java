@@ -4,7 +4,6 @@ import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
-import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -203,34 +202,31 @@ public sealed interface Item {
       implements Item {}
 
   /**
-   * What I do on this broadcast link.
+   * A beacon: what I do on this broadcast link.
    *
-   * @param standing of two hubs that hear each other, the one with less resigns. From any other
-   *     node: 0 if it hears no hub, or else one more than the bridges that it hears, or {@link
-   *     #PASSING}
    * @param brisk I am beaconing at the faster of the two paces
-   * @param landmarks the hubs and networks that I reach directly, on any link
+   * @param slow my radio broadcasts far more slowly than its connections send
+   * @param frames how many I have sent on the link, modulo 256
+   * @param crowd how many neighbours a new hub had heard when it took office, up to 255; else 0
+   * @param landmarks the hubs on this link, and the faster networks, that I reach directly
    */
   record Presence(
       Office office,
-      boolean bridges,
       boolean brisk,
-      int standing,
+      boolean slow,
       int roundTripMillis,
+      int frames,
+      int crowd,
+      Partition partition,
       List<Integer> landmarks)
       implements Item {
-    public static final int LANDMARKS_MAX = 8;
+    public static final int LANDMARKS_MAX = 12;
 
-    /** The standing of a bridge that has just walked in, and may well walk on. */
-    public static final int PASSING = 15;
+    /** The landmark of the home server, and so of all who have a stream to it. */
+    public static final int INTERNET = 2;
 
-    public boolean isPassing() {
-      return office == Office.NONE && standing == PASSING;
-    }
-
-    /** A network's landmark is its medium's number. */
     public boolean reachesInternet() {
-      return landmarks.contains(Link.Medium.INTERNET.ordinal());
+      return landmarks.contains(INTERNET);
     }
 
     /** Whether the sender may reach more than it had room to name. */
@@ -240,10 +236,55 @@ public sealed interface Item {
   }
 
   enum Office {
-    NONE,
+    LEAF,
+    /** A leaf that is out of the range of many authors, so that its hub must repeat them. */
+    DISTANT_LEAF,
+    /** A leaf that hears no hub. */
+    ORPHAN,
+    /** A leaf that cannot do without the hub that it names, which has given notice. */
+    OBJECTOR,
+    /** A leaf that is a hub on a slower link. */
+    BRIDGE,
+    /** A hub that has only just taken office. */
+    NEW_HUB,
     HUB,
-    /** A hub by necessity: only so can its cell reach a neighbour's. */
-    CONNECTOR
+    /** A hub that has just walked in, and may well walk on. */
+    PASSING_HUB,
+    /** A hub that will resign unless a leaf objects. */
+    LEAVING_HUB,
+    /** A hub that hardly listens, and serves only until there is a better one. */
+    SLEEPING_HUB;
+
+    public boolean isHub() {
+      return compareTo(NEW_HUB) >= 0;
+    }
+  }
+
+  /**
+   * The name that connected hubs agree on.
+   *
+   * @param hops how many hubs lie between the speaker and the one that the name comes from
+   */
+  record Partition(int name, int hops) {
+    public static final int NAME_BITS = 20;
+    public static final int HOPS_MAX = 11;
+    public static final Partition NONE = new Partition(0, 0);
+
+    private static final int OF_NETWORK = 1 << NAME_BITS - 1;
+
+    public static Partition ofHub(int landmark) {
+      return new Partition(landmark % OF_NETWORK, 0);
+    }
+
+    public static Partition ofNetwork(int landmark) {
+      return new Partition(OF_NETWORK | landmark % OF_NETWORK, 0);
+    }
+
+    /** The better of this and a neighbouring hub's. */
+    public Partition merge(Partition other) {
+      boolean better = other.name == name ? other.hops + 1 < hops : other.name > name;
+      return better && other.hops < HOPS_MAX ? new Partition(other.name, other.hops + 1) : this;
+    }
   }
 
   record Ping(@Nullable DeviceId to, int serial) implements Addressed {
@@ -356,9 +397,15 @@ public sealed interface Item {
    * @param depth how many connections lie between me and that network
    * @param role what I have chosen you for
    * @param rooms my own, and if you are my feeder also those of all who are behind me
+   * @param flooded so much is being said that I pass on only what is wanted
    */
-  record Stand(int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms)
+  record Stand(
+      int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms, boolean flooded)
       implements Pairwise {
+    public Stand(int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms) {
+      this(basin, depth, role, wantsAll, rooms, false);
+    }
+
     public static final int NO_DEPTH = 7;
     public static final int ROOMS_MAX = 64;
     public static final Stand OUTSIDE = new Stand(0, NO_DEPTH, Role.NONE, false, List.of());

@@ -60,8 +60,9 @@ final class ItemCodec {
   private static final int CLAIMED = 8;
 
   private static final int NAMES_DEVICE = 8;
-  private static final int BRIDGES = 4;
-  private static final int BRISK = 8;
+
+  private static final int BRISK = 1;
+  private static final int SLOW = 2;
   private static final int LOW_BITS = 3;
   private static final int DIGESTS_MAX = 64;
   private static final int TOUR = 1;
@@ -328,23 +329,38 @@ final class ItemCodec {
   }
 
   private static Item presence(int head, WireReader in) {
-
-    int sizes = in.u8();
-    Malformed.unless((sizes & 15) <= Item.Presence.LANDMARKS_MAX, Flaw.TOO_MANY);
+    Malformed.unless((head & 15) < Item.Office.values().length, Flaw.OUT_OF_RANGE);
+    int size = in.u8();
+    Malformed.unless(size / 4 <= Item.Presence.LANDMARKS_MAX, Flaw.TOO_MANY);
     int root = in.u8();
+    int frames = in.u8();
+    Item.Office office = Item.Office.values()[head & 15];
+    int crowd = office == Item.Office.NEW_HUB ? in.u8() : 0;
+    int partition = (int) in.fixed(3);
     List<Integer> landmarks = new ArrayList<>();
-    while (landmarks.size() < (sizes & 15)) landmarks.add((int) in.fixed(3));
-    Item.Office office = choice(Item.Office.values(), head);
+    while (landmarks.size() < size / 4) landmarks.add((int) in.fixed(3));
     return new Item.Presence(
-        office, has(head, BRIDGES), has(head, BRISK), sizes >>> 4, root * root / 4, landmarks);
+        office,
+        has(size, BRISK),
+        has(size, SLOW),
+        root * root / 4,
+        frames,
+        crowd,
+        new Item.Partition(partition >>> 4, partition & 15),
+        landmarks);
   }
 
   private static void presence(Item.Presence presence, WireWriter out) {
-    int flags = flag(presence.bridges(), BRIDGES) | flag(presence.brisk(), BRISK);
-    head(Type.PRESENCE, flags | presence.office().ordinal(), null, out);
-    out.u8(presence.standing() << 4 | presence.landmarks().size());
+    head(Type.PRESENCE, presence.office().ordinal(), null, out);
+    out.u8(
+        4 * presence.landmarks().size()
+            + flag(presence.brisk(), BRISK)
+            + flag(presence.slow(), SLOW));
     // A square root fits anything from 1 ms to 16 s into one byte.
     out.u8((int) Math.min(255, Math.round(2 * Math.sqrt(presence.roundTripMillis()))));
+    out.u8(presence.frames());
+    if (presence.office() == Item.Office.NEW_HUB) out.u8(presence.crowd());
+    out.fixed(3, presence.partition().name() << 4 | presence.partition().hops());
     for (int landmark : presence.landmarks()) out.fixed(3, landmark);
   }
 

@@ -19,6 +19,7 @@ final class PairwiseCodec {
   private static final int LIST_MAX = 255;
   private static final int ROOT_BYTES = 3;
   private static final int THROUGH_YOU = 16;
+  private static final int FLOODED = 0x80;
   private static final int DEPTHS = Item.Stand.NO_DEPTH + 1;
 
   private PairwiseCodec() {}
@@ -59,7 +60,8 @@ final class PairwiseCodec {
 
   private static Item.Stand stand(WireReader in) {
     int basin = (int) in.fixed(ROOT_BYTES);
-    int packed = in.u8();
+    int flags = in.u8();
+    int packed = flags & ~FLOODED;
     int role = packed / 2 / DEPTHS;
     Malformed.unless(role < Item.Role.values().length, Flaw.OUT_OF_RANGE);
     return new Item.Stand(
@@ -67,12 +69,15 @@ final class PairwiseCodec {
         packed / 2 % DEPTHS,
         Item.Role.values()[role],
         packed % 2 == 1,
-        in.list(Item.Stand.ROOMS_MAX, Fields::hint));
+        in.list(Item.Stand.ROOMS_MAX, Fields::hint),
+        flags != packed);
   }
 
   private static void stand(Item.Stand stand, WireWriter out) {
     int packed = (stand.role().ordinal() * DEPTHS + stand.depth()) * 2 + (stand.wantsAll() ? 1 : 0);
-    Fields.hints(stand.rooms(), out.fixed(ROOT_BYTES, stand.basin()).u8(packed));
+    Fields.hints(
+        stand.rooms(),
+        out.fixed(ROOT_BYTES, stand.basin()).u8(packed | (stand.flooded() ? FLOODED : 0)));
   }
 
   private static Item.Mark mark(WireReader in) {

@@ -66,6 +66,9 @@ final class Congestion {
   private long adjustedAt;
   private long calmAt;
 
+  /** The connections of the same radio show a short queue, so no stamps are needed. */
+  boolean knownCalm;
+
   Congestion(Timers timers, Crowd crowd, QueueGauge queue) {
     this.timers = timers;
     this.crowd = crowd;
@@ -147,7 +150,7 @@ final class Congestion {
    */
   private boolean isRushingBlind() {
     boolean rushing = isPlausible() && (cycleMillis > 0 || unpaced.perSecond() > LOAD_MIN);
-    if (!rushing) calmAt = timers.now();
+    if (!rushing || knownCalm) calmAt = timers.now();
     return queue.isBlind() && timers.since(calmAt) > BLIND_MILLIS;
   }
 

@@ -37,16 +37,22 @@ public final class Lane {
   /** The link's own framing is not ours to know; this is about what Bluetooth adds. */
   private static final int FRAMING_BYTES = 20;
 
+  /** On Wi-Fi a repair follows every event within this time, and has room for small items. */
+  public static final long HURRIED_LINGER_MILLIS = 1_200;
+
   private static final long QUIET_LINGER_MILLIS = 4_000;
   private static final long COMPANY_MILLIS = 20_000;
+  private static final long LISTENERS_MILLIS = 240_000;
   private static final int BULK_ROUND_TRIP_MIN_MILLIS = 600;
   private static final long AFTERMATH_MILLIS = 15_000;
 
   /** A peer may have forgotten this node's name, or been told a false one. */
   private static final long NAME_GAP_MILLIS = 30_000;
 
+  private static final int SLOW_BYTES_PER_SECOND = 5_000;
   private static final double RUSH_PER_SECOND = 15;
   private static final double OUT_OF_RANGE_SHARE = 0.5;
+  private static final double SECOND_HAND_SHARE_MAX = 0.33;
 
   public final Link link;
   public final long peer;
@@ -58,7 +64,7 @@ public final class Lane {
   public final Doubt doubt;
   public final Floor floor;
   public final OwnTalk ownTalk;
-  public final Delay delay;
+  public final SharedChannel channel;
 
   /** Counts events. */
   public final Fading traffic;
@@ -74,12 +80,16 @@ public final class Lane {
   private @Nullable Backlog backlog;
   private @Nullable Trailer trailer;
   private double missShare = 0.12;
+  private double secondHandShare = missShare;
   private long sentAt = Timers.LONG_AGO;
   private long heardAt;
   private long congestedAt = Timers.LONG_AGO;
   private long busyAt = Timers.LONG_AGO;
   private long gaveCatchUpAt = Timers.LONG_AGO;
-  private long windowedAt = Timers.LONG_AGO;
+  private int framesSent;
+  private boolean othersAreSlow;
+  private boolean toChild;
+  private boolean impatient;
   private boolean open = true;
   private boolean known;
   private long namedAt = Timers.LONG_AGO;
@@ -87,6 +97,14 @@ public final class Lane {
   private boolean speaker;
 
   public Lane(Link link, long peer, Local local, AnswerBudget budget) {
+    this(link, peer, local, budget, new SharedChannel(link.medium(), local.timers));
+  }
+
+  /**
+   * @param channel what the peers of a unicast radio have in common
+   */
+  public Lane(Link link, long peer, Local local, AnswerBudget budget, SharedChannel channel) {
+    this.channel = channel;
     this.link = link;
     this.peer = peer;
     this.local = local;
@@ -99,7 +117,7 @@ public final class Lane {
     this.catchUp = new Spell(local.timers);
     this.traffic = new Fading(local.timers, 15_000);
     this.pacer = new Pacer(link.medium(), local.timers);
-    this.delay = pacer.delay;
+
     this.train = new Train(local.timers);
     this.restraint = new Restraint(this, local);
     this.ownTalk = new OwnTalk(restraint.rota, local.timers);
@@ -139,7 +157,7 @@ public final class Lane {
 
   /** How long an answer may take. Every timer is a multiple of this. */
   public int roundTripMillis() {
-    return pacer.roundTripMillis();
+    return channel.allowFor(pacer.roundTripMillis());
   }
 
   /**
@@ -241,6 +259,11 @@ public final class Lane {
     return crowd.lastHeard() != null && silentMillis() < COMPANY_MILLIS;
   }
 
+  /** Leaves are silent, but between them they send a beacon every half minute at least. */
+  public boolean hasListeners() {
+    return crowd.lastHeard() != null && silentMillis() < LISTENERS_MILLIS;
+  }
+
   public long idleMillis() {
     return local.timers.since(sentAt);
   }
@@ -263,7 +286,7 @@ public final class Lane {
 
   /** Sends a second copy of a small item, late enough to be in another frame. */
   public void sendAgain(Item item) {
-    if (!isStream() && !isCongested())
+    if (!link.isLossless() && !isCongested())
       local.timers.alarm(() -> send(Priority.CONTROL, item)).after(roundTripMillis() / 16 + 1);
   }
 
@@ -312,7 +335,16 @@ public final class Lane {
     return missShare > OUT_OF_RANGE_SHARE;
   }
 
-  public void noteArrival(boolean missed) {
+  /** Whether much of the talk reaches this node only by way of its parent. */
+  public boolean missesAuthors() {
+    return !isHurried() && secondHandShare > SECOND_HAND_SHARE_MAX;
+  }
+
+  public void noteArrival(Arrival arrival, boolean fromParent) {
+    boolean missed = arrival.repaired();
+    boolean secondHand = missed || (fromParent && arrival.hops() > 1);
+    if (!isCongested())
+      secondHandShare += ((secondHand ? 1 : 0) - secondHandShare) / Math.max(32, traffic.count());
     // Repairs come in runs, so in a rush the memory must be longer than one of those.
     if (!isCongested()) missShare += ((missed ? 1 : 0) - missShare) / Math.max(48, traffic.count());
   }
@@ -333,15 +365,48 @@ public final class Lane {
     sendTimed(new Item.Ping(target == null ? null : target.address(), pacer.ping(local.random)));
   }
 
-  /** For one who limits what it sends by the {@link #delay} itself. */
-  public void pingForWindow() {
-    windowedAt = local.timers.now();
-    ping();
+  /** Whether the radio broadcasts far more slowly than its connections send. */
+  public boolean isSlow() {
+    int measured = link.bytesPerSecondMax();
+    return measured == Integer.MAX_VALUE ? othersAreSlow : measured < SLOW_BYTES_PER_SECOND;
   }
 
-  /** The channel under a unicast lane overflows, so that asking often would only keep it so. */
-  public void setJammed(boolean jammed) {
-    restraint.setJammed(jammed);
+  /** A leaf may not have sent enough to know its own radio, and radios in one place are alike. */
+  public void setOthersAreSlow(boolean slow) {
+    othersAreSlow = slow;
+  }
+
+  /** Another link of the same radio has shown whether the channel has room. */
+  public void setKnownCalm(boolean calm) {
+    restraint.setKnownCalm(calm);
+  }
+
+  /** The longest that the broadcasts of any hub in earshot have just waited. */
+  public long longestQueueMillis() {
+    return restraint.longestQueueMillis();
+  }
+
+  /** How many frames have been sent, modulo 256. */
+  public int framesSent() {
+    return framesSent & 0xff;
+  }
+
+  /** Whether the peer depends on this node to pass its events on. */
+  public boolean isToChild() {
+    return toChild;
+  }
+
+  public void setToChild(boolean toChild) {
+    this.toChild = toChild;
+  }
+
+  /** Whether others wait for what this node misses, although it holds no office on the lane. */
+  public boolean isImpatient() {
+    return impatient;
+  }
+
+  public void setImpatient(boolean impatient) {
+    this.impatient = impatient;
   }
 
   /** For those who set the pace for others, and so must know it even when they send little. */
@@ -362,9 +427,13 @@ public final class Lane {
   public void pong(int serial, Neighbour from) {
     // The crowd will shorten its own queue, and needs the receipts and repairs meanwhile.
     // One who sends catch-up will shorten its own too, and needs the requests.
-    // And a window means to keep a queue, which a second regulator would take for its own fault.
-    boolean windowed = local.timers.since(windowedAt) < 4L * roundTripMillis();
-    boolean othersQueue = (isCongested() || from.isBacklogged() || windowed) && !hasBacklog();
+    // And a queue that several peers share is left to the channel's own controller.
+    boolean othersQueue =
+        (isCongested() || from.isBacklogged() || channel.isRegulating()) && !hasBacklog();
+    if (!isBroadcast())
+      pacer
+          .ageOf(serial)
+          .ifPresent(millis -> restraint.expectQueue(channel.measuredRoundTrip(millis)));
     if (pacer.pong(serial, othersQueue, from.distance)) from.wasLate();
   }
 
@@ -378,7 +447,9 @@ public final class Lane {
 
   private void flush() {
     while (open) {
-      if (hasBacklog() && outbox.queuedBytes(Priority.BULK) < room) {
+      long yieldMillis = hasBacklog() && channel.isFull() ? channel.waitMillis() : 0;
+      if (yieldMillis > 0) flush.after(yieldMillis);
+      if (yieldMillis == 0 && hasBacklog() && outbox.queuedBytes(Priority.BULK) < room) {
         Objects.requireNonNull(backlog).refill();
         continue;
       }
@@ -386,7 +457,7 @@ public final class Lane {
       if (dueAt == Timers.NEVER) return;
       long wait = dueAt > local.timers.now() ? dueAt - local.timers.now() : pacer.waitMillis();
       if (wait > 0) {
-        flush.after(wait);
+        flush.within(wait);
         return;
       }
       transmit();
@@ -416,7 +487,10 @@ public final class Lane {
   private void emit(WireWriter frame) {
     List<byte[]> parts = Fragments.split(frame.toBytes(), link.mtu());
     int airBytes = parts.stream().mapToInt(part -> part.length + FRAMING_BYTES).sum();
+    framesSent++;
+    channel.sent(airBytes);
     restraint.sent(airBytes);
+    pacer.limitTo(link.bytesPerSecondMax() / 1_000.0);
     pacer.sent(airBytes);
     sentAt = local.timers.now();
     for (byte[] part : parts) link.send(peer, part);
@@ -456,7 +530,8 @@ public final class Lane {
    */
   public long lingerMillis() {
     if (!isBroadcast()) return roundTripMillis() / 4;
-    return Math.max(isQuietCrowd() ? QUIET_LINGER_MILLIS : 500, roundTripMillis() / 2);
+    long least = isHurried() ? HURRIED_LINGER_MILLIS : 500;
+    return Math.max(isQuietCrowd() ? QUIET_LINGER_MILLIS : least, roundTripMillis() / 2);
   }
 
   /** On Wi-Fi a message is promised within a second, which leaves no time for thrift. */

@@ -30,6 +30,7 @@ public final class Neighbour {
   private boolean backlogged;
   private boolean speaker;
   private boolean real;
+  private int frameCount;
   private long lateAt = Timers.LONG_AGO;
 
   Neighbour(Lane lane, DeviceId device, Timers timers) {
@@ -42,11 +43,12 @@ public final class Neighbour {
   void heard(Frame frame) {
     heardAt = timers.now();
     backlogged = frame.backlogged();
+    frameCount++;
     for (Item item : frame.items()) {
       if (item instanceof Item.Share || (item instanceof Item.Slice slice && slice.bulk()))
         gaveCatchUpAt = heardAt;
       if (item instanceof Item.Presence presence) {
-        speaker = presence.bridges() || presence.office() != Item.Office.NONE;
+        speaker = presence.office().isHub() || presence.office() == Item.Office.BRIDGE;
         onlineAt = presence.reachesInternet() ? heardAt : Timers.LONG_AGO;
       }
     }
@@ -77,6 +79,11 @@ public final class Neighbour {
 
   public boolean saysOnline() {
     return timers.since(onlineAt) < ONLINE_MEMORY_MILLIS;
+  }
+
+  /** How many of its frames have been heard. */
+  public int frameCount() {
+    return frameCount;
   }
 
   public long silentMillis() {

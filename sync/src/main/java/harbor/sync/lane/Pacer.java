@@ -5,6 +5,7 @@ import harbor.sync.link.Link;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 
 /**
@@ -19,7 +20,7 @@ final class Pacer {
   private static final int SAMPLES_TO_TRUST = 4;
   private static final long BURST_MILLIS = 150;
   private static final long PING_IDLE_MILLIS = 120_000;
-  private static final int ROUND_TRIP_MIN_MILLIS = 120;
+  static final int ROUND_TRIP_MIN_MILLIS = 120;
 
   /** Every wait is counted in round trips, and a replayed pong or a lying hub can suggest any. */
   private static final int ROUND_TRIP_MAX_MILLIS = 12_000;
@@ -38,7 +39,6 @@ final class Pacer {
 
   private record Probe(long sentAt, long bytesBefore) {}
 
-  final Delay delay;
   private final Timers timers;
   private final double usualRate;
   private final boolean quick;
@@ -68,7 +68,7 @@ final class Pacer {
 
   Pacer(Link.Medium medium, Timers timers) {
     this.timers = timers;
-    this.delay = new Delay(timers);
+
     // First guesses only.
     usualRate =
         switch (medium) {
@@ -128,8 +128,15 @@ final class Pacer {
     mayProbe = bytes > rate * 3_000 || rate < usualRate * 0.95;
   }
 
+  /** The radio is known to send no more bytes a millisecond than this. */
+  void limitTo(double rateMax) {
+    rate = Math.min(rate, rateMax);
+    capacity = Math.min(capacity, rateMax);
+  }
+
   void sent(int bytes) {
     bytesSent += bytes;
+
     freeAt = Math.max(freeAt, (double) timers.now()) + bytes / rate;
   }
 
@@ -154,6 +161,12 @@ final class Pacer {
     return serial;
   }
 
+  /** How long ago an unanswered ping was sent. */
+  OptionalLong ageOf(int serial) {
+    Probe probe = probes.get(serial);
+    return probe == null ? OptionalLong.empty() : OptionalLong.of(timers.since(probe.sentAt()));
+  }
+
   /**
    * Returns whether the answer was late.
    *
@@ -163,7 +176,7 @@ final class Pacer {
     Probe probe = probes.remove(answered);
     if (probe == null) return false;
     long sample = timers.since(probe.sentAt());
-    delay.note(sample);
+
     // A neighbour that was frozen or still starting answers late once, and that must not stick.
     if (sample < roundTrip * 0.6) roundTrip = (double) sample;
     else roundTrip += (Math.min((double) sample, 4 * roundTrip + 200) - roundTrip) * 0.3;

@@ -9,6 +9,7 @@ import harbor.sync.frame.Piece;
 import harbor.sync.held.Local;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node does about {@link Congestion} on one lane, which depends on the office that it holds.
@@ -18,6 +19,11 @@ final class Restraint {
   private static final long STAMP_GAP_IDLE_MILLIS = 20_000;
   private static final long JAMMED_CYCLE_MILLIS = 20_000;
   private static final double HELD_BACK_MIN = 2;
+
+  /** A unicast channel is kept full for minutes, which must not pass for drift. */
+  private static final double PEER_DRIFT = 0.000_2;
+
+  private static final long PEER_STUCK_MILLIS = 180_000;
 
   final Rota rota;
   private final Lane lane;
@@ -29,19 +35,30 @@ final class Restraint {
   private final Fading heldBack;
 
   private long stampedAt = Timers.LONG_AGO;
-  private boolean jammed;
+  private @Nullable OneWayDelay peersClock;
+  private boolean calibrated;
 
   Restraint(Lane lane, Local local) {
     this.lane = lane;
     this.timers = local.timers;
     this.queue = new QueueGauge(timers);
     this.congestion = new Congestion(timers, lane.crowd, queue);
-    this.rota = new Rota(timers, local.random, () -> jammed ? JAMMED_CYCLE_MILLIS : cycleMillis());
+    this.rota =
+        new Rota(
+            timers,
+            local.random,
+            () ->
+                lane.channel.isFull() && lane.channel.isCongested()
+                    ? JAMMED_CYCLE_MILLIS
+                    : cycleMillis());
     this.heldBack = new Fading(timers, 1_500);
   }
 
   void heard(Frame frame, Neighbour from, int bytesOnAir) {
-    if (!lane.isBroadcast()) return;
+    if (!lane.isBroadcast()) {
+      for (Item item : frame.items()) if (item instanceof Item.Pulse pulse) heardPeer(pulse);
+      return;
+    }
     long sendersCycleMillis = 0;
     for (Item item : frame.items()) {
       if (item instanceof Item.Pulse pulse) queue.heard(pulse.tick(), from.device);
@@ -52,14 +69,33 @@ final class Restraint {
     else congestion.countUnpaced(bytesOnAir, sendersCycleMillis);
   }
 
+  /** A connection that is made on a full channel would take that queue for the peer's distance. */
+  void expectQueue(long millis) {
+    if (peersClock == null || calibrated) return;
+    calibrated = true;
+    peersClock.assumeQueue(millis);
+    lane.channel.measured(lane, peersClock.queueMillis());
+  }
+
+  private void heardPeer(Item.Pulse pulse) {
+    if (peersClock == null)
+      peersClock = new OneWayDelay(timers, PEER_DRIFT, PEER_STUCK_MILLIS, pulse.tick());
+    peersClock.read(pulse.tick());
+    lane.channel.measured(lane, peersClock.queueMillis());
+  }
+
   /** In a small crowd, a node's own frames are much of the load. */
   void sent(int bytesOnAir) {
     long cycleMillis = cycleMillis();
     if (cycleMillis > 0) congestion.countUnpaced(bytesOnAir, cycleMillis);
   }
 
-  void setJammed(boolean jammed) {
-    this.jammed = jammed;
+  void setKnownCalm(boolean calm) {
+    congestion.knownCalm = calm;
+  }
+
+  long longestQueueMillis() {
+    return queue.longestMillis();
   }
 
   double unpacedBytesPerSecond() {
@@ -82,13 +118,19 @@ final class Restraint {
 
   /** A hub adds its clock to a frame that has room, and one who holds back its cycle. */
   void addPulse(WireWriter frame, boolean hub) {
-    if (!lane.isBroadcast() || frame.size() + 2 > Fragments.frameBytesMax(lane.link)) return;
+    if (lane.isStream() || frame.size() + 2 > Fragments.frameBytesMax(lane.link)) return;
+    if (!lane.isBroadcast()) {
+      if (timers.since(stampedAt) < STAMP_GAP_BUSY_MILLIS + lane.roundTripMillis() / 8) return;
+      stampedAt = timers.now();
+      frame.bytes(Frame.encode(OneWayDelay.stamp(timers.now())));
+      return;
+    }
     boolean busy = lane.idleMillis() < 500 || unpacedBytesPerSecond() > Congestion.LOAD_MIN;
     long gap = busy ? STAMP_GAP_BUSY_MILLIS : STAMP_GAP_IDLE_MILLIS;
     if (hub && timers.since(stampedAt) > gap) {
       stampedAt = timers.now();
       queue.noteOwnStamp();
-      frame.bytes(Frame.encode(QueueGauge.stamp(timers.now())));
+      frame.bytes(Frame.encode(OneWayDelay.stamp(timers.now())));
     } else if (cycleMillis() > 0) {
       frame.bytes(Frame.encode(Item.Cycle.of(cycleMillis())));
     }

@@ -37,7 +37,7 @@ public interface Link {
   /** The most that one call of {@link #send} takes, at least {@link #MTU_MIN}. */
   int mtu();
 
-  /** Whether frames to a peer arrive, and in order, for as long as it is one and is not swamped. */
+  /** Whether frames to a peer arrive in order and without loss, for as long as it is a peer. */
   default boolean isLossless() {
     return medium() == Medium.INTERNET;
   }

@@ -18,6 +18,12 @@ final class Arrears {
   /** What does not fit is found by reconciliation. */
   static final int COUNT_MAX = 8_192;
 
+  /** The rank of live talk that the peer wants. Its catch-up comes next. */
+  static final int TALK = 0;
+
+  /** The rank of rooms that the peer only carries. */
+  static final int UNWANTED = 2;
+
   private static final int BACKLOG_FROM = 12;
 
   /**
@@ -39,6 +45,10 @@ final class Arrears {
     return count;
   }
 
+  boolean contains(int hint) {
+    return lines.values().stream().anyMatch(hints -> hints.contains(hint));
+  }
+
   boolean hasTalkOf(int room) {
     return lines.containsKey(new Line(room, false));
   }
@@ -51,6 +61,13 @@ final class Arrears {
       takeFrom(last);
     }
     if (lines.computeIfAbsent(line, each -> new LinkedHashSet<>()).add(hint)) count++;
+  }
+
+  /** The rank of what is next: the lower, the more urgent. */
+  int nextRank() {
+    int rank = Integer.MAX_VALUE;
+    for (Line line : lines.keySet()) rank = Math.min(rank, rankOf(line));
+    return rank;
   }
 
   /** Removes and returns what is next. There must be something. */
@@ -82,7 +99,7 @@ final class Arrears {
   }
 
   private int rankOf(Line line) {
-    if (!isWanted.test(line.room())) return 2;
-    return line.bulk() || isBacklog(line) ? 1 : 0;
+    if (!isWanted.test(line.room())) return UNWANTED;
+    return line.bulk() || isBacklog(line) ? TALK + 1 : TALK;
   }
 }

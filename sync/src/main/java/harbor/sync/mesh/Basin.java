@@ -1,12 +1,13 @@
 package harbor.sync.mesh;
 
 import harbor.room.event.Event;
+import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Scramble;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
-import harbor.sync.lane.Delay;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -15,51 +16,68 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How Bluetooth connections carry a venue that says more than fits: members first.
+ * How events reach the nodes of a unicast link from those that have a better source: members first.
  *
- * <p>A <i>well</i> is a node on Wi-Fi or the internet, and so has everything. Each other node takes
+ * <p>A <i>well</i> is a node that gets everything another way: from a faster network, or from the
+ * broadcasts of the same radio. On Wi-Fi without multicast it is the gateway. Each other node takes
  * the peer nearest to a well for its <i>feeder</i>, and tells it the rooms that it and those behind
- * it want. A {@link Feed} runs each way between them, and events take no other connection. The
- * nodes that hang from one network are its basin. Where two basins touch, peers that choose each
- * other make a <i>crossing</i>, which wants everything.
+ * it want. Events go both ways between the two, and take no other connection. The nodes that hang
+ * from one network are its basin. Where two basins touch, peers that choose each other make a
+ * <i>crossing</i>, which wants everything.
  *
- * <p>Under light talk only a well's own peers take part, and want everything. They do so even then,
- * since a basin that had to form in a flood would find no air left to form in.
+ * <p>Where Bluetooth has lossy connections and no broadcasts, a tree for each author is quicker. So
+ * under light talk only a well's own peers take part there. They do so even then, since a basin
+ * that had to form in a flood would find no air left to form in.
  */
 final class Basin {
-  private static final long REVIEW_MILLIS = 3_000;
+  private static final long REVIEW_MILLIS = 1_000;
 
   /** A network is known by its hub, and must not be lost with every election. */
   private static final long NETWORK_MEMORY_MILLIS = 6_000;
 
+  private static final long ELECTION_MILLIS = 15_000;
+  private static final long CATCH_UP_MILLIS = 5_000;
   private static final long FLOW_MILLIS = 20_000;
-  private static final long JAM_MILLIS = 2_000;
-  private static final int EXILE_ROUND_TRIPS = 4;
+
+  /** The most peers that a phone on Wi-Fi has, unless all the others were told to turn to it. */
+  private static final int PHONE_PEERS_MAX = 32;
+
+  /** Of a node that only hears broadcasts which cannot carry all the talk. */
+  private static final int SWAMPED_DEPTH = 3;
+
+  /** Long enough for a hub to be elected, or a gateway to answer. */
+  private static final long TREES_AFTER_MILLIS = 20_000;
 
   private final Local local;
   private final List<Partner> partners;
-  private final Supplier<OptionalInt> network;
+  private final Link link;
+  private final Attachments attachments;
+  private final Runnable onLeaving;
   private final Topics topics;
   private final Timers.Alarm review;
   private int name;
   private int depth = Item.Stand.NO_DEPTH;
   private @Nullable Partner feeder;
-  private boolean jammed;
+  private int wellName;
+  private int wellDepth;
   private long onNetworkAt = Timers.LONG_AGO;
-  private long leftAt = Timers.LONG_AGO;
+  private long insideAt;
+  private long caughtUpAt = Timers.LONG_AGO;
+  private Set<Integer> wanted = Set.of();
+  private long inPartitionAt = Timers.LONG_AGO;
   private long fedAt = Timers.LONG_AGO;
 
-  /**
-   * @param network the name of the wide network that this node is on
-   */
-  Basin(Local local, List<Partner> partners, Supplier<OptionalInt> network) {
+  Basin(
+      Link link, Local local, List<Partner> partners, Attachments attachments, Runnable onLeaving) {
+    this.link = link;
+    this.onLeaving = onLeaving;
+    this.insideAt = local.timers.now();
     this.local = local;
     this.partners = partners;
-    this.network = network;
+    this.attachments = attachments;
     this.topics = new Topics(local);
     this.review = local.timers.alarm(this::review);
   }
@@ -72,31 +90,90 @@ final class Basin {
     return partner == feeder;
   }
 
+  OptionalInt name() {
+    return isInside() ? OptionalInt.of(name) : OptionalInt.empty();
+  }
+
+  /** The latest events of a room that this node has stored since it started, the oldest first. */
+  List<Integer> latestOf(int room, int count) {
+    return topics.latestOf(room, count);
+  }
+
+  /** Whether a phone's own connections carry only what is wanted, since so much is being said. */
+  boolean isFlooded() {
+    return link.isLossless()
+        && (topics.isSwampedNow() || (feeder != null && feeder.tie.heard().flooded()));
+  }
+
+  boolean isHeavy() {
+    return topics.isHeavy() || isFlooded();
+  }
+
+  boolean isIdle(Partner partner) {
+    return !hasTrees() && isInside() && partner.tie.heard().isInside() && !partner.tie.isFeeding();
+  }
+
+  boolean prefersFeed() {
+    return topics.isSwamped() && feeder != null && depth <= SWAMPED_DEPTH;
+  }
+
+  /** Trees cost hundreds of bytes for each connection, so they are built only where they serve. */
+  long treesNeededInMillis() {
+    if (hasTrees()) return 0;
+    return isInside()
+        ? Timers.NEVER
+        : Math.max(0, TREES_AFTER_MILLIS - local.timers.since(insideAt));
+  }
+
+  boolean addChildrensRooms(Set<Integer> rooms) {
+    boolean wantsAll = false;
+    for (Partner partner : partners) {
+      Tie tie = partner.tie;
+      wantsAll |= tie.isCrossing() || (tie.isChild() && tie.heard().wantsAll());
+      if (tie.isChild()) rooms.addAll(tie.heard().rooms());
+    }
+    return wantsAll;
+  }
+
   /** Soon, so that one pass serves many changes. */
   void reviewSoon() {
-    if (isOnBluetooth()) review.within(partners.get(0).lane.roundTripMillis() / 16);
+    if (isActive()) review.within(20 + partners.get(0).lane.roundTripMillis() / 16);
     else if (isInside()) review.within(0);
+  }
+
+  void note(Arrival arrival) {
+    if (link.mode() == Link.Mode.UNICAST
+        && link.medium() != Link.Medium.INTERNET
+        && topics.note(arrival)) reviewSoon();
   }
 
   /** Sees to the peers that are in a basin, and takes them out of the audience. */
   void spread(Arrival arrival, List<Item> preface, List<Partner> audience) {
-    if (!isOnBluetooth()) return;
-    if (topics.note(arrival)) reviewSoon();
+
     if (!isInside()) return;
     Partner source = sourceOf(arrival);
+    if (source != null && source == feeder && arrival.bulk() && !arrival.repaired())
+      caughtUpAt = local.timers.now();
     if (source != null && (source == feeder || source.tie.isCrossing())) fedAt = local.timers.now();
-    else if (source != null && source.tie.feed() == null) judgeFeeder(arrival);
+    else if (source != null && !source.tie.isFeeding()) judgeFeeder(arrival);
     int room = Topics.roomOf(arrival.event());
     boolean calm = topics.isCalm(room);
     List<Partner> alsoWant = new ArrayList<>();
     for (Partner partner : audience) {
-      Feed feed = partner.tie.feed();
-      if (feed != null) feed.add(arrival, preface, calm, partner == feeder);
+      boolean claimed = arrival.from() == null && arrival.claimed();
+      if (partner == feeder && !hasTrees() && isSecondHand(arrival, source))
+        partner.name(
+            arrival.event().id().hint(),
+            arrival.bulk() ? Item.Tone.BULK : Item.Tone.LIVE,
+            2L * partner.lane.roundTripMillis());
+      else if (partner.tie.isFeeding())
+        partner.queue.add(
+            arrival, hasTrees() ? preface : List.of(), calm, claimed, partner == feeder);
       else if (partner.tie.heard().depth() > 0 && partner.tie.heard().rooms().contains(room))
         alsoWant.add(partner);
     }
-    audience.removeIf(partner -> partner.tie.feed() != null || partner.tie.heard().isInside());
-    if (topics.isCurrent(room) && !jammed) remindOne(alsoWant, arrival);
+    audience.removeIf(partner -> partner.tie.isFeeding() || partner.tie.heard().isInside());
+    if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
   }
 
   /**
@@ -104,41 +181,61 @@ final class Basin {
    * flows, and to find that out would cost more than the feed, and fetch it all a second time.
    */
   boolean comparesWith(Partner partner) {
-    Feed feed = partner.tie.feed();
-    if (feed != null) return feed.lag() == 0;
-    return !isFed() || !partner.tie.heard().isInside();
+    if (partner.tie.isFeeding()) return partner.queue.lag() == 0;
+    Item.Stand stand = partner.tie.heard();
+    if (!stand.isInside())
+      return hasTrees() ? !partner.lane.channel.isFull() : treesNeededInMillis() == 0 || isInside();
+    // Two wells of one network compare over that.
+    boolean bothWells =
+        isInside() && feeder == null && stand.depth() == depth && stand.basin() == name;
+    return !isFed() && (hasTrees() || !bothWells);
   }
 
   /** Whether a difference is worth looking into, where the peer holds so many fewer events. */
   boolean heeds(Partner partner, long fewer) {
-    Feed feed = partner.tie.feed();
-    if (feed == null) return comparesWith(partner);
-    return (feed.lag() == 0 && !isFed())
-        || (partner != feeder && fewer > feed.lag() && feed.lag() < Arrears.COUNT_MAX / 2);
+    if (!partner.tie.isFeeding()) return comparesWith(partner) || (!hasTrees() && !isFed());
+    int lag = partner.queue.lag();
+    return (lag == 0 && !isFed())
+        || (partner != feeder && fewer > lag && lag < Arrears.COUNT_MAX / 2);
   }
 
   /** A child's digest shows its feeder what the feed has left out. */
   boolean reportsTo(Partner partner) {
-    return partner == feeder || comparesWith(partner);
+    return !isFlooded() && (partner == feeder || comparesWith(partner));
   }
 
   /** Whether what the event refers to is best left to the feed, which keeps each room's order. */
   boolean willBringPastOf(Event event) {
     int room = Topics.roomOf(event);
+    // Where feeders change every minute, the last one's queue has gone with it.
+    if (!hasTrees()) return isFed() && !wanted.contains(room);
     return isFed() && !(topics.own().contains(room) && topics.isCurrent(room));
   }
 
   /** Whether this node is behind on purpose, and being brought up at the pace of the air. */
   boolean isFed() {
-    return topics.isHeavy() && isFlowing();
+    return (isHeavy() && isFlowing())
+        || isFlooded()
+        || (!hasTrees() && local.timers.since(caughtUpAt) < CATCH_UP_MILLIS);
   }
 
   private boolean isFlowing() {
     return isInside() && local.timers.since(fedAt) < FLOW_MILLIS;
   }
 
-  private boolean isOnBluetooth() {
-    return !partners.isEmpty() && partners.get(0).lane.link.medium() == Link.Medium.BLUETOOTH;
+  private boolean isActive() {
+    return !partners.isEmpty() && link.medium() != Link.Medium.INTERNET;
+  }
+
+  private boolean hasTrees() {
+    return link.medium() == Link.Medium.BLUETOOTH && !link.isLossless();
+  }
+
+  /** Whether it came from the basin's side, as from a former feeder, so the feeder has it too. */
+  private boolean isSecondHand(Arrival arrival, @Nullable Partner source) {
+    Neighbour from = arrival.from();
+    if (from == null || from.lane.link.medium() != link.medium()) return false;
+    return source == null || !source.lane.isToChild();
   }
 
   /** A second opinion, so that a feeder cannot keep a room's talk back unnoticed. */
@@ -167,31 +264,14 @@ final class Basin {
     // Twice, since what it wants depends on which of its choices are returned.
     for (int round = 0; round < 2; round++) {
       Set<Integer> rooms = new TreeSet<>(topics.own());
-      boolean wantsAll = !topics.isHeavy();
-      for (Partner partner : partners) {
-        Tie tie = partner.tie;
-        wantsAll |= tie.isCrossing() || (tie.isChild() && tie.heard().wantsAll());
-        if (tie.isChild()) rooms.addAll(tie.heard().rooms());
-      }
+      boolean wantsAll = addChildrensRooms(rooms) || (hasTrees() && !topics.isHeavy());
+      wantsAll |= attachments.addRoomsWantedBelow(link.medium(), rooms);
+      wanted = rooms;
       for (Partner partner : partners)
         partner.tie.say(standFor(partner, crossings.contains(partner), wantsAll, rooms));
     }
     for (Partner partner : partners) partner.tie.settle(topics.isHeavy());
-    watchForJam();
-    if (isOnBluetooth()) review.within(REVIEW_MILLIS);
-  }
-
-  /** Most of the peers that were measured must agree, since any one can answer late on purpose. */
-  private void watchForJam() {
-    if (feeder != null && isFed() && feeder.lane.delay.ageMillis() > REVIEW_MILLIS / 2)
-      feeder.lane.ping();
-    int votes = 0;
-    for (Partner partner : partners) {
-      Delay delay = partner.lane.delay;
-      if (delay.ageMillis() < FLOW_MILLIS) votes += delay.excessMillis() > JAM_MILLIS ? 1 : -1;
-    }
-    jammed = votes > 0 && isInside() && topics.isHeavy();
-    for (Partner partner : partners) partner.lane.setJammed(jammed);
+    if (isActive()) review.within(REVIEW_MILLIS);
   }
 
   private Item.Stand standFor(
@@ -208,40 +288,64 @@ final class Basin {
         depth,
         feeds ? Item.Role.FEEDER : Item.Role.NONE,
         feeds && (wantsAll || named.size() > fits),
-        depth == 0 ? List.of() : List.copyOf(named.subList(0, Math.min(fits, named.size()))));
+        !feeds && (depth == 0 || !hasTrees())
+            ? List.of()
+            : List.copyOf(named.subList(0, Math.min(fits, named.size()))),
+        isFlooded());
   }
 
   /**
-   * A node moves only to a peer that is nearer to a well than itself, or else stays out for a
-   * while. So those behind it, who are told meanwhile, can never become its feeder.
+   * A node never takes its own child for its feeder. A longer loop counts its depth up until it is
+   * too deep, and so comes apart within a few round trips.
    */
   private void findPlace() {
-    OptionalInt wide = network.get();
-    if (wide.isPresent()) {
-      name = wide.getAsInt();
-      onNetworkAt = local.timers.now();
-    }
-    boolean takesPart = local.canStore();
-    if (takesPart && local.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS) {
-      depth = 0;
-      feeder = null;
-      return;
-    }
-    feeder = takesPart ? nearestPeer() : null;
-    if (feeder == null && isInside()) leftAt = local.timers.now();
-    depth = feeder == null ? Item.Stand.NO_DEPTH : feeder.tie.heard().depth() + 1;
-    if (feeder != null) name = feeder.tie.heard().basin();
+    boolean wasInside = isInside();
+    boolean takesPart = local.canStore() && isActive();
+    int ownDepth = takesPart && isWell() ? wellDepth : Item.Stand.NO_DEPTH;
+    feeder = takesPart ? nearestPeer(ownDepth) : null;
+    depth = feeder == null ? ownDepth : feeder.tie.heard().depth() + 1;
+    name = feeder == null ? wellName : feeder.tie.heard().basin();
+    if (wasInside) insideAt = local.timers.now();
+    if (wasInside && !isInside()) onLeaving.run();
   }
 
-  private @Nullable Partner nearestPeer() {
-    int deepest = topics.isHeavy() ? Item.Stand.NO_DEPTH - 1 : 1;
+  /** If so, this also notes the name and the depth that the node has as one. */
+  private boolean isWell() {
+    if (link.medium() == Link.Medium.WIFI) {
+      wellName = Item.Partition.ofHub(Item.Route.rootOf(local.self())).name();
+      if (local.device.enrolment().badge().role() == Role.GATEWAY) {
+        wellName = Item.Partition.ofNetwork(wellName).name();
+        return true;
+      }
+      // Of several phones that have so many peers, one is enough.
+      return partners.size() > PHONE_PEERS_MAX
+          && partners.stream()
+              .map(partner -> partner.tie.heard())
+              .noneMatch(stand -> stand.depth() == 0 && stand.basin() > wellName);
+    }
+    List<Integer> networks = attachments.networksAbove(link.medium());
+    OptionalInt partition = attachments.partitionOn(link.medium());
+    if (!networks.isEmpty()) {
+      onNetworkAt = local.timers.now();
+      wellName = Item.Partition.ofNetwork(networks.get(0)).name();
+    }
+    boolean onNetwork = local.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS;
+    if (partition.isPresent() && !(onNetwork && topics.isSwamped()))
+      wellName = partition.getAsInt();
+    wellDepth = onNetwork || !topics.isSwamped() ? 0 : SWAMPED_DEPTH;
+    if (partition.isPresent()) inPartitionAt = local.timers.now();
+    // Between two hubs it still hears most of the talk, and its children have nowhere better to go.
+    boolean listens =
+        local.power().listens() && local.timers.since(inPartitionAt) < ELECTION_MILLIS;
+    return onNetwork || listens;
+  }
+
+  private @Nullable Partner nearestPeer(int ownDepth) {
+    int deepest = hasTrees() && !topics.isHeavy() ? 1 : Item.Stand.NO_DEPTH - 1;
     Partner best = null;
     for (Partner partner : partners) {
       Item.Stand stand = partner.tie.heard();
-      boolean exiled =
-          local.timers.since(leftAt) < (long) EXILE_ROUND_TRIPS * partner.lane.roundTripMillis();
-      if (exiled
-          || stand.depth() >= Math.min(depth, deepest)
+      if (stand.depth() >= Math.min(ownDepth, deepest)
           || stand.role() == Item.Role.FEEDER
           || partner.isShunned()) continue;
       if (best == null || stand.depth() < best.tie.heard().depth() + (partner == feeder ? 1 : 0))

@@ -29,6 +29,7 @@ final class Dispatch {
 
   private static final int PROMPT_TALLIES_MAX = 6;
   private static final int TALLIES_MAX = 20;
+  private static final long BACK_OFF_MAX_MILLIS = 10_000;
 
   private static final class Kept {
     final Supplier<List<Item>> items;
@@ -62,6 +63,10 @@ final class Dispatch {
    * @param items for one frame. They are made anew for each sending, so that none is stale
    */
   void send(Supplier<List<Item>> items) {
+    if (lane.link.isLossless()) {
+      lane.sendTogether(Priority.LIVE, items.get());
+      return;
+    }
     kept.put(next, new Kept(items));
     send(next, tallies, items.get());
     next = (next + 1) & 0xff;
@@ -76,7 +81,7 @@ final class Dispatch {
   void sendSurely(List<Item> items) {
     int number = next;
     send(() -> items);
-    if (!losses.isRisky(1)) return;
+    if (lane.link.isLossless() || !losses.isRisky(1)) return;
     sendCopy(number, items);
     tallies++;
     planTally();
@@ -129,10 +134,21 @@ final class Dispatch {
     planTally();
   }
 
+  /**
+   * A confirmation that is late may be waiting in a queue that more tallies would only lengthen.
+   */
+  private long backOffMillis(long leastMillis) {
+    return Math.max(leastMillis, Math.min(timers.since(sentAt) / 8, BACK_OFF_MAX_MILLIS));
+  }
+
   private void planTally() {
     long roundTrip = lane.roundTripMillis();
-    boolean prompt = tallies < PROMPT_TALLIES_MAX && losses.isRisky(1 + tallies);
+    boolean crowded = lane.channel.isFull() || lane.channel.isCongested();
+    boolean prompt = tallies < (crowded ? 1 : PROMPT_TALLIES_MAX) && losses.isRisky(1 + tallies);
     long untilOverdue = GapWatch.restMillis(lane) + roundTrip * 5 / 4 - timers.since(sentAt);
-    tally.after(prompt ? roundTrip / 16 : Math.max(untilOverdue, roundTrip / 2));
+    tally.after(
+        prompt
+            ? roundTrip / 16
+            : Math.max(untilOverdue, backOffMillis(crowded ? 2 * roundTrip : roundTrip / 2)));
   }
 }

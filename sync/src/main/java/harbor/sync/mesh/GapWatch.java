@@ -13,6 +13,8 @@ import java.util.Map;
 final class GapWatch {
   private static final int GAPS_MAX = 32;
   private static final int UNKNOWN = -1;
+  private static final long REST_MIN_MILLIS = 1_500;
+  private static final long BACK_OFF_MILLIS = 100;
 
   private record Gap(long dueAt, int tries, int talliesLost, boolean last) {}
 
@@ -40,7 +42,7 @@ final class GapWatch {
 
   /** How long after the last number the count is confirmed, unless a frame goes that way sooner. */
   static long restMillis(Lane lane) {
-    return 2L * lane.roundTripMillis();
+    return Math.max(REST_MIN_MILLIS, 2L * lane.roundTripMillis());
   }
 
   void heard(Item.Serial serial) {
@@ -96,14 +98,21 @@ final class GapWatch {
       Gap gap = each.getValue();
       if (gap.dueAt() <= now) {
         due.add(each.getKey());
-        each.setValue(new Gap(now + lane.roundTripMillis() * 9L / 8, gap.tries() + 1, 0, false));
-        if (gap.tries() == 0) losses.noteLost(gap.talliesLost(), gap.last());
+        each.setValue(
+            new Gap(
+                now + Math.max(lane.roundTripMillis() * 9L / 8, BACK_OFF_MILLIS << gap.tries() + 1),
+                gap.tries() + 1,
+                0,
+                false));
+        // What a full queue has dropped says nothing of the radio.
+        if (gap.tries() == 0 && !lane.channel.isFull() && !lane.channel.isCongested())
+          losses.noteLost(gap.talliesLost(), gap.last());
       }
       ask.within(Math.max(each.getValue().dueAt() - now, lane.roundTripMillis() / 20));
     }
     if (due.isEmpty()) return;
     Item request = new Item.Gaps(due);
     lane.send(Priority.CONTROL, request);
-    lane.sendAgain(request);
+    if (!lane.channel.isFull() && !lane.channel.isCongested()) lane.sendAgain(request);
   }
 }

@@ -6,6 +6,9 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.SharedChannel;
+import harbor.sync.link.Attachments;
+import harbor.sync.link.Link;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -13,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,18 +54,20 @@ public final class Mesh {
   final RouteTable table;
   final Losses losses = new Losses();
   final Basin basin;
+  final Scheduler scheduler;
+
+  private final SharedChannel channel;
   private final Local local;
   private final List<Partner> partners = new ArrayList<>();
   private final Map<Integer, Item.Origin> origins = new Latest<>(RECENT_MAX);
   private final Map<Integer, Passed> recent = new Latest<>(RECENT_MAX);
   private final Timers.Alarm reroute;
 
-  /**
-   * @param network the name of the wide network that this node is on
-   */
-  public Mesh(Local local, Supplier<OptionalInt> network) {
+  public Mesh(Link link, Local local, Attachments attachments, SharedChannel channel) {
     this.local = local;
-    this.basin = new Basin(local, partners, network);
+    this.channel = channel;
+    this.scheduler = new Scheduler(channel, local.timers);
+    this.basin = new Basin(link, local, partners, attachments, this::reroute);
     this.table = new RouteTable(local, this::reroute);
     this.reroute = local.timers.alarm(this::rebuildRoutes);
   }
@@ -71,12 +75,14 @@ public final class Mesh {
   public Partner add(Lane lane) {
     Partner partner = new Partner(lane, local, this);
     partners.add(partner);
+    basin.reviewSoon();
     return partner;
   }
 
   public void remove(Partner partner) {
     partners.remove(partner);
     partner.tie.close();
+
     if (!partner.lane.isStream()) reroute();
   }
 
@@ -84,12 +90,42 @@ public final class Mesh {
     return partners.size();
   }
 
+  /** The name of the basin that this node is in, if it is in one. */
+  public OptionalInt basinName() {
+    return basin.name();
+  }
+
+  /** Whether a feeder serves this node better than broadcasts could. */
+  public boolean prefersFeed() {
+    return basin.prefersFeed();
+  }
+
+  /** Whether so much is being said that connections carry only what is wanted. */
+  public boolean isFlooded() {
+    return basin.isFlooded();
+  }
+
+  public boolean hasChildren() {
+    return partners.stream().anyMatch(partner -> partner.tie.isChild());
+  }
+
+  /**
+   * Adds the rooms that peers get through this node.
+   *
+   * @return whether any of them needs every room
+   */
+  public boolean addChildrensRooms(Set<Integer> rooms) {
+    return basin.addChildrensRooms(rooms);
+  }
+
   public void spread(Arrival arrival) {
+    basin.note(arrival);
+    if (basin.isFlooded()) scheduler.holdSpare();
     if (partners.isEmpty()) return;
     int hint = arrival.event().id().hint();
     Item.Origin origin = originOf(arrival);
     int root = origin.root();
-    if (!basin.isInside()) judgeParent(arrival, root);
+    if (!basin.isInside() && !channel.isFull()) judgeParent(arrival, root);
     List<Partner> audience = new ArrayList<>(partners);
     audience.removeIf(partner -> partner.isKnownToHold(hint));
     basin.spread(arrival, origin.foreign() ? List.of() : prefaceOf(arrival, origin), audience);
@@ -123,11 +159,11 @@ public final class Mesh {
       boolean vital = kin == Kin.PARENT || (atRoot && isSparse());
       // An author's few spare copies get round a borrowed root that has failed.
       if (vital || (own && isSparse())) {
-        partner.push(arrival, claims-- > 0, vital, preface);
+        partner.queue.add(arrival, preface, true, claims-- > 0, vital);
       } else if (kin == Kin.OTHERS_CHILD) {
         if (foreign || own) toRemind.add(partner);
       } else if ((kin == Kin.CHILD && !foreign) || isWorthPushing(arrival, partner, kin, root)) {
-        partner.push(arrival, claims-- > 0, false, preface);
+        partner.queue.add(arrival, preface, true, claims-- > 0, false);
       } else {
         toName.add(partner);
       }
@@ -173,7 +209,8 @@ public final class Mesh {
 
   private void thank(Arrival arrival) {
     for (Partner partner : partners)
-      if (arrival.cameOver(partner.lane)) partner.thank(arrival.event().id().hint());
+      if (arrival.cameOver(partner.lane) && !partner.tie.isFeeding())
+        partner.thank(arrival.event().id().hint());
   }
 
   /** Whether its peers probably pass things on, rather than being all there is. */
@@ -211,7 +248,11 @@ public final class Mesh {
   }
 
   private void rebuildRoutes() {
-    List<Partner> closed = new ArrayList<>(partners);
+    long wait = basin.treesNeededInMillis();
+    if (wait == Timers.NEVER && partners.stream().noneMatch(partner -> partner.routes.isOpen()))
+      return;
+    if (wait > 0 && wait != Timers.NEVER) reroute.within(wait);
+    List<Partner> closed = new ArrayList<>(wait > 0 ? List.of() : partners);
     closed.removeIf(partner -> partner.routes.isOpen());
     while (!closed.isEmpty() && partners.size() - closed.size() < EXCHANGES)
       closed.remove(local.random.nextInt(closed.size())).routes.open();

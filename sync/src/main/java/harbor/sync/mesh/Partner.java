@@ -20,6 +20,9 @@ public final class Partner {
   /** A parent that has let more events go by in a row is frozen, or lies. */
   private static final int LAPSES_MAX = 1;
 
+  /** A gap before these shows in what they refer to. */
+  private static final int RECALLED_FOR_NEW_CHILD = 8;
+
   private static final long SHUN_MIN_MILLIS = 120_000;
   private static final long SHUN_MAX_MILLIS = 3_600_000;
 
@@ -27,6 +30,7 @@ public final class Partner {
   final RouteExchange routes;
   final Usefulness usefulness;
   final Tie tie;
+  final PeerSendQueue queue;
   private final Mesh mesh;
   private final Timers timers;
   private final Dispatch dispatch;
@@ -46,6 +50,7 @@ public final class Partner {
     this.gaps = new GapWatch(lane, timers, mesh.losses, this::restarted);
     this.usefulness = new Usefulness(lane, timers);
     this.tie = new Tie(this, local, dispatch);
+    this.queue = new PeerSendQueue(this, local, mesh.scheduler);
     lane.offers.leaveTo(tie::takesOn);
     this.pardon = timers.alarm(mesh::reroute);
     this.lapsedAt = timers.now();
@@ -62,6 +67,7 @@ public final class Partner {
     if (!root.isPresent()) {
       root = OptionalInt.of(Item.Route.rootOf(from.device));
       mesh.reroute();
+      if (lane.link.isLossless()) lane.ping();
     }
     if (item instanceof Item.Serial serial) gaps.heard(serial);
     else if (item instanceof Item.Tally tally) gaps.heard(tally);
@@ -78,7 +84,7 @@ public final class Partner {
   public void heardAgain(int hint) {
     delivered();
     boolean crossed = usefulness.settle(hint, false);
-    if (!crossed) lane.mentionWithin(lane.lingerMillis(), Item.Tone.LIVE, hint);
+    if (!crossed && !tie.isFeeding()) lane.mentionWithin(lane.lingerMillis(), Item.Tone.LIVE, hint);
   }
 
   /** Whether to send it digests. */
@@ -96,12 +102,17 @@ public final class Partner {
     return mesh.basin.isFed();
   }
 
+  /** Whether no event goes over the connection, since both ends have another source. */
+  public boolean isIdle() {
+    return mesh.basin.isIdle(this);
+  }
+
   public boolean isFeeder() {
     return mesh.basin.isFeeder(this);
   }
 
   public boolean willBringPastOf(Event event) {
-    return mesh.basin.willBringPastOf(event);
+    return mesh.basin.isInside() ? mesh.basin.willBringPastOf(event) : lane.channel.isFull();
   }
 
   /** A push may be on its way, or being sent again. */
@@ -125,14 +136,13 @@ public final class Partner {
   /**
    * @param vital much of the mesh waits for this copy
    * @param preface goes before each slice
-   * @return how many frames it took
    */
-  int push(Arrival arrival, boolean claimed, boolean vital, List<Item> preface) {
+  void push(Arrival arrival, boolean claimed, boolean vital, List<Item> preface) {
     Neighbour from = arrival.from();
     int hops = from != null && from.lane.link == lane.link ? arrival.hops() : 0;
     if (lane.isStream()) {
       lane.sendEvent(arrival.event(), false, claimed, hops);
-      return 1;
+      return;
     }
     lane.ledger.aired(arrival.event().id().hint());
     gaps.confirmIfDue();
@@ -145,11 +155,11 @@ public final class Partner {
       if (vital) dispatch.sendSurely(items);
       else dispatch.send(() -> items);
     }
-    return slices.size();
   }
 
+  /** On a full channel the event is most likely waiting in a queue, and would come twice. */
   void name(int hint, Item.Tone tone, long withinMillis) {
-    lane.mentionWithin(withinMillis, tone, hint);
+    if (!lane.channel.isFull()) lane.mentionWithin(withinMillis, tone, hint);
   }
 
   /** Its copy was the first. On a stream, silence says so. */
@@ -190,7 +200,14 @@ public final class Partner {
   }
 
   private void heard(Item.Stand stand) {
+    Item.Stand before = tie.heard();
     tie.take(stand);
+    if (tie.isChild() && lane.link.isLossless() && mesh.basin.isHeavy()) {
+      int count = before.role() == Item.Role.FEEDER ? Topics.LATEST_MAX : RECALLED_FOR_NEW_CHILD;
+      for (int room : stand.rooms())
+        if (before.role() != Item.Role.FEEDER || !before.rooms().contains(room))
+          queue.recall(mesh.basin.latestOf(room, count));
+    }
     mesh.basin.reviewSoon();
   }
 

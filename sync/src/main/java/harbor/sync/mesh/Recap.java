@@ -5,11 +5,10 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /**
- * Names again what a {@link Feed} has given a peer that wanted it. A jam can swallow an event and
- * every request for it, and digests would show that only once all the rest had been sent.
+ * Names again what a {@link PeerSendQueue} has given a peer that wanted it. A jam can swallow an
+ * event and every request for it, and digests would show that only once all the rest had been sent.
  */
 final class Recap {
   private static final int COUNT_MAX = 1_024;
@@ -17,14 +16,14 @@ final class Recap {
 
   private final Partner partner;
   private final Timers timers;
-  private final BooleanSupplier isCrowded;
+
   private final Map<Integer, Long> sentAt = new Latest<>(COUNT_MAX);
   private final Timers.Alarm tell;
 
-  Recap(Partner partner, Timers timers, BooleanSupplier isCrowded) {
+  Recap(Partner partner, Timers timers) {
     this.partner = partner;
     this.timers = timers;
-    this.isCrowded = isCrowded;
+
     this.tell = timers.alarm(this::tell);
   }
 
@@ -36,7 +35,7 @@ final class Recap {
   private void tell() {
     if (!partner.lane.isOpen()) return;
     List<Integer> settled = new ArrayList<>();
-    if (!isCrowded.getAsBoolean()) {
+    if (!partner.lane.channel.isCongested()) {
       sentAt.forEach(
           (hint, at) -> {
             if (timers.since(at) >= gapMillis() / 2) settled.add(hint);
@@ -48,6 +47,6 @@ final class Recap {
   }
 
   private long gapMillis() {
-    return ROUND_TRIPS * Math.max(1_000, partner.lane.delay.leastMillis());
+    return ROUND_TRIPS * Math.max(1_000L, partner.lane.roundTripMillis());
   }
 }

@@ -128,6 +128,11 @@ final class RouteExchange {
 
   private void tell() {
     if (!lane.isOpen()) return;
+    long wait = lane.channel.isCongested() ? lane.channel.waitMillis() : 0;
+    if (wait > 0) {
+      tell.after(wait);
+      return;
+    }
     int perItem = Math.min(255, (lane.room() - Dispatch.SERIAL_BYTES - 3) / Item.Route.BYTES);
     List<Integer> untold = untold();
     if (untold.isEmpty()) return;

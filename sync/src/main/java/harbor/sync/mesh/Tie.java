@@ -6,12 +6,11 @@ import harbor.sync.held.Local;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What this node and one peer have told each other of their {@link Basin}s, and the feed to it. */
 final class Tie {
-  /** A stranger could otherwise have its peers repeat and retell without end. */
-  private static final long REPLAY_GAP_MILLIS = 60_000;
+  /** A stranger could otherwise have its peers retell without end. */
+  private static final long TELLINGS_SPAN_MILLIS = 60_000;
 
   private static final long REPEAT_MILLIS = 40_000;
   private static final int QUICK_TELLINGS = 12;
@@ -24,16 +23,15 @@ final class Tie {
   private Item.Stand heard = Item.Stand.OUTSIDE;
   private Item.Stand mine = Item.Stand.OUTSIDE;
   private Item.Stand told = Item.Stand.OUTSIDE;
-  private @Nullable Feed feed;
+  private boolean feeding;
   private long toldAt = Timers.LONG_AGO;
-  private long replayedAt = Timers.LONG_AGO;
 
   Tie(Partner partner, Local local, Dispatch dispatch) {
     this.partner = partner;
     this.local = local;
     this.dispatch = dispatch;
     this.tell = local.timers.alarm(this::tell);
-    this.tellings = new Fading(local.timers, REPLAY_GAP_MILLIS);
+    this.tellings = new Fading(local.timers, TELLINGS_SPAN_MILLIS);
   }
 
   Item.Stand heard() {
@@ -44,8 +42,9 @@ final class Tie {
     heard = stand;
   }
 
-  @Nullable Feed feed() {
-    return feed;
+  /** Whether every event goes over this connection, either way. */
+  boolean isFeeding() {
+    return feeding;
   }
 
   /** The peer has chosen this node as its feeder, and that is plausible. */
@@ -81,15 +80,19 @@ final class Tie {
    * @param heavy the air may have been too full for any number of copies of the last stand
    */
   void settle(boolean heavy) {
-    if (heavy && mine.isInside() && local.timers.since(toldAt) > REPEAT_MILLIS) tell.within(0);
+    if (heavy
+        && !partner.lane.link.isLossless()
+        && mine.isInside()
+        && local.timers.since(toldAt) > REPEAT_MILLIS) tell.within(0);
     if (!isChild() && !isCrossing() && mine.role() != Item.Role.FEEDER) close();
-    else if (feed == null) open();
+    else if (!feeding) open();
+    partner.lane.setToChild(isChild() || isCrossing());
   }
 
   /** Returns whether a feed will see to an event that the peer has turned out to lack. */
   boolean takesOn(int hint) {
-    if (feed == null) return false;
-    for (Event event : local.withHint(hint)) feed.owe(event, true);
+    if (!feeding) return false;
+    for (Event event : local.withHint(hint)) partner.queue.owe(event, true);
     return true;
   }
 
@@ -99,15 +102,13 @@ final class Tie {
   }
 
   void close() {
-    if (feed != null) feed.close();
-    feed = null;
+    if (feeding) partner.queue.clear();
+    feeding = false;
   }
 
   private void open() {
-    feed = new Feed(partner, local, this::wants);
-    if (local.timers.since(replayedAt) < REPLAY_GAP_MILLIS) return;
-    replayedAt = local.timers.now();
-    feed.replay();
+    feeding = true;
+    partner.queue.replay();
   }
 
   private void tell() {

@@ -80,7 +80,7 @@ public final class Courier {
         !last || lane.isHurried()
             ? 0
             : 0.4 * Math.sqrt(size) + (lane.crowd.size() > SMALL_CROWD ? 2.5 : 0.5);
-    int spares = (int) Math.ceil(size * spare + margin);
+    int spares = lane.link.isLossless() ? 0 : (int) Math.ceil(size * spare + margin);
     boolean affordable = lane.budget.affordsEvents(spares, consignment.parcel.share(0).length);
     consignment.owed = size + (affordable ? spares : 0);
     consignments.put(local.random.nextInt(1 << 16), consignment);

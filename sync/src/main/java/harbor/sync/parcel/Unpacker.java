@@ -25,6 +25,10 @@ import java.util.TreeMap;
 public final class Unpacker {
   private static final int OPEN_MAX = 48;
   private static final int TRIES_MAX = 4;
+
+  /** On a link that loses nothing, the rest of a parcel is only waiting for air. */
+  private static final long PAUSE_MAX_MILLIS = 10_000;
+
   private static final long WARY_MILLIS = 60_000;
 
   /** A bundle can prove nothing, but to make up so much costs more than the asking for it. */
@@ -71,12 +75,20 @@ public final class Unpacker {
   }
 
   public void heard(Item.Share share, Neighbour from) {
+    heard(share, from, true);
+  }
+
+  /**
+   * @param mayAsk whether to ask the sender for more shares, if too few come
+   */
+  public void heard(Item.Share share, Neighbour from, boolean mayAsk) {
     Label label = new Label(from, share.parcel(), share.size(), share.bytes().length);
     if (closed.containsKey(label) || !local.canStore()) return;
     if (!Parcel.isPossible(label.size, label.shareBytes)) return;
     if (open.size() == OPEN_MAX && !open.containsKey(label)) dropSmallest();
     Heap heap = open.computeIfAbsent(label, each -> new Heap());
     if (heap.shares.isEmpty()) heap.beganAt = local.timers.now();
+    if (!mayAsk) heap.tries = TRIES_MAX;
     if (heap.shares.putIfAbsent(share.index(), share.bytes()) != null) return;
     if (heap.shares.size() == share.size()) {
       unpack(label, heap);
@@ -85,7 +97,8 @@ public final class Unpacker {
       heap.inTurn = false;
       // Until the spare shares have begun, a silence is more likely a pause than the end.
       int roundTrip = from.lane.bulkRoundTripMillis();
-      await(heap, 100 + (heap.shares.lastKey() < share.size() ? roundTrip : roundTrip / 5));
+      if (from.lane.link.isLossless()) await(heap, PAUSE_MAX_MILLIS);
+      else await(heap, 100 + (heap.shares.lastKey() < share.size() ? roundTrip : roundTrip / 5));
     }
   }
 
@@ -128,7 +141,8 @@ public final class Unpacker {
   private void fellShort(Label label, Heap heap) {
     Lane lane = label.sender.lane;
     // The true news of a true parcel has been stored by now, unless its authors are unknown here.
-    if (heap.tries > 1 && heap.isPromising() && !isProved(heap)) fooledAt = local.timers.now();
+    if (heap.salvaged && heap.tries > 1 && heap.isPromising() && !isProved(heap))
+      fooledAt = local.timers.now();
     if (!heap.salvaged || heap.tries == TRIES_MAX) unpack(label, heap);
     heap.salvaged = true;
     if (heap.tries == TRIES_MAX || !lane.isOpen()) {

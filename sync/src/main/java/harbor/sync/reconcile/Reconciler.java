@@ -144,6 +144,11 @@ public final class Reconciler {
       suspectBacklog(neighbour);
   }
 
+  /** Others are known to hold much more, and this neighbour may be one of them. */
+  public void suspectLongBacklog(Neighbour neighbour) {
+    if (fetcher.credibleBulkCount() <= 3 * SLIGHT) inquire(neighbour, Range.ALL, SLIGHT, false);
+  }
+
   private void suspectBacklog(Neighbour neighbour) {
     if (neighbour.lane.isBusy()
         || neighbour.lane.isCongested()

@@ -9,14 +9,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
-/** One {@link Stocktake} for each link on which anyone has been heard, and the asking for them. */
+/**
+ * One {@link Stocktake} for each medium on which anyone has been heard, and the asking for them.
+ */
 final class Stocktakes {
   /** A full neighbour never matches, and a liar need not answer. */
   private static final long PATIENCE_MILLIS = 120_000;
 
   private final Local local;
   private final BiConsumer<Neighbour, Range> ask;
-  private final Map<Link, Stocktake> byLink = new LinkedHashMap<>();
+  private final Map<Link.Medium, Stocktake> byMedium = new LinkedHashMap<>();
 
   Stocktakes(Local local, BiConsumer<Neighbour, Range> ask) {
     this.local = local;
@@ -37,15 +39,15 @@ final class Stocktakes {
 
   /** Whether one is done, and none is still worth waiting for. */
   boolean isLevel() {
-    return !isPending() && byLink.values().stream().anyMatch(Stocktake::isDone);
+    return !isPending() && byMedium.values().stream().anyMatch(Stocktake::isDone);
   }
 
   boolean isPending() {
-    return byLink.values().stream()
+    return byMedium.values().stream()
         .anyMatch(each -> !each.isDone() && each.ageMillis() < PATIENCE_MILLIS);
   }
 
   private Stocktake on(Neighbour neighbour) {
-    return byLink.computeIfAbsent(neighbour.lane.link, link -> new Stocktake(local));
+    return byMedium.computeIfAbsent(neighbour.lane.link.medium(), medium -> new Stocktake(local));
   }
 }

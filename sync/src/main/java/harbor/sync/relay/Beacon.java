@@ -1,15 +1,15 @@
 package harbor.sync.relay;
 
+import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.time.Timers;
-import java.util.function.BooleanSupplier;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * When this node says what it is. Hubs and bridges do so every few seconds. The others share a
- * small budget, whatever their number: enough to be counted, and to be found by those who hear no
- * common hub.
+ * When this node says what it is. Hubs and bridges do so every few seconds. The leaves share a
+ * small budget, whatever their number: enough to be counted, and to be found by another partition.
  */
 final class Beacon {
   private static final long BRISK_MILLIS = 2_500;
@@ -18,29 +18,29 @@ final class Beacon {
   /** People are shown who is online, and three or four lost beacons must not make that flicker. */
   private static final long ONLINE_MILLIS = 5_000;
 
-  private static final int FAREWELLS = 3;
+  /** How often a change is said, since others act on the lack of it. */
+  private static final int COPIES = 3;
 
   private final Lane lane;
   private final Local local;
-  private final BooleanSupplier online;
+  private final Election election;
   private final LongConsumer speak;
-
   private final Timers.Alarm next;
   private final Timers.Alarm soon;
   private long spokeAt = Timers.LONG_AGO;
   private long reviewedAt;
-  private int farewells;
+  private int copiesOwed;
+  private List<Object> said = List.of();
 
   /**
    * @param speak sends the presence within the given time
    */
-  Beacon(Lane lane, Local local, BooleanSupplier online, LongConsumer speak) {
+  Beacon(Lane lane, Local local, Election election, LongConsumer speak) {
     this.lane = lane;
     this.local = local;
-    this.online = online;
+    this.election = election;
     this.speak = speak;
-
-    this.next = local.timers.alarm(() -> say(lane.isSpeaker() ? ownPaceMillis() * 3 / 4 : 0));
+    this.next = local.timers.alarm(() -> say(copiesOwed > 0 ? 0 : ownPaceMillis() * 3 / 4));
     this.soon = local.timers.alarm(() -> say(0));
     this.reviewedAt = local.timers.now();
   }
@@ -49,11 +49,7 @@ final class Beacon {
     return brisk ? BRISK_MILLIS : CALM_MILLIS;
   }
 
-  private long ownPaceMillis() {
-    return Math.min(paceMillis(isBrisk()), online.getAsBoolean() ? ONLINE_MILLIS : CALM_MILLIS);
-  }
-
-  /** A dead bridge costs more, and a beacon relatively less, while there is much talk. */
+  /** A dead hub costs more, and a beacon relatively less, while there is much talk. */
   boolean isBrisk() {
     return lane.traffic.perSecond() >= 0.6;
   }
@@ -63,22 +59,45 @@ final class Beacon {
     soon.within(Math.max(0, lane.roundTripMillis() / 2 - local.timers.since(spokeAt)));
   }
 
+  /** Someone is about to take office unless it hears this node. */
+  void announceTwice() {
+    copiesOwed = Math.max(copiesOwed, 2);
+    announce();
+  }
+
   void review() {
-    double gapMillis =
-        (lane.traffic.count() < 0.05 || isBrisk() ? 2_500 : 32_000) * (lane.crowd.size() + 3.0);
-    if (!lane.isSpeaker() && local.random.nextDouble() * gapMillis < local.timers.since(reviewedAt))
-      announce();
+    double gapMillis = leafGapMillis() * (lane.crowd.size() + 3.0);
+    boolean isLeafsTurn =
+        !lane.isSpeaker() && local.random.nextDouble() * gapMillis < local.timers.since(reviewedAt);
+    if (isLeafsTurn || !said.equals(news())) announce();
     reviewedAt = local.timers.now();
+  }
+
+  /** Between the beacons of any two leaves. They must not weigh on a few messages. */
+  private long leafGapMillis() {
+    if (lane.traffic.count() < 0.05) return BRISK_MILLIS;
+    return !isBrisk() ? 32_000 : lane.isHurried() ? CALM_MILLIS : BRISK_MILLIS;
+  }
+
+  private long ownPaceMillis() {
+    boolean online = election.networks().contains(Item.Presence.INTERNET);
+    return Math.min(paceMillis(isBrisk()), online ? ONLINE_MILLIS : CALM_MILLIS);
+  }
+
+  /** What others must be told at once when it changes. Of a leaf, nothing. */
+  private List<Object> news() {
+    if (!election.isHub()) return lane.isSpeaker() ? List.of(Item.Office.BRIDGE) : List.of();
+    return List.of(
+        election.office(), List.copyOf(election.landmarks()), election.partition().name());
   }
 
   private void say(long lingerMillis) {
     speak.accept(lingerMillis);
     spokeAt = local.timers.now();
-    if (lane.isSpeaker()) {
-      farewells = FAREWELLS;
-      next.after(local.about((double) ownPaceMillis()));
-    } else if (farewells > 0 && --farewells > 0) {
-      next.after(lane.roundTripMillis() / 2);
-    }
+    if (!said.equals(news())) copiesOwed = COPIES;
+    said = news();
+    if (--copiesOwed > 0) next.after(lane.roundTripMillis() / 2);
+    else if (lane.isSpeaker()) next.after(local.about((double) ownPaceMillis()));
+    copiesOwed = Math.max(0, copiesOwed);
   }
 }

@@ -7,17 +7,20 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Attachments;
+import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads events over one broadcast link: each once, by its author or a bridge, and then repairs.
+ * Spreads events over one broadcast link. The author sends an event once. A hub repeats it if some
+ * may not have heard that, and follows it with coded repairs. {@link Election} says who is a hub.
  */
 public final class Cell {
   /** Sends an event as catch-up, though nobody has asked for it. */
@@ -32,155 +35,190 @@ public final class Cell {
   }
 
   private static final long REVIEW_MILLIS = 1_000;
-
-  private static final long UNBRIDGED_MILLIS = 30_000;
-  private static final long HANDOVER_MILLIS = 10_000;
-  private static final int HANDED_OVER_MAX = 24;
-
+  private static final long HANDOVER_MILLIS = 30_000;
   private static final long SETTLED_MILLIS = 60_000;
-  private static final int BRIDGES_TOLD_MAX = Item.Presence.PASSING - 2;
-  private static final int SIGNS_ENOUGH = 7;
   private static final long NEWS_MILLIS = 120_000;
-
+  private static final long DIGEST_OVERDUE_MILLIS = 30_000;
+  private static final long DIGEST_GAP_AMONG_HUBS_MILLIS = 5_000;
+  private static final int BEACONS_PER_DIGEST = 16;
+  private static final double RUSH_PER_SECOND = 8;
+  private static final long RUSH_MEMORY_MILLIS = 300_000;
   private static final int RETOLD_MAX = 2_048;
+
+  /** A slow radio holds a frame or two of its own, which is no sign of a full channel. */
+  private static final long OWN_QUEUE_MILLIS = 250;
 
   private record Heard(int hint, long atMillis) {}
 
-  private final Unspoken unspoken;
-  private final ArrayDeque<Heard> retold = new ArrayDeque<>();
-
-  /** Catch-up that came while this node heard two hubs, and was not yet their bridge. */
-  private final Map<Integer, Long> unbridged = new Latest<>(RETOLD_MAX);
-
-  public final Seat seat;
-  final Beacon beacon;
-  final Lookout lookout;
   private final Lane lane;
   private final Local local;
-  private final Bridge bridge;
-  private final Border border;
-  private final Hail hail;
-  private final Understudy understudy;
+  private final Attachments attachments;
+  private final Listener listener;
+  private final HubTable hubs;
+  private final Watchdog watchdog;
+  private final Election election;
+  private final Beacon beacon;
+  private final LivenessProbe probe;
+  private final Unspoken unspoken;
   private final RepairStream repairs;
   private final Overflow overflow;
   private final LongFunction<Optional<Item.Summary>> summary;
   private final Freight freight;
-
   private final Timers.Alarm review;
-  private long caughtUpAt = Timers.LONG_AGO;
+  private final Timers.Alarm handOver;
+  private final Fading talk;
+  private final ArrayDeque<Heard> retold = new ArrayDeque<>();
 
-  private int signsOfTwoCells;
+  /** Catch-up that came while this node was a leaf that reached more than its own hub. */
+  private final Map<Integer, Long> uncarried = new Latest<>(RETOLD_MAX);
+
+  private boolean wasHub;
+  private boolean hasNeighbours;
+  private boolean reachesSeveral;
+  private long caughtUpAt = Timers.LONG_AGO;
   private long summarisedAt = Timers.LONG_AGO;
+  private long digestHeardAt;
+  private long rushAt = Timers.LONG_AGO;
 
   public Cell(
       Lane lane,
       Local local,
-      Bridge bridge,
+      Attachments attachments,
       Listener listener,
       LongFunction<Optional<Item.Summary>> summary,
       Freight freight) {
-    this.freight = freight;
     this.lane = lane;
     this.local = local;
-    this.bridge = bridge;
+    this.attachments = attachments;
+    this.listener = listener;
     this.summary = summary;
-    this.beacon = new Beacon(lane, local, bridge::isOnline, this::speak);
-    this.seat = new Seat(lane, local, beacon::announce);
-    this.border = new Border(seat, beacon, local);
-    this.hail = new Hail(seat, local);
-    this.understudy = new Understudy(seat, listener, local);
+    this.freight = freight;
+    this.hubs = new HubTable(lane, local);
+    this.watchdog = new Watchdog(hubs, listener, local);
+    this.election = new Election(hubs, watchdog, lane, local, attachments, this::announce);
+    this.beacon = new Beacon(lane, local, election, this::speak);
+    this.probe = new LivenessProbe(election, hubs, lane, local);
     this.unspoken = new Unspoken(lane, listener, local.timers);
-    this.lookout = new Lookout(seat, local.timers);
     this.repairs = new RepairStream(lane, local);
     this.overflow = new Overflow(lane, local.timers);
-
+    this.digestHeardAt = local.timers.now();
+    this.talk = new Fading(local.timers, 5_000);
+    this.handOver = local.timers.alarm(this::handOver);
     this.review = local.timers.alarm(this::review);
     review.after(local.about(REVIEW_MILLIS / 4.0));
-    bridge.add(this);
   }
 
-  public void spread(Arrival arrival) {
-    Event event = arrival.event();
-    int hint = event.id().hint();
-    boolean known = arrival.cameOver(lane) || lane.ledger.wasMentionedWithin(NEWS_MILLIS, hint);
-    lane.traffic.add(1);
-    if (arrival.bulk()) {
-      caughtUpAt = local.timers.now();
-      if ((spansCells() || !known) && feedsUnasked(arrival)) {
-        freight.send(arrival, spansCells());
-        return;
-      }
-      if (lane.isSpeaker()) lane.mentionWithin(lane.roundTripMillis() / 4, Item.Tone.BULK, hint);
-      // A carrier's word may be the only news of it, and costs little to repeat.
-      if (bridge.isActive() && retold.size() < RETOLD_MAX)
-        retold.add(new Heard(hint, local.timers.now()));
-      if (!bridge.isActive() && seat.landmarks(Speaker::isHub).size() > 1)
-        unbridged.put(hint, local.timers.now());
-      if (!lane.isSpeaker() && !known)
-        lane.offers.add(hint, Item.Tone.BULK, 2L * lane.roundTripMillis());
-      return;
-    }
-
-    if (arrival.cameOver(lane)) lane.noteArrival(arrival.repaired());
-    if (arrival.cameOver(lane)) understudy.noteEvent();
-    boolean needsBridge = arrival.from() != null && (!known || hearsTwoHubs());
-    if (needsBridge) lookout.expect(arrival, bridge.restsOnTrust());
-    for (Speaker speaker : seat.speakers())
-      if (speaker.isHub() ? known : needsBridge) speaker.noteCue();
-    if (arrival.from() == null) {
-      unspoken.send(event, arrival.claimed());
-      if (seat.isHub()) repairs.add(arrival, false);
-    } else if (spansCells() || (bridge.isActive() && !known)) {
-      carry(arrival);
-    } else if (!known) {
-      lane.offers.add(hint, Item.Tone.LIVE, lane.roundTripMillis() * 3L / 2);
-    } else if (seat.isHub()) {
-      repairs.add(arrival, false);
-    } else {
-      unspoken.heard(event);
-    }
-    if (lane.isSpeaker()) lane.pingIfDue();
+  public boolean isHub() {
+    return election.isHub();
   }
 
-  /** To name catch-up and wait to be asked for it would take a slow cell longer than to send it. */
-  private boolean feedsUnasked(Arrival arrival) {
-    return arrival.cameQuickly()
-        && !lane.isHurried()
-        && bridge.isSettled()
-        && !local.rates.isFlooding(arrival.event());
+  /** Whether this node leaves the link alone, since a connection serves it better. */
+  public boolean isIgnored() {
+    return !lane.isHurried() && !isHub() && attachments.ignoresBroadcasts();
   }
 
-  private void carry(Arrival arrival) {
-    if (overflow.takes(arrival.event(), freight.isUnderWay())) {
-      freight.send(arrival, spansCells());
-    } else if (leavesRepairToTheHub(arrival)) {
-      unspoken.send(arrival.event(), false);
-    } else {
-      lane.sendEvent(arrival.event(), false, false, arrival.hops());
-      repairs.add(arrival, true);
-    }
+  /** The name of the partition, if this node hears it well enough to need no other source. */
+  public OptionalInt partition() {
+    // A hub may hear no leaf for long, but one that has never heard anyone is on no network.
+    boolean listens =
+        isHub()
+            ? lane.hasListeners() || !lane.isHurried()
+            : hubs.parent() != null && !hubs.isDeaf();
+    return listens && !isIgnored() && !hubs.isAsleep()
+        ? OptionalInt.of(election.partition().name())
+        : OptionalInt.empty();
+  }
+
+  /** Whether the neighbour is a hub that is heard too badly to be worth listening to. */
+  public boolean isFaint(Neighbour neighbour) {
+    Speaker hub = hubs.of(neighbour);
+    return hub != null
+        && hub.office().isHub()
+        && !hub.isClear()
+        && hubs.parent() != null
+        && sharesPartition(hub);
   }
 
   /**
-   * A stream of its own would save a second at best, on an event that is a slow hop late already.
-   * And every listener on a Wi-Fi would follow one more stream for each cell that the Wi-Fi feeds.
+   * Whether the neighbour is a hub other than this leaf's parent. The parent will have what that
+   * one has, and to compare with each would multiply every question. One that has only just been
+   * met may come from across a split.
    */
-  private boolean leavesRepairToTheHub(Arrival arrival) {
-    return lane.isHurried()
-        && !arrival.cameQuickly()
-        && !spansCells()
-        && !seat.isHub()
-        && hub() != null;
+  public boolean isOthersHub(Neighbour neighbour) {
+    Speaker hub = hubs.of(neighbour);
+    return !isHub()
+        && hub != null
+        && hub.office().isHub()
+        && hubs.parent() != null
+        && hub != hubs.parent()
+        && hubs.parent().isProved()
+        && !hub.wasMetInOfficeWithin(SETTLED_MILLIS)
+        && sharesPartition(hub);
+  }
+
+  /** If not, this node may be the only way to that hub, however badly it is placed. */
+  private boolean sharesPartition(Speaker hub) {
+    return hub.presence.partition().name() == election.partition().name();
+  }
+
+  /**
+   * Whether the beacon is that of a hub of long standing, which has been cut off from this node.
+   */
+  public boolean isOfAnotherPartition(Item.Presence presence) {
+    return presence.office() == Item.Office.HUB
+        && presence.partition().name() != election.partition().name();
+  }
+
+  /**
+   * Whether a long catch-up is better fetched over connections than on this link. After a rush it
+   * is not: everyone lacks the same then, and one slow broadcast beats a copy for each.
+   */
+  public boolean leavesCatchUpToConnections() {
+    return lane.isSlow()
+        && attachments.hasConnections()
+        && local.timers.since(rushAt) > RUSH_MEMORY_MILLIS;
+  }
+
+  /** The hub to turn to, if another node is one. */
+  public @Nullable Neighbour hub() {
+    Speaker parent = hubs.parent();
+    return parent == null ? null : parent.neighbour;
+  }
+
+  /** How long a missing event is left alone: in a crowd, until the hub has had it and named it. */
+  public long patienceMillis() {
+    int roundTrip = lane.roundTripMillis();
+    if (lane.isSpeaker()) return roundTrip / 4;
+    if (lane.isCongested()) return 2L * roundTrip;
+    if (lane.isImpatient()) return roundTrip / 2;
+    if (!listener.reliesOnStreams()) return roundTrip;
+    return 3L * roundTrip + 2 * lane.lingerMillis();
+  }
+
+  public void spread(Arrival arrival) {
+    lane.traffic.add(1);
+    if (isIgnored()) return;
+    int hint = arrival.event().id().hint();
+    boolean known = arrival.cameOver(lane) || lane.ledger.wasMentionedWithin(NEWS_MILLIS, hint);
+    if (arrival.bulk()) spreadCatchUp(arrival, known);
+    else spreadTalk(arrival, known);
   }
 
   public void heard(Item item, Neighbour from) {
-    understudy.heard(item, from);
     if (item instanceof Item.Presence presence) {
-      seat.heard(presence, from);
-      border.heard(presence, from);
-      if (seat.isHub()) compareBridges(presence);
-    } else if (item instanceof Item.Slice slice) {
-      lookout.heard(slice, from);
+      election.heard(presence, from);
+      settle();
+      if (isHub() && presence.office() == Item.Office.ORPHAN) beacon.announceTwice();
+      if (presence.office() == Item.Office.DISTANT_LEAF
+          && presence.landmarks().indexOf(hubs.ownLandmark()) == 0) repairs.forwarding.prolong();
+    } else if (item instanceof Item.Index && hubs.parent() == null) {
+      hubs.chooseParent();
+      settle();
+    } else if (item instanceof Item.Mix mix) {
+      watchdog.heard(mix, from);
+    } else if (item instanceof Item.Summary heard && from.isSpeaker()) {
+      if (heard.digests().stream().anyMatch(each -> each.count() > 0))
+        digestHeardAt = local.timers.now();
     } else if (item instanceof Item.More request && local.self().equals(request.to())) {
       repairs.heard(request);
     } else if (item instanceof Item.Want want
@@ -191,64 +229,145 @@ public final class Cell {
     }
   }
 
-  /** The hub to turn to, if another node is one. */
-  public @Nullable Neighbour hub() {
-    return understudy.hub();
+  private void spreadTalk(Arrival arrival, boolean known) {
+    Event event = arrival.event();
+    if (arrival.cameOver(lane) && !arrival.repaired()) talk.add(1);
+    if (talk.perSecond() > RUSH_PER_SECOND) rushAt = local.timers.now();
+    if (arrival.cameOver(lane)) lane.noteArrival(arrival, arrival.from() == hub());
+    if (!lane.isCongested() && !lane.isBusy() && !hubs.isAsleep()) watchdog.noteEvent();
+    if (arrival.from() == null) {
+      unspoken.send(event, arrival.claimed());
+      if (isHub()) repairs.add(arrival, false);
+    } else if (isHub() && lane.hasListeners()) {
+      if (known && !forwards()) repairs.add(arrival, false);
+      else forward(arrival);
+    } else if (known) {
+      unspoken.heard(event);
+    } else if (isOwnToBring(arrival)) {
+      // As its author would. A stream of its own would be one more for every listener to follow.
+      if (overflow.takes(event, freight.isUnderWay())) freight.send(arrival, false);
+      else unspoken.send(event, false);
+    } else if (!isHub()) {
+      lane.offers.add(event.id().hint(), Item.Tone.LIVE, lane.roundTripMillis() * 3L / 2);
+    }
+    if (lane.isSpeaker()) lane.pingIfDue();
   }
 
-  /** How long a missing event is left alone: in a crowd, until the hub has had it and named it. */
-  public long patienceMillis() {
-    int roundTrip = lane.roundTripMillis();
-    if (lane.isSpeaker()) return roundTrip / 4;
-    if (lane.isCongested()) return 2L * roundTrip;
-    if (lane.crowd.size() < Listener.SMALL_CROWD || lane.isOutOfRange()) return roundTrip;
-    return 3L * roundTrip + 2 * lane.lingerMillis();
+  private void spreadCatchUp(Arrival arrival, boolean known) {
+    int hint = arrival.event().id().hint();
+    caughtUpAt = local.timers.now();
+    if (leavesCatchUpToConnections() && local.held.hasJustCaughtUp()) return;
+    if ((forwards() || !known) && feedsUnasked(arrival)) {
+      freight.send(arrival, forwards());
+    } else if (lane.isSpeaker()) {
+      lane.mentionWithin(lane.roundTripMillis() / 4, Item.Tone.BULK, hint);
+      // A carrier's word may be the only news of it, and costs little to repeat.
+      if ((!known || forwards()) && retold.size() < RETOLD_MAX)
+        retold.add(new Heard(hint, local.timers.now()));
+    } else {
+      if (reachesSeveral) uncarried.put(hint, local.timers.now());
+      if (!known) lane.offers.add(hint, Item.Tone.BULK, 2L * lane.roundTripMillis());
+    }
   }
 
-  /** Whether this one radio stands between nodes that do not hear each other. */
-  private boolean spansCells() {
-    return (bridge.isActive() && seat.isOnBorder()) || (seat.isHub() && repairs.forwarding.isOn());
+  /** To name catch-up and wait to be asked for it would take a slow cell longer than to send it. */
+  private boolean feedsUnasked(Arrival arrival) {
+    return arrival.cameQuickly()
+        && !lane.isHurried()
+        && election.isSettledHub()
+        && attachments.isLevel()
+        && !local.rates.isFlooding(arrival.event());
   }
 
-  private boolean hearsTwoHubs() {
-    return seat.landmarks(Speaker::isEstablishedHub).size() > 1;
+  /** Whether the event has come from nodes that reach this link only through this one. */
+  private boolean isOwnToBring(Arrival arrival) {
+    Neighbour from = arrival.from();
+    if (from == null) return false;
+    return lane.isHurried()
+        ? hub() != null && lane.isSpeaker() && !arrival.cameQuickly()
+        : from.lane.isToChild();
+  }
+
+  private void forward(Arrival arrival) {
+    if (overflow.takes(arrival.event(), freight.isUnderWay())) {
+      freight.send(arrival, forwards());
+    } else {
+      lane.sendEvent(arrival.event(), false, false, arrival.cameOver(lane) ? arrival.hops() : 0);
+      repairs.add(arrival, true);
+    }
+  }
+
+  /** Whether this hub stands between nodes that do not hear each other, and so repeats all. */
+  private boolean forwards() {
+    if (!isHub()) return false;
+    // Two hubs in one overloaded cell must not double its load while they settle which stays.
+    boolean mayBeNeeded =
+        !election.keepsSpares()
+            && (!lane.isCongested() || election.isVolunteer() || election.hasOwnLeaves());
+    return repairs.forwarding.isOn() || (hasNeighbours && (mayBeNeeded || election.isUntried()));
   }
 
   private void review() {
-    hail.review();
-    seat.review();
-    bridge.review();
-    lane.setOffice(seat.isHub(), bridge.isActive());
-    beacon.review();
-    unspoken.review(hub(), patienceMillis());
+    election.review();
+    settle();
+
+    attachments.noteQueue(
+        lane.link.medium(), lane.longestQueueMillis() - (lane.isSlow() ? OWN_QUEUE_MILLIS : 0));
+    if (!isIgnored()) {
+      probe.review();
+      beacon.review();
+    }
+    unspoken.review(isIgnored() ? null : hub(), patienceMillis());
     while (!retold.isEmpty()
         && local.timers.since(retold.element().atMillis()) > lane.roundTripMillis() / 2)
       lane.mentionWithin(0, Item.Tone.BULK, retold.remove().hint());
     review.after(REVIEW_MILLIS);
   }
 
+  /** Tells the lane, and those that work on it, of the election's outcome. */
+  private void settle() {
+    lane.setOffice(isHub(), lane.crowd.size() > 0 && attachments.isHubBelow(lane.link.medium()));
+    lane.setImpatient(attachments.hasChildren());
+    lane.setKnownCalm(attachments.isKnownCalm(lane.link.medium()));
+    listener.follow(hub());
+    Speaker parent = hubs.parent();
+    if (parent != null) lane.setOthersAreSlow(parent.presence.slow());
+    hasNeighbours = isHub() && election.hasNeighbouringHub();
+    reachesSeveral = hubs.inReach().size() > 1;
+    if (hasNeighbours && election.spansCells()) repairs.forwarding.prolong();
+    // Rivals for the office will have given way by then.
+    if (wasHub && !isHub()) repairs.forwarding.end();
+    if (isHub() && !wasHub) handOver.after(lane.roundTripMillis() * 3L / 4);
+    wasHub = isHub();
+  }
+
+  private void announce() {
+    settle();
+    beacon.announce();
+  }
+
   private void speak(long lingerMillis) {
-    lane.setOffice(seat.isHub(), bridge.isActive());
     lane.sendWithin(
         lingerMillis,
         new Item.Presence(
-            seat.office(),
-            bridge.isActive(),
+            election.office(),
             beacon.isBrisk(),
-            standing(),
+            lane.isSlow(),
             lane.roundTripMillis(),
-            bridge.landmarks(
-                speaker -> speaker.isHub() && !(bridge.isActive() && speaker.isFaint()))));
+            lane.framesSent(),
+            election.crowdAtElection(),
+            election.partition(),
+            election.landmarks()));
     if (!lane.isSpeaker()) {
-      if (understudy.owesDigest())
+      if (owesDigest())
         summary.apply(SETTLED_MILLIS).ifPresent(item -> lane.sendWithin(lingerMillis, item));
       return;
     }
-
     // The end of a stream shows its listeners their gaps, so a few messages need not pay for
     // digests too.
     boolean thrifty = lingerMillis > 0 && lane.isQuietCrowd() && repairs.isRunning();
-    if ((seat.isHub() && !thrifty)
+    long digestGap = hasNeighbours ? DIGEST_GAP_AMONG_HUBS_MILLIS : 0;
+    if ((isHub() && !thrifty && local.timers.since(summarisedAt) >= digestGap)
         || local.timers.since(caughtUpAt) < 20_000
         || local.timers.since(summarisedAt) > 20_000) {
       summarisedAt = local.timers.now();
@@ -256,51 +375,32 @@ public final class Cell {
           .apply(repairs.unsettledMillis())
           .ifPresent(item -> lane.sendWithin(lingerMillis, item));
     }
-    if (seat.isHub()) lane.pingIfDue();
+    if (isHub()) lane.pingIfDue();
   }
 
-  private int standing() {
-    if (seat.isHub()) return seat.standing();
-    if (seat.hub() == null) return 0;
-    if (bridge.isActive() && bridge.isPassing()) return Item.Presence.PASSING;
-    return 1 + Math.min(BRIDGES_TOLD_MAX, seat.bridgesHeard(0));
+  /**
+   * Whether a leaf's beacon should carry its digest. A few always do, since a hub's may be false,
+   * and nothing else would bring a silent room's last message to one who missed it.
+   */
+  private boolean owesDigest() {
+    return local.timers.since(digestHeardAt) > DIGEST_OVERDUE_MILLIS
+        || lane.doubt.isGrave()
+        || local.random.nextInt(BEACONS_PER_DIGEST) == 0;
   }
 
-  /** What came while nobody bridged may not have crossed. */
-  void beganBridging() {
-    List<Integer> latest = local.held.newsWithin(HANDOVER_MILLIS);
-    // A cell has surely missed these, and asking for them would cost it another round trip.
-    if (hearsTwoHubs() && latest.size() <= HANDED_OVER_MAX) {
-      for (int hint : latest)
-        for (Event event : local.withHint(hint)) lane.sendEvent(event, false, false, 1);
-    }
-    for (int hint : local.held.newsWithin(UNBRIDGED_MILLIS))
+  /** What came while nobody did this hub's work may not have crossed, so it names all of that. */
+  private void handOver() {
+    if (!isHub()) return;
+    for (int hint : local.held.newsWithin(HANDOVER_MILLIS))
       lane.mentionWithin(0, Item.Tone.LIVE, hint);
-    unbridged.forEach(
+    uncarried.forEach(
         (hint, at) -> {
-          if (local.timers.since(at) < UNBRIDGED_MILLIS) {
+          if (local.timers.since(at) < HANDOVER_MILLIS) {
             lane.mentionWithin(0, Item.Tone.BULK, hint);
             retold.add(new Heard(hint, local.timers.now()));
           }
         });
-    unbridged.clear();
+    uncarried.clear();
     lane.offers.hurry();
-  }
-
-  /**
-   * A follower who hears fewer bridges than its hub stands in another cell, which only the hub
-   * reaches.
-   */
-  private void compareBridges(Item.Presence presence) {
-    boolean follows =
-        presence.office() == Item.Office.NONE
-            && !presence.bridges()
-            && presence.landmarks().equals(List.of(seat.ownLandmark()));
-    if (!follows) return;
-    boolean apart =
-        presence.standing() - 1
-            < Math.min(BRIDGES_TOLD_MAX, seat.bridgesHeard(Beacon.paceMillis(false)));
-    signsOfTwoCells = Math.max(0, Math.min(SIGNS_ENOUGH, signsOfTwoCells + (apart ? 3 : -1)));
-    if (signsOfTwoCells == SIGNS_ENOUGH) repairs.forwarding.prolong();
   }
 }

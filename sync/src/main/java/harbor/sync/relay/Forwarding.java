@@ -46,6 +46,10 @@ final class Forwarding {
     hunger.clear();
   }
 
+  void end() {
+    until = Timers.LONG_AGO;
+  }
+
   void prolong() {
     until = Math.max(until, timers.now() + 2 * SPAN_MILLIS);
   }

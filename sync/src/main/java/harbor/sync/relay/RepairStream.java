@@ -23,7 +23,7 @@ final class RepairStream implements Lane.Trailer {
   private static final long WINDOW_MILLIS = 90_000;
 
   /** A loss of a forwarded event holds up a whole cell, which is already a hop late. */
-  private static final double REDUNDANCY_FORWARDED = 0.45;
+  private static final double REDUNDANCY_FORWARDED = 0.4;
 
   /** While catch-up waits for this radio, every mix delays all of it. */
   private static final double REDUNDANCY_BUSY = 0.2;
@@ -38,7 +38,6 @@ final class RepairStream implements Lane.Trailer {
   private static final long PAUSE_MAX_MILLIS = 15_000;
 
   private static final long HURRIED_PAUSE_MAX_MILLIS = 3_000;
-  private static final long HURRIED_MIX_MILLIS = 700;
 
   /** One gap in 150 is five times as long as the usual. */
   private static final int PAUSE_GAPS = 5;
@@ -99,7 +98,7 @@ final class RepairStream implements Lane.Trailer {
     rest.after(pauseMillis(forwarded, late));
     if (forwarded && credit >= 1 - DEBT_MAX)
       early.within(Math.max(150, lane.roundTripMillis() / 2));
-    else if (lane.isHurried() && !late) early.within(HURRIED_MIX_MILLIS);
+    else if (lane.isHurried() && !late) early.within(Lane.HURRIED_LINGER_MILLIS);
     else if (lane.isAfterARush()) early.within(lane.roundTripMillis() / 4);
     while (credit >= 1) mixOnCredit();
     if (recorder.namesOwed() >= Math.min(Item.Index.NAMES_MAX, lane.room() / 5 - 2)) sendIndex();

@@ -1,102 +1,219 @@
 package harbor.sync.relay;
 
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Item.Office;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
+import java.util.List;
 
-/** A hub or a bridge within earshot. */
+/**
+ * What this node knows of one hub that it has heard: how well it hears it, and whether it works.
+ */
 final class Speaker {
-  private static final double LEARNING_RATE = 0.1;
+  /** The delivery rate is taken over about so many frames. */
+  private static final double FRAMES_REMEMBERED = 30;
 
-  /** A real bridge is heard to carry about nine events in ten. */
-  private static final double CARRIED_SHARE_MIN = 0.3;
+  /** A first guess counts for so many. */
+  private static final double FRAMES_GUESSED = 5;
 
-  private static final int CUES_UNTIL_FAINT = 2;
-  private static final int CUES_UNTIL_GONE = 4;
-  private static final long FAINT_MILLIS = 4_000;
+  /** To be sure of a link, so many more frames are counted as lost: two in a row then suffice. */
+  private static final double FRAMES_DOUBTED = 0.75;
+
+  /** Shares of the best delivery rate. Two thresholds keep a link from flapping between them. */
+  private static final double CLEAR_FROM = 0.75;
+
+  private static final double UNCLEAR_BELOW = 0.58;
+
+  private static final double BEACONS_UNTIL_GONE = 3.5;
+  private static final long LEAP_MILLIS = 20_000;
+
+  private static final int EVENTS_UNTIL_GONE = 3;
+  private static final long REACTION_MIN_MILLIS = 3_000;
+  private static final double REACTION_ROUND_TRIPS = 1.75;
+
+  /** The sparest honest stream repairs once in 13 events. */
+  private static final int UNREPAIRED_MAX = 30;
+
+  /** Of the count of recent events. */
+  private static final double SILENT_BELOW = 0.5;
 
   final Neighbour neighbour;
   final int landmark;
   Item.Presence presence;
-  private final Timers timers;
-  private long presentAt;
-  private long hubSince;
-  private long bridgeSince;
-  private double carriedShare;
-  private int cues;
-  private long cuedAt = Timers.LONG_AGO;
 
-  Speaker(Neighbour neighbour, Item.Presence presence, Timers timers) {
+  private final Timers timers;
+  private final double guessedRate;
+  private final boolean metInOffice;
+  private List<Integer> firstNamed;
+  private long hubSince;
+  private long presentAt;
+  private int counted;
+  private long countedAt;
+  private int framesAtCount;
+  private double framesSent;
+  private double framesHeard;
+  private boolean clear = true;
+  private boolean measuredClear;
+  private boolean deafened;
+
+  /** Live events that this node has stored since it last heard the hub, and when the first came. */
+  private int unanswered;
+
+  private long unansweredSince = Timers.LONG_AGO;
+  private int unrepaired;
+  private boolean hasRepaired;
+
+  Speaker(Neighbour neighbour, Item.Presence presence, double bestRate, Timers timers) {
     this.neighbour = neighbour;
     this.landmark = Landmarks.ofHub(neighbour.device, neighbour.lane.link.medium());
     this.presence = presence;
     this.timers = timers;
-    this.presentAt = timers.now();
     this.hubSince = timers.now();
-    this.bridgeSince = timers.now();
+    this.presentAt = timers.now();
+    this.firstNamed = presence.landmarks();
+    this.counted = presence.frames();
+    this.countedAt = timers.now();
+    this.framesAtCount = neighbour.frameCount();
+    this.guessedRate = bestRate;
+    this.metInOffice = presence.office() == Office.HUB;
   }
 
+  /** Each beacon says how many frames its sender has sent, which gives the delivery rate. */
   void heard(Item.Presence latest) {
-    if (!isHub()) hubSince = timers.now();
-    if (!presence.bridges()) bridgeSince = timers.now();
+    if (!presence.office().isHub()) {
+      hubSince = timers.now();
+      firstNamed = latest.landmarks();
+      unrepaired = 0;
+      deafened = true;
+    }
+    sample(latest.frames());
     presence = latest;
     presentAt = timers.now();
   }
 
-  boolean isHub() {
-    return presence.office() != Item.Office.NONE;
+  private void sample(int frames) {
+    int sent = (frames - counted) & 0xff;
+    int heard = neighbour.frameCount() - framesAtCount;
+    long millis = timers.since(countedAt);
+    // A count that leaps was damaged, forged or overtaken, or else the hub has started anew.
+    boolean plausible = sent <= 3 * heard + 4 + millis / 500;
+    if (!plausible && !deafened && millis < LEAP_MILLIS) return;
+    // A full channel drops frames, whatever the distance.
+    if (plausible && !deafened && !(measuredClear && neighbour.lane.isCongested())) {
+      double kept = StrictMath.exp(-sent / FRAMES_REMEMBERED);
+      framesSent = framesSent * kept + sent;
+      framesHeard = framesHeard * kept + heard;
+    }
+    deafened = false;
+    counted = frames;
+    countedAt = timers.now();
+    framesAtCount = neighbour.frameCount();
   }
 
-  /** Two hubs that hear each other do not last, so a new one is not worth bridging to at once. */
-  boolean isEstablishedHub() {
-    return isSeasonedHub()
-        || (isHub() && presentAt - hubSince >= 2.5 * neighbour.lane.roundTripMillis());
+  double deliveryRate() {
+    return Math.min(
+        1, (framesHeard + FRAMES_GUESSED * guessedRate) / (framesSent + FRAMES_GUESSED));
   }
 
-  /** Whether it says that it has served a crowd. */
-  boolean isSeasonedHub() {
-    return presence.office() == Item.Office.HUB && presence.standing() > 0;
+  void compareWith(double bestRate) {
+    clear = deliveryRate() >= bestRate * (clear ? UNCLEAR_BELOW : CLEAR_FROM);
+    measuredClear =
+        clear
+            && (measuredClear
+                || framesHeard / (framesSent + FRAMES_DOUBTED) >= bestRate * CLEAR_FROM);
   }
 
-  boolean isHubInReach() {
-    return isEstablishedHub() && !isFaint();
+  /** Whether it is heard nearly as well as this node hears anyone. */
+  boolean isClear() {
+    return clear;
   }
 
-  boolean hasBridgedFor(long millis) {
-    return presence.bridges() && presentAt - bridgeSince >= millis;
+  Office office() {
+    return presence.office();
   }
 
-  void noteDue() {
-    carriedShare *= 1 - LEARNING_RATE;
+  /**
+   * This node has not been listening, and what it has missed meanwhile says nothing of the link.
+   */
+  void skipSample() {
+    deafened = true;
   }
 
-  void noteCarried() {
-    carriedShare = Math.min(1, carriedShare + LEARNING_RATE);
+  /** Whether it had long been a hub when it was first heard: one of the two has come from afar. */
+  boolean wasMetInOfficeWithin(long millis) {
+    return metInOffice && timers.since(hubSince) < millis;
   }
 
-  /** Whether it has been heard to carry a fair share of the latest events that needed a bridge. */
-  boolean isSeenToCarry() {
-    return carriedShare >= CARRIED_SHARE_MIN;
+  /** Whether it named the landmark when it took office, and so is a way to it and no rival. */
+  boolean tookOfficeFor(int other) {
+    return office() != Office.HUB && firstNamed.contains(other);
   }
 
-  /** An event has come that should make it say something. */
-  void noteCue() {
-    cues = neighbour.silentMillis() < timers.since(cuedAt) ? 1 : cues + 1;
-    cuedAt = timers.now();
+  boolean names(int other) {
+    return presence.landmarks().contains(other);
   }
 
-  /** It has let events go by in silence, and has probably walked out of range. */
-  boolean isFaint() {
-    long silence = neighbour.silentMillis();
-    return cues >= CUES_UNTIL_FAINT
-        && silence >= timers.since(cuedAt)
-        && silence > Math.max(FAINT_MILLIS, 3L * neighbour.lane.roundTripMillis() / 2);
+  /**
+   * Whether it is worth connecting to: it is measured to be clear, and is not one of several that
+   * took office at once, most of which will not last.
+   */
+  boolean isEstablished() {
+    return measuredClear && presentAt - hubSince >= neighbour.lane.roundTripMillis() * 9L / 10;
   }
 
-  boolean isGone() {
+  /** A live event has been stored, which a working hub would soon name and repair. */
+  void noteEvent() {
+    if (neighbour.silentMillis() < timers.since(unansweredSince)) unanswered = 0;
+    if (unanswered++ == 0) unansweredSince = timers.now();
+    unrepaired++;
+  }
+
+  /** It has sent a repair that adds up. */
+  void noteRepair() {
+    unrepaired = 0;
+    hasRepaired = true;
+  }
+
+  int unrepaired() {
+    return unrepaired;
+  }
+
+  /**
+   * Anyone can claim the office, so only repairs prove a hub, unless there was nothing to repair.
+   */
+  boolean isProved() {
+    return hasRepaired
+        ? unrepaired < UNREPAIRED_MAX
+        : neighbour.lane.traffic.count() < SILENT_BELOW;
+  }
+
+  boolean hasRepaired() {
+    return hasRepaired;
+  }
+
+  /**
+   * @param patience how many times longer than usual this node may miss a hub that is there
+   */
+  boolean isAlive(double patience) {
     long pace = Beacon.paceMillis(presence.brisk());
-    return neighbour.silentMillis()
-            > 3.5 * Beacon.paceMillis(presence.brisk() || (isFaint() && cues >= CUES_UNTIL_GONE))
-        || timers.since(presentAt) > 8 * pace;
+    return office().isHub()
+        && neighbour.silentMillis() <= patience * BEACONS_UNTIL_GONE * pace
+        && timers.since(presentAt) <= patience * 8 * pace
+        && !ignoresTalk(patience);
+  }
+
+  /**
+   * Under talk a hub sends a frame every second or so, and is missed sooner than by its beacons.
+   */
+  private boolean ignoresTalk(double patience) {
+    long waited = timers.since(unansweredSince);
+    double reaction =
+        Math.max(REACTION_MIN_MILLIS, REACTION_ROUND_TRIPS * neighbour.lane.roundTripMillis());
+    if (neighbour.lane.isHurried()) reaction += 2 * neighbour.lane.lingerMillis();
+    if (!presence.brisk()) reaction += neighbour.lane.lingerMillis();
+    return unanswered >= EVENTS_UNTIL_GONE
+        && neighbour.silentMillis() >= waited
+        && waited > patience * reaction
+        && !neighbour.lane.isCongested();
   }
 }

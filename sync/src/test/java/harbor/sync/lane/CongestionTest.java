@@ -176,10 +176,10 @@ class CongestionTest {
   void aNodeThatHoldsBackAnswersEveryPingAtOnce() {
     Rig rig = new Rig(Samples.ANA, List.of());
     Tap tap = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244);
-    Item hub = new Item.Presence(Item.Office.HUB, false, false, 3, 2_000, List.of());
+    Item hub = Samples.hubsBeacon();
     for (int tenth = 1; tenth <= 300; tenth++) {
       rig.hear(tap, Samples.BEN, hub);
-      rig.hear(tap, Samples.BEN, QueueGauge.stamp(100L * tenth - (tenth > 200 ? 1_700 : 0)));
+      rig.hear(tap, Samples.BEN, OneWayDelay.stamp(100L * tenth - (tenth > 200 ? 1_700 : 0)));
       byte[] talk = Samples.message(tenth, "x".repeat(80)).bytes();
       rig.hear(tap, Samples.CY, new Item.Slice(null, talk, false, false, 0));
       rig.pass(100);
@@ -237,7 +237,7 @@ class CongestionTest {
       if (sendersArePaced) congestion.countPaced(bytesPerStamp);
       else congestion.countUnpaced(bytesPerStamp, sendersCycleMillis);
       congestion.noteTalk(eventsPerStamp);
-      if (stamper != null) queue.heard(QueueGauge.stamp(timers.now() - lagMillis).tick(), stamper);
+      if (stamper != null) queue.heard(OneWayDelay.stamp(timers.now() - lagMillis).tick(), stamper);
       longest = Math.max(longest, congestion.cycleMillis());
     }
     return longest;

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 class FalseStandTest {
   private static final Item.Stand GREEDY = new Item.Stand(0, 1, Item.Role.FEEDER, true, List.of());
 
+  private static final int OWN_BASIN = Item.Partition.ofNetwork(Item.Presence.INTERNET).name();
+
   private final Rig rig = new Rig(Samples.ANA, List.of());
   private final Tap radio = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244);
   private final Tap stream = rig.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
@@ -49,7 +51,7 @@ class FalseStandTest {
   @Test
   void aStandThatKeepsChangingIsAnsweredEverMoreRarely() {
     for (int i = 0; i < 600; i++)
-      say(new Item.Stand(i % 2 == 0 ? 77 : 2, 0, Item.Role.NONE, false, List.of()), 500);
+      say(new Item.Stand(i % 2 == 0 ? 77 : OWN_BASIN, 0, Item.Role.NONE, false, List.of()), 500);
     assertThat(radio.sent(Item.Stand.class)).hasSizeBetween(10, 100);
   }
 

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A neighbour who hears many hubs cannot name them all. If that made others into connectors, there
- * would be more hubs still, and the storm would feed itself.
+ * A neighbour who hears many hubs cannot name them all. If that made others into hubs, there would
+ * be more hubs still, and the storm would feed itself.
  */
 class FullPresenceTest {
   private static final int FULL = Item.Presence.LANDMARKS_MAX;
@@ -24,23 +24,24 @@ class FullPresenceTest {
   @Test
   void onlyANeighbourWithRoomToNameOurHubIsForeignForNotDoingSo() {
     followBeside(FULL);
-    assertThat(offices()).doesNotContain(Item.Office.CONNECTOR);
+    assertThat(offices()).noneMatch(Item.Office::isHub);
 
     followBeside(FULL - 1);
-    assertThat(offices()).contains(Item.Office.CONNECTOR);
+    assertThat(offices()).anyMatch(Item.Office::isHub);
   }
 
   @Test
-  void aHubRepeatsItselfOnlyForANeighbourWithRoomToNameIt() {
+  void aHubDoesNotRepeatItselfForANeighbourWithNoRoomToNameIt() {
     rig.pass(120_000);
-    assertThat(offices()).endsWith(Item.Office.HUB);
+    assertThat(offices()).last().matches(Item.Office::isHub);
 
-    assertThat(2 * beaconsBeside(FULL)).isLessThan(beaconsBeside(FULL - 1));
+    // One every 7 s or so is its usual pace.
+    assertThat(beaconsBeside(FULL)).isLessThan(12);
   }
 
   private void followBeside(int landmarks) {
     for (int second = 0; second < 60; second++) {
-      rig.hear(air, Samples.ANA, new Item.Presence(Item.Office.HUB, false, true, 3, 0, List.of()));
+      rig.hear(air, Samples.ANA, Samples.hubsBeacon());
       hearOneWhoNames(landmarks);
     }
   }
@@ -53,7 +54,11 @@ class FullPresenceTest {
 
   private void hearOneWhoNames(int landmarks) {
     List<Integer> others = IntStream.range(100, 100 + landmarks).boxed().toList();
-    rig.hear(air, Samples.BEN, new Item.Presence(Item.Office.NONE, false, false, 1, 0, others));
+    rig.hear(
+        air,
+        Samples.BEN,
+        new Item.Presence(
+            Item.Office.LEAF, false, false, 0, 0, 0, Item.Partition.ofHub(100), others));
     rig.pass(1_000);
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * one byte of length, and a greeting behind {@link #GREETING}.
  */
 final class Framer {
-  static final int FRAME_MAX = 244;
+  static final int FRAME_MAX = 243;
   static final int GREETING = 255;
 
   /** Up to 10 s at 100 kbit/s. Sync paces itself by the delay, and mends what is dropped. */

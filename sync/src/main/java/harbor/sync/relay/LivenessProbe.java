@@ -3,7 +3,6 @@ package harbor.sync.relay;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
-import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * and one that swallows the end of the talk is followed by few frames that could show what was
  * missed. Every answer can, since it says where the hub's stream ends.
  */
-final class Hail {
+final class LivenessProbe {
   private static final int BEACONS_MISSED = 3;
   private static final long GAP_MILLIS = 200;
 
   /** Then this node has walked away, or the hub has. */
   private static final int CALLS_MAX = 96;
 
-  private final Seat seat;
+  private final Election election;
+  private final HubTable hubs;
   private final Lane lane;
   private final Timers timers;
   private final Timers.Alarm next;
@@ -28,18 +28,18 @@ final class Hail {
   private long beganAt = Timers.LONG_AGO;
   private int calls;
 
-  Hail(Seat seat, Local local) {
-    this.seat = seat;
-    this.lane = seat.lane;
+  LivenessProbe(Election election, HubTable hubs, Lane lane, Local local) {
+    this.election = election;
+    this.hubs = hubs;
+    this.lane = lane;
     this.timers = local.timers;
     this.next = timers.alarm(this::call);
   }
 
   void review() {
-    // The seat may give the hub up first, if others were heard for longer.
-    Neighbour last = seat.hub();
-    if (seat.isHub()) hub = null;
-    else if (last != null) hub = seat.speaker(last);
+    // The table may give the hub up first, if others were heard for longer.
+    if (election.isHub() || hubs.isAsleep()) hub = null;
+    else if (hubs.parent() != null) hub = hubs.parent();
     if (hub == null
         || isUnanswered()
         || lane.silentMillis() <= BEACONS_MISSED * Beacon.paceMillis(hub.presence.brisk())) return;
@@ -57,7 +57,7 @@ final class Hail {
   private void call() {
     if (hub == null || !isUnanswered()) return;
     lane.send(Priority.CONTROL, new Item.Ping(hub.neighbour.address(), 0));
-    seat.putOffCandidacy();
+    election.candidacy.putOff();
     if (++calls < CALLS_MAX) next.after(GAP_MILLIS);
   }
 }

@@ -1,0 +1,126 @@
+package harbor.sync;
+
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.link.Attachments;
+import harbor.sync.link.Link;
+import harbor.sync.relay.Cell;
+import harbor.sync.relay.Landmarks;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** This node's links, and what each needs to know of the others. */
+final class Ports implements Attachments {
+  private final Map<Link, Port> ports = new LinkedHashMap<>();
+  private final Local local;
+  private final BooleanSupplier level;
+
+  Ports(Local local, BooleanSupplier level) {
+    this.local = local;
+    this.level = level;
+  }
+
+  void add(Port port) {
+    ports.put(port.link, port);
+  }
+
+  Port of(Link link) {
+    return Objects.requireNonNull(ports.get(link), "the link was not attached");
+  }
+
+  Collection<Port> all() {
+    return ports.values();
+  }
+
+  Set<Link> links() {
+    return ports.keySet();
+  }
+
+  @Override
+  public List<Integer> networksAbove(Link.Medium medium) {
+    List<Integer> networks = new ArrayList<>();
+    if (medium == Link.Medium.BLUETOOTH) wifiNetwork().ifPresent(networks::add);
+    if (medium != Link.Medium.INTERNET && any(Link.Medium.INTERNET, Port::hasPeers))
+      networks.add(Item.Presence.INTERNET);
+    return networks;
+  }
+
+  @Override
+  public boolean isHubBelow(Link.Medium medium) {
+    return medium == Link.Medium.WIFI && any(Link.Medium.BLUETOOTH, Ports::isHub);
+  }
+
+  @Override
+  public OptionalInt partitionOn(Link.Medium medium) {
+    for (Port port : all()) {
+      Cell cell = port.cell();
+      if (cell != null && port.link.medium() == medium) return cell.partition();
+    }
+    return OptionalInt.empty();
+  }
+
+  @Override
+  public boolean isLevel() {
+    return level.getAsBoolean();
+  }
+
+  @Override
+  public boolean hasConnections() {
+    return any(Link.Medium.BLUETOOTH, Port::hasPeers);
+  }
+
+  @Override
+  public boolean ignoresBroadcasts() {
+    if (!local.power().listens()) return hasConnections();
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.prefersFeed());
+  }
+
+  @Override
+  public boolean isKnownCalm(Link.Medium medium) {
+    return any(medium, port -> port.channel.isKnownCalm());
+  }
+
+  @Override
+  public void noteQueue(Link.Medium medium, long millis) {
+    for (Port port : all()) if (port.link.medium() == medium) port.channel.overheard(millis);
+  }
+
+  @Override
+  public boolean hasChildren() {
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.hasChildren());
+  }
+
+  @Override
+  public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
+    return medium == Link.Medium.WIFI
+        && any(Link.Medium.BLUETOOTH, port -> isHub(port) || port.mesh.addChildrensRooms(rooms));
+  }
+
+  private OptionalInt wifiNetwork() {
+    OptionalInt name = partitionOn(Link.Medium.WIFI);
+    for (Port port : all())
+      if (!name.isPresent() && port.link.medium() == Link.Medium.WIFI) name = port.mesh.basinName();
+    if (name.isPresent()) return OptionalInt.of(Landmarks.ofNetwork(name.getAsInt()));
+    return any(Link.Medium.WIFI, Port::hasPeers)
+        ? OptionalInt.of(Landmarks.UNNAMED_NETWORK)
+        : OptionalInt.empty();
+  }
+
+  private boolean any(Link.Medium medium, Predicate<Port> test) {
+    for (Port port : all()) if (port.link.medium() == medium && test.test(port)) return true;
+    return false;
+  }
+
+  private static boolean isHub(Port port) {
+    Cell cell = port.cell();
+    return cell != null && cell.isHub();
+  }
+}

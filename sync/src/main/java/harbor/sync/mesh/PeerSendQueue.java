@@ -1,0 +1,172 @@
+package harbor.sync.mesh;
+
+import harbor.room.event.Event;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Every event that is pushed to one peer goes through here. Talk that the peer wants goes at once
+ * unless the channel is congested. All else waits in the {@link Arrears} for the {@link Scheduler}.
+ */
+final class PeerSendQueue {
+  private static final int QUEUED_FRAMES_MAX = 16;
+  private static final long FLIGHT_MILLIS = 10_000;
+  private static final long RESENT_MILLIS = 6_000;
+  private static final long RENAMED_MILLIS = 30_000;
+  private static final long SENT_MILLIS = 600_000;
+  private static final long REPEAT_GAP_MILLIS = 60_000;
+  private static final int PREFACES_MAX = 1_024;
+
+  private final Partner partner;
+  private final Lane lane;
+  private final Local local;
+  private final Scheduler scheduler;
+  private final Arrears arrears;
+  private final Recap recap;
+  private final Fading inFlight;
+  private final Map<Integer, List<Item>> prefaces = new Latest<>(PREFACES_MAX);
+
+  private long repeatedAt = Timers.LONG_AGO;
+
+  PeerSendQueue(Partner partner, Local local, Scheduler scheduler) {
+    this.partner = partner;
+    this.lane = partner.lane;
+    this.local = local;
+    this.scheduler = scheduler;
+    this.arrears = new Arrears(this::isWanted);
+    this.recap = new Recap(partner, local.timers);
+    this.inFlight = new Fading(local.timers, FLIGHT_MILLIS);
+  }
+
+  /**
+   * @param preface goes before each slice
+   * @param calm its room is not in a rush
+   * @param vital much of the venue waits for this copy
+   */
+  void add(Arrival arrival, List<Item> preface, boolean calm, boolean claimed, boolean vital) {
+    int room = Topics.roomOf(arrival.event());
+    boolean prompt = !arrival.bulk() && isWanted(room) && !arrears.hasTalkOf(room) && hasRoom();
+    boolean admitted =
+        !lane.channel.isCongested()
+            || scheduler.hasBacklogToCut()
+            || lane.channel.waitMillis() == 0;
+    if (lane.isStream() || (prompt && (arrival.from() == null || (calm && admitted)))) {
+      push(arrival, claimed, vital && !lane.channel.isFull(), preface);
+    } else {
+      if (!preface.isEmpty()) prefaces.put(arrival.event().id().hint(), preface);
+      owe(arrival.event(), arrival.bulk());
+    }
+  }
+
+  void owe(Event event, boolean bulk) {
+    arrears.add(event.id().hint(), Topics.roomOf(event), bulk);
+    scheduler.add(this);
+  }
+
+  /**
+   * What went by while the peer was between feeders has been given to it by nobody. It surely lacks
+   * the latest, and is asked about the rest of what it wants.
+   */
+  void replay() {
+    // A stranger could otherwise have its peers repeat themselves without end.
+    boolean mayRepeat =
+        !lane.link.isLossless() && local.timers.since(repeatedAt) > REPEAT_GAP_MILLIS;
+    if (mayRepeat) repeatedAt = local.timers.now();
+    long resentMillis =
+        partner.isFeeder() ? -1 : Math.min(RESENT_MILLIS, 2L * lane.roundTripMillis());
+    Set<Integer> latest = new HashSet<>(local.held.newsWithin(resentMillis));
+    List<Integer> doubtful = new ArrayList<>();
+    for (int hint : local.held.newsWithin(RENAMED_MILLIS)) {
+      if (partner.isKnownToHold(hint)
+          || (!mayRepeat && lane.ledger.wasAiredWithin(SENT_MILLIS, hint))) continue;
+      for (Event event : local.withHint(hint)) {
+        if (latest.contains(hint)) owe(event, false);
+        else if (isWanted(Topics.roomOf(event))) doubtful.add(hint);
+      }
+    }
+    partner.nameSurely(doubtful);
+  }
+
+  /** The peer has begun to want a room, whose talk may have been left in another's queue. */
+  void recall(List<Integer> latest) {
+    List<Integer> doubtful = new ArrayList<>(latest);
+    doubtful.removeIf(
+        hint -> arrears.contains(hint) || lane.ledger.wasAiredWithin(SENT_MILLIS, hint));
+    partner.nameSurely(doubtful);
+  }
+
+  /** How many events the peer may lack although nothing has gone wrong. */
+  int lag() {
+    return arrears.count() + (int) (2 * inFlight.count());
+  }
+
+  void clear() {
+    while (!isEmpty()) arrears.take();
+  }
+
+  boolean isEmpty() {
+    return arrears.count() == 0;
+  }
+
+  /** The rank of what is next: the lower, the more urgent. */
+  int rank() {
+    return arrears.nextRank();
+  }
+
+  /** Whether the lane's own queue is short enough for more. */
+  boolean hasRoom() {
+    return lane.queuedBytes(Priority.LIVE) < QUEUED_FRAMES_MAX * lane.room();
+  }
+
+  /** Returns the bytes that it has handed to the lane. */
+  int sendNext() {
+    Arrears.Debt debt = arrears.take();
+    List<Item> preface = prefaces.remove(debt.hint());
+    if (lane.ledger.wasMentionedWithin(SENT_MILLIS, debt.hint())) return 0;
+    int bytes = 0;
+    for (Event event : local.withHint(debt.hint())) {
+      // A tree passes on only what comes as news.
+      boolean late = debt.late() && partner.tie.isFeeding();
+      push(
+          new Arrival(event, null, late, false, 0),
+          false,
+          false,
+          preface == null ? List.of() : preface);
+      if (debt.late() || lane.channel.isFull()) inFlight.add(1);
+      bytes += event.bytes().length;
+    }
+    return bytes;
+  }
+
+  /** Whether the peer is sent everything, and says what it wants first. */
+  boolean isFeed() {
+    return partner.tie.isFeeding();
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  private void push(Arrival arrival, boolean claimed, boolean vital, List<Item> preface) {
+    partner.push(arrival, claimed, vital, preface);
+    if (lag() > 0
+        && !lane.link.isLossless()
+        && partner.tie.isFeeding()
+        && isWanted(Topics.roomOf(arrival.event()))) recap.add(arrival.event().id().hint());
+  }
+
+  private boolean isWanted(int room) {
+    return !partner.tie.isFeeding() || partner.tie.wants(room);
+  }
+}

@@ -1,0 +1,222 @@
+package harbor.sync.relay;
+
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Item.Office;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Power;
+import harbor.sync.time.Timers;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * When a leaf becomes a hub: if it reaches things that are not connected, if it hears neighbours
+ * that have no hub, or, as a last resort, if it has none itself. Many are in the same position at
+ * once, so each waits a random time, which is shorter for the better placed.
+ */
+final class Candidacy {
+  private static final long NEWCOMER_MILLIS = 60_000;
+
+  /** Time to hear a beacon, for a phone whose screen has just come on. */
+  static final long LISTEN_MILLIS = 5_000;
+
+  private final Election election;
+  private final HubTable hubs;
+  private final Lane lane;
+  private final Local local;
+  private final Unserved unserved;
+  private final Timers.Alarm volunteer;
+  private final Timers.Alarm solicit;
+  private final Timers.Alarm greet;
+  private final Timers.Alarm object;
+
+  /** How often it has said that it hears no hub. */
+  private int solicitations;
+
+  private long leftToFeederAt = Timers.LONG_AGO;
+  private int objectsTo;
+  private long objectedAt = Timers.LONG_AGO;
+
+  Candidacy(Election election, HubTable hubs, Lane lane, Local local) {
+    this.election = election;
+    this.hubs = hubs;
+    this.lane = lane;
+    this.local = local;
+    this.unserved = new Unserved(lane, local.timers);
+    this.volunteer = local.timers.alarm(this::volunteer);
+    this.solicit = local.timers.alarm(this::solicit);
+    this.greet = local.timers.alarm(election::announce);
+    this.object = local.timers.alarm(this::object);
+  }
+
+  void heard(Item.Presence presence, Neighbour from, boolean isNewHub) {
+    if (isNewHub) unserved.clear();
+    if (presence.office() == Office.ORPHAN) {
+      // One that is on a faster network is a better hub than any neighbour, and Wi-Fi reaches all.
+      if (presence.landmarks().stream().anyMatch(Landmarks::isNetwork))
+        leftToFeederAt = local.timers.now();
+      if (!lane.isHurried()) unserved.add(from);
+    } else if (isForeign(presence)) {
+      unserved.add(from);
+      // It cannot know of this node's partition, or be heard again soon, unless it is answered.
+      if (!greet.isSet())
+        greet.after(Math.max(2L * lane.roundTripMillis(), 2_000) + lane.turnMillis());
+    } else {
+      unserved.remove(from);
+    }
+    if (isNewHub) greet.cancel();
+    if (presence.office() == Office.OBJECTOR && presence.landmarks().contains(objectsTo)) {
+      objectedAt = local.timers.now();
+      object.cancel();
+    }
+  }
+
+  void review() {
+    if (!isOrphan(election::believes)) {
+      // Neighbours who heard it ask twice are about to take office for it.
+      if (solicitations > 1 && unserved.count() == 0) election.announce();
+      putOff();
+    } else if (!solicit.isSet() && election.isEligible())
+      solicit.after(Math.max(0, LISTEN_MILLIS - election.listenedMillis()) + lane.turnMillis() / 2);
+    if (!shouldVolunteer()) volunteer.cancel();
+    else if (!volunteer.isSet()) volunteer.after(volunteerMillis());
+    if (!object.isSet() && neededLeaver() != 0)
+      object.after(lane.roundTripMillis() * 3L / 4 + lane.turnMillis() / 2);
+  }
+
+  boolean isSoliciting() {
+    return solicitations > 0;
+  }
+
+  /** Whether only hubs that have not proved themselves keep this node from taking office. */
+  boolean restsOnTrust() {
+    return hubs.alive().stream().anyMatch(hub -> !hub.isProved())
+        && (isOrphan(Speaker::isProved) || election.fillsGap(Speaker::isProved));
+  }
+
+  /** One who hears nobody has nobody to serve, and as a hub would only upset those who hear it. */
+  void putOff() {
+    solicit.cancel();
+    solicitations = 0;
+  }
+
+  void cancel() {
+    putOff();
+    volunteer.cancel();
+    object.cancel();
+    greet.cancel();
+    unserved.clear();
+  }
+
+  private boolean isOrphan(Predicate<Speaker> counts) {
+    return hubs.inReach().stream().noneMatch(counts);
+  }
+
+  private boolean shouldVolunteer() {
+    return election.isEligible()
+        && !hubs.isDeaf()
+        && !hubs.isAsleep()
+        && !isOrphan(election::believes)
+        && ((isNeededByLeaves() && !lane.isCongested())
+            || (election.fillsGap(election::believes) && !election.isDense()));
+  }
+
+  private boolean isNeededByLeaves() {
+    if (local.timers.since(leftToFeederAt) < 6L * lane.roundTripMillis()) return false;
+    return unserved.needHub()
+        || (election.needsTwoHubs()
+            && hubs.inReach().size() == 1
+            && election.listenedMillis() > 2 * LISTEN_MILLIS);
+  }
+
+  /**
+   * A hub that has only lost a frame or two has put that right within a round trip. Whoever would
+   * serve the most goes first. A small crowd has few candidates, who need not spread out much.
+   */
+  private long volunteerMillis() {
+    int served = unserved.count() + 2 * Math.max(0, election.landmarks().size() - 2);
+    boolean few = election.keepsSpares();
+    double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
+    double turn = (few ? 0.35 : 0.7) * lane.turnMillis();
+    return (long) (roundTrips * lane.roundTripMillis() + turn) + reluctanceMillis();
+  }
+
+  private void volunteer() {
+    if (shouldVolunteer() && !lane.holdsBack(volunteer)) election.takeOffice(isNeededByLeaves());
+  }
+
+  /**
+   * It asks twice before it stands. A run of losses must not be taken for its hub's death, and a
+   * neighbour that has a hub would make a better one. On a full channel it waits for its slot,
+   * since no candidate would be heard before all had stood.
+   */
+  private void solicit() {
+    if (!isOrphan(election::believes) || !election.isEligible() || lane.holdsBack(solicit)) return;
+    if (++solicitations > 2) {
+      election.takeOffice(true);
+      return;
+    }
+    election.announce();
+    long answerMillis = lane.roundTripMillis() * 5L / 4;
+    if (solicitations == 1) solicit.after(answerMillis);
+    else solicit.after(standMillis() + answerMillis);
+  }
+
+  private long standMillis() {
+    if (!lane.hasCompany()) return lane.turnMillis() / 2 + reluctanceMillis();
+    // The best placed go first, and so does a neighbour who has a hub, if there is one.
+    long others = election.networks().isEmpty() ? lane.roundTripMillis() : 0;
+    return others + lane.turnMillis() + reluctanceMillis();
+  }
+
+  /** Mains power comes first. One that started with nothing would be the worst of hubs. */
+  private long reluctanceMillis() {
+    double roundTrips = local.power() == Power.MAINS ? -0.5 : 0;
+    if (election.isPassing() && !election.keepsSpares()) roundTrips += 1;
+    if (!local.power().listens()) roundTrips += 2;
+    if (local.startedEmpty && local.timers.since(local.startedAt) < NEWCOMER_MILLIS)
+      roundTrips += 4;
+    if (hubs.isAsleep()) roundTrips += 10;
+    return (long) (roundTrips * lane.roundTripMillis());
+  }
+
+  private boolean isForeign(Item.Presence presence) {
+    if ((presence.office() != Office.LEAF && presence.office() != Office.DISTANT_LEAF)
+        || presence.isFull()
+        || hubs.parent() == null
+        || presence.partition().equals(Item.Partition.NONE)
+        || presence.partition().name() == election.partition().name()) return false;
+    for (Speaker hub : hubs.alive()) {
+      for (int landmark : presence.landmarks())
+        if (!Landmarks.isNetwork(landmark) && (hub.landmark == landmark || hub.names(landmark)))
+          return false;
+    }
+    return true;
+  }
+
+  /** The hub that has given notice, and that this node cannot do without; or 0. */
+  private int neededLeaver() {
+    if (hubs.isDeaf() || hubs.isAsleep()) return 0;
+    if (local.timers.since(objectedAt) < lane.roundTripMillis() * 5L / 4) return 0;
+    Speaker needed = null;
+    int hubsNeeded = election.needsTwoHubs() ? 2 : 1;
+    List<Speaker> inReach = hubs.inReach();
+    for (Speaker hub : inReach) {
+      if (hub.office() == Office.LEAVING_HUB) {
+        if (needed == null || Landmarks.outranks(hub.neighbour.device, needed.neighbour.device))
+          needed = hub;
+      } else if (hub.office() != Office.PASSING_HUB && election.believes(hub)) {
+        if (--hubsNeeded == 0) return 0;
+      }
+    }
+    objectsTo = needed == null ? 0 : needed.landmark;
+    return objectsTo;
+  }
+
+  private void object() {
+    if (neededLeaver() == 0) return;
+    objectedAt = local.timers.now();
+    election.objectTo(objectsTo);
+  }
+}

@@ -1,0 +1,325 @@
+package harbor.sync.relay;
+
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Item.Office;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.link.Attachments;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether this node is a hub or a leaf on one broadcast link. The hubs form a connected dominating
+ * set: every leaf hears a hub well, and the hubs reach each other and every faster network. {@link
+ * Candidacy} says when a leaf takes office, and {@link Term} when a hub leaves it.
+ */
+final class Election {
+  /** How long one who has walked in is expected to walk on. */
+  private static final long PASSING_MILLIS = 35_000;
+
+  /** A hub that was out of reach for less has only been missed. */
+  private static final long ABSENCE_MILLIS = 8_000;
+
+  private static final long LISTENED_MIN_MILLIS = 30_000;
+
+  private static final long FED_OTHERS_MILLIS = 30_000;
+  private static final long MEETING_MILLIS = 20_000;
+  private static final long TERMS_SPAN_MILLIS = 120_000;
+  private static final double TERMS_MAX = 2.5;
+  private static final int SMALL_CROWD = 45;
+  private static final int DENSE_FROM = 4;
+
+  final Candidacy candidacy;
+
+  private final HubTable hubs;
+  private final Watchdog watchdog;
+  private final Lane lane;
+  private final Local local;
+  private final Attachments attachments;
+  private final Runnable announce;
+  private final Map<Integer, Long> reachedAt = new Latest<>(4 * Item.Presence.LANDMARKS_MAX);
+  private final Fading terms;
+  private @Nullable Term term;
+  private long walkedInAt = Timers.LONG_AGO;
+  private long listeningSince;
+  private long fedOthersAt = Timers.LONG_AGO;
+
+  /**
+   * @param announce says this node's presence soon
+   */
+  Election(
+      HubTable hubs,
+      Watchdog watchdog,
+      Lane lane,
+      Local local,
+      Attachments attachments,
+      Runnable announce) {
+    this.hubs = hubs;
+    this.watchdog = watchdog;
+    this.lane = lane;
+    this.local = local;
+    this.attachments = attachments;
+    this.announce = announce;
+    this.terms = new Fading(local.timers, TERMS_SPAN_MILLIS);
+    this.candidacy = new Candidacy(this, hubs, lane, local);
+    this.listeningSince = local.timers.now() - Candidacy.LISTEN_MILLIS;
+  }
+
+  boolean isHub() {
+    return term != null;
+  }
+
+  /** Whether it took office for others so lately that they cannot yet have said what they need. */
+  boolean isUntried() {
+    return isVolunteer() && !isSettledHub();
+  }
+
+  /** Whether a leaf has said that no other hub will do. */
+  boolean hasOwnLeaves() {
+    return term != null && term.hasOwnLeaves();
+  }
+
+  /** Whether it took office although it heard a hub. */
+  boolean isVolunteer() {
+    return term != null && term.hasPredecessors();
+  }
+
+  /** Whether it has been a hub for so long that what is new to it is new to its leaves. */
+  boolean isSettledHub() {
+    return term != null && term.isSettled() && !isPassing();
+  }
+
+  Office office() {
+    if (term != null) return term.office();
+    if (hubs.inReach().stream().noneMatch(this::believes)
+        && candidacy.isSoliciting()
+        && !hubs.isAsleep()) return Office.ORPHAN;
+    if (attachments.isHubBelow(lane.link.medium())) return Office.BRIDGE;
+    return lane.missesAuthors() && !hubs.isDeaf() ? Office.DISTANT_LEAF : Office.LEAF;
+  }
+
+  void heard(Item.Presence presence, Neighbour from) {
+    Speaker known = hubs.of(from);
+    boolean isNewHub = presence.office().isHub() && (known == null || !known.office().isHub());
+    boolean givesNotice =
+        presence.office() == Office.LEAVING_HUB
+            && term != null
+            && term.office() != Office.LEAVING_HUB;
+    hubs.heard(presence, from);
+    if (presence.office().isHub() && (isHub() || hubs.of(from) == hubs.parent()))
+      lane.adoptRoundTrip(presence.roundTripMillis());
+    if (term == null) {
+      candidacy.heard(presence, from, isNewHub);
+    } else if (presence.office() == Office.OBJECTOR) {
+      if (presence.landmarks().contains(hubs.ownLandmark())) term.heardObjection();
+    } else if (isNewHub || givesNotice) {
+      // Whoever has lately missed this hub must not think that the other is all there is.
+      announce();
+    }
+    // Every further moment of delay lets more neighbours take office for the same reason.
+    if (isNewHub || (term != null && term.isFresh())) decide();
+  }
+
+  /** To be called about once a second. */
+  void review() {
+    hubs.review();
+    if (!lane.isHurried() && attachments.hasChildren()) fedOthersAt = local.timers.now();
+    noteMovement();
+    watchdog.review(term == null && candidacy.restsOnTrust());
+    decide();
+  }
+
+  /** The hubs and faster networks that this node reaches. A leaf names its parent first. */
+  List<Integer> landmarks() {
+    List<Integer> landmarks = new ArrayList<>(networks());
+    for (Speaker hub : neighbours(this::believes))
+      landmarks.add(term == null && hub == hubs.parent() ? 0 : landmarks.size(), hub.landmark);
+    return landmarks.subList(0, Math.min(landmarks.size(), Item.Presence.LANDMARKS_MAX));
+  }
+
+  List<Integer> networks() {
+    return attachments.networksAbove(lane.link.medium());
+  }
+
+  int crowdAtElection() {
+    return office() == Office.NEW_HUB && term != null ? term.crowd : 0;
+  }
+
+  boolean hasNeighbouringHub() {
+    return !neighbours(this::believes).isEmpty();
+  }
+
+  /**
+   * Hubs that are connected pass on the greatest name among them, with its distance. A name whose
+   * owner has gone goes round until that distance is too great. A faster network's name outranks
+   * those of hubs, so that it outlasts their coming and going.
+   */
+  Item.Partition partition() {
+    Speaker parent = hubs.parent();
+    if (term == null) return parent == null ? Item.Partition.NONE : parent.presence.partition();
+    List<Integer> networks = networks();
+    Item.Partition best =
+        networks.isEmpty()
+            ? Item.Partition.ofHub(hubs.ownLandmark())
+            : Item.Partition.ofNetwork(networks.get(0));
+    for (Speaker hub : neighbours(this::believes)) best = best.merge(hub.presence.partition());
+    return best;
+  }
+
+  /** Whether this node reaches things that the given hubs do not connect. */
+  boolean fillsGap(Predicate<Speaker> isReliable) {
+    List<Speaker> neighbours = neighbours(this::believes);
+    List<Integer> networks = networks();
+    if (neighbours.size() + networks.size() < 2) return false;
+    boolean needsSpare = (isPassing() && keepsSpares()) || needsTwoHubs();
+    return new Connectivity(hubs, isReliable, needsSpare).hasGap(neighbours, networks);
+  }
+
+  /**
+   * Whether so many hubs of one partition are in reach that a gap between them is more likely a
+   * lack of room to name each other. Another hub would only make that worse.
+   */
+  boolean isDense() {
+    List<Speaker> neighbours = neighbours(this::believes);
+    return neighbours.size() > DENSE_FROM
+        && neighbours.stream().map(hub -> hub.presence.partition().name()).distinct().count() == 1;
+  }
+
+  /**
+   * In a small crowd, air is plentiful and few stand where a hub is needed: a doorway may hold only
+   * walkers. So a walker there adds a second way, and no room gives up its own hub for a doorway's.
+   */
+  boolean keepsSpares() {
+    return lane.crowd.size() <= SMALL_CROWD;
+  }
+
+  /**
+   * Whether this node has lately fed phones in pockets. Hubs there last only as long as a screen is
+   * lit, and a spare one costs little beside a copy of everything for each pocket.
+   */
+  boolean needsTwoHubs() {
+    return local.timers.since(fedOthersAt) < FED_OTHERS_MILLIS && !lane.isSlow();
+  }
+
+  /** Whether the hub reaches another that this node does not hear. */
+  boolean leadsFurther(Speaker hub) {
+    Set<Integer> beyond = new HashSet<>(hub.presence.landmarks());
+    beyond.removeIf(landmark -> Landmarks.isNetwork(landmark) || landmark == hubs.ownLandmark());
+    for (Speaker heard : hubs.alive()) beyond.remove(heard.landmark);
+    return !beyond.isEmpty();
+  }
+
+  /**
+   * Whether it keeps taking office and leaving it. It then stays for a while, whatever the cause.
+   */
+  boolean isFlapping() {
+    return terms.count() > TERMS_MAX;
+  }
+
+  boolean believes(Speaker hub) {
+    return watchdog.believes(hub);
+  }
+
+  boolean isEligible() {
+    if (!local.canStore()) return false;
+    if (lane.isHurried()) return true;
+    return !attachments.ignoresBroadcasts() && !(hubs.isAsleep() && attachments.hasConnections());
+  }
+
+  /** Whether it has lately come upon a hub that was there before: one of the two is on the move. */
+  boolean isPassing() {
+    return local.timers.since(walkedInAt) < PASSING_MILLIS;
+  }
+
+  /**
+   * @param forLeaves it is for nodes that have no hub, and not to connect hubs
+   */
+  void takeOffice(boolean forLeaves) {
+    candidacy.cancel();
+    terms.add(1);
+    term = new Term(this, hubs, lane, local, forLeaves);
+    announce();
+  }
+
+  void announce() {
+    announce.run();
+  }
+
+  void objectTo(int hub) {
+    int roundTrip = lane.roundTripMillis();
+    lane.send(
+        Priority.CONTROL,
+        new Item.Presence(
+            Office.OBJECTOR, false, false, roundTrip, 0, 0, partition(), List.of(hub)));
+  }
+
+  private void decide() {
+    if (term == null) {
+      candidacy.review();
+    } else if (term.isOver()) {
+      term = null;
+      announce();
+    }
+  }
+
+  /** The hubs in reach that are worth connecting to, and those that count on this node. */
+  private List<Speaker> neighbours(Predicate<Speaker> counts) {
+    List<Speaker> neighbours = hubs.alive();
+    neighbours.removeIf(hub -> !isNeighbour(hub) || !counts.test(hub));
+    return neighbours;
+  }
+
+  private boolean isNeighbour(Speaker hub) {
+    if (hub.isEstablished()) return true;
+    // A small crowd can afford a hub too many better than the wait for a measurement.
+    boolean takenOnSight =
+        keepsSpares() && hub.office() == Office.HUB && hub.neighbour.frameCount() > 2;
+    return hub.isClear() && (takenOnSight || hub.names(hubs.ownLandmark()));
+  }
+
+  private void noteMovement() {
+    if (!isEligible() || hubs.isAsleep()) {
+      listeningSince = local.timers.now();
+      hubs.where(hub -> true).forEach(Speaker::skipSample);
+    }
+    for (Speaker hub : neighbours(this::believes)) {
+      Long before = reachedAt.put(hub.landmark, local.timers.now());
+      boolean isNew = before == null || local.timers.since(before) > ABSENCE_MILLIS;
+      // Every hub is new to one that has only just begun to listen.
+      boolean cameFromAfar =
+          keepsSpares() ? hub.office() == Office.HUB : hub.wasMetInOfficeWithin(MEETING_MILLIS);
+      if (isNew && cameFromAfar && listenedMillis() > LISTENED_MIN_MILLIS)
+        walkedInAt = local.timers.now();
+    }
+  }
+
+  /** For how long this node has been listening all the time. */
+  long listenedMillis() {
+    return local.timers.since(listeningSince);
+  }
+
+  /** Whether this hub reaches hubs that do not hear each other, as its leaves then may not. */
+  boolean spansCells() {
+    // Wi-Fi reaches everyone, and hubs there differ only until they have heard each other.
+    if (lane.isHurried()) return false;
+    List<Speaker> neighbours = neighbours(Speaker::isProved);
+    neighbours.removeIf(hub -> hub.office() != Office.HUB);
+    for (Speaker one : neighbours)
+      for (Speaker other : neighbours)
+        if (one != other
+            && !one.names(other.landmark)
+            && !other.names(one.landmark)
+            && !one.presence.isFull()) return true;
+    return false;
+  }
+}

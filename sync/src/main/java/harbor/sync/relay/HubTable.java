@@ -1,0 +1,144 @@
+package harbor.sync.relay;
+
+import harbor.room.identity.DeviceId;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Item.Office;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hubs that this node hears on one broadcast link, and which of them is its <i>parent</i>: the
+ * one that it asks for repairs and receipts.
+ *
+ * <p>Links are judged against the best that this node hears, and not against a fixed rate. So a
+ * lossy hall, or a phone that hears badly, does not make ever more hubs.
+ */
+final class HubTable {
+  private static final int SIZE_MAX = 48;
+  private static final long FORGET_MILLIS = 120_000;
+  private static final double USUAL_RATE = 0.9;
+  private static final double DEAF_BELOW = 0.45;
+
+  /** The share of the way that the best rate falls towards the parent's, at each review. */
+  private static final double ADAPTATION = 1 / 60.0;
+
+  /** A phone in a pocket listens a tenth of the time. */
+  private static final double ASLEEP_PATIENCE = 8;
+
+  private static final double PARENT_ADVANTAGE = 0.15;
+
+  private final Lane lane;
+  private final Local local;
+  private final int ownLandmark;
+  private final Map<DeviceId, Speaker> speakers = new LinkedHashMap<>();
+  private double bestRate = USUAL_RATE;
+  private @Nullable Speaker parent;
+
+  HubTable(Lane lane, Local local) {
+    this.lane = lane;
+    this.local = local;
+    this.ownLandmark = Landmarks.ofHub(local.self(), lane.link.medium());
+  }
+
+  int ownLandmark() {
+    return ownLandmark;
+  }
+
+  @Nullable Speaker of(Neighbour neighbour) {
+    return speakers.get(neighbour.device);
+  }
+
+  @Nullable Speaker parent() {
+    return parent;
+  }
+
+  /** A phone in a pocket hears Bluetooth broadcasts only now and then. */
+  boolean isAsleep() {
+    return !local.power().listens() && !lane.isHurried();
+  }
+
+  boolean isDeaf() {
+    return bestRate < DEAF_BELOW;
+  }
+
+  void heard(Item.Presence presence, Neighbour from) {
+    Speaker speaker = speakers.get(from.device);
+    if (speaker != null) speaker.heard(presence);
+    else if (presence.office().isHub()) speaker = add(presence, from);
+    if (speaker == null) return;
+    // A hub that hears this node well shows that the fault is not in the distance.
+    if (speaker.names(ownLandmark) && inReach().isEmpty())
+      bestRate = Math.min(bestRate, speaker.deliveryRate());
+    speaker.compareWith(bestRate);
+    chooseParent();
+  }
+
+  /** To be called about once a second. */
+  void review() {
+    speakers.values().removeIf(each -> each.neighbour.silentMillis() > FORGET_MILLIS);
+    if (parent != null && !isAsleep()) {
+      double rate = Math.min(USUAL_RATE, parent.deliveryRate());
+      bestRate += (rate - bestRate) * (rate > bestRate ? 6 * ADAPTATION : ADAPTATION);
+    }
+    chooseParent();
+  }
+
+  /** The hubs that are still heard, however badly. A sleeping one is of use only to its like. */
+  List<Speaker> alive() {
+    double patience =
+        isAsleep() ? ASLEEP_PATIENCE : Math.min(ASLEEP_PATIENCE, USUAL_RATE / bestRate);
+    return where(
+        each -> each.isAlive(patience) && (isAsleep() || each.office() != Office.SLEEPING_HUB));
+  }
+
+  /** The hubs that are heard well. */
+  List<Speaker> inReach() {
+    List<Speaker> hubs = alive();
+    if (!isAsleep()) hubs.removeIf(each -> !each.isClear());
+    return hubs;
+  }
+
+  List<Speaker> where(Predicate<Speaker> test) {
+    List<Speaker> found = new ArrayList<>();
+    for (Speaker speaker : speakers.values()) if (test.test(speaker)) found.add(speaker);
+    return found;
+  }
+
+  private Speaker add(Item.Presence presence, Neighbour from) {
+    if (speakers.size() == SIZE_MAX) {
+      // Made-up names must push out their own kind, and not the hubs that work.
+      Comparator<Speaker> use =
+          Comparator.comparing((Speaker each) -> each == parent)
+              .thenComparing(Speaker::hasRepaired)
+              .thenComparing(Speaker::isEstablished)
+              .thenComparingLong(each -> -each.neighbour.silentMillis());
+      speakers.values().remove(Collections.min(speakers.values(), use));
+    }
+    Speaker speaker = new Speaker(from, presence, bestRate, local.timers);
+    speakers.put(from.device, speaker);
+    return speaker;
+  }
+
+  void chooseParent() {
+    Speaker best = null;
+    for (Speaker speaker : inReach())
+      if (best == null || merit(speaker) > merit(best)) best = speaker;
+    parent = best;
+  }
+
+  private double merit(Speaker speaker) {
+    return speaker.deliveryRate()
+        + (speaker == parent ? PARENT_ADVANTAGE : 0)
+        + (speaker.isProved() ? 1 : 0)
+        + (speaker.isEstablished() ? 0.5 : 0);
+  }
+}

@@ -1,0 +1,182 @@
+package harbor.sync.relay;
+
+import harbor.sync.frame.Item.Office;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.time.Timers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A hub's time in office, and when that ends. A hub cannot know who listens to it, since leaves are
+ * silent. So when other hubs might do its work, it gives notice, and resigns unless a leaf objects.
+ * Hubs that took office together for the same reason settle it at once, by rank.
+ */
+final class Term {
+  /** Until then others do not resign in its favour, since it may only be walking by. */
+  private static final long SETTLED_MILLIS = 30_000;
+
+  private static final long NOTICE_ROUND_TRIPS = 4;
+  private static final long RETRY_MIN_MILLIS = 20_000;
+  private static final long RETRY_MAX_MILLIS = 300_000;
+
+  /** Time for others to elect a successor to a hub whose screen has gone off. */
+  private static final long HANDOVER_MILLIS = 15_000;
+
+  /** Of rivals, the one that hears the most neighbours probably stands nearest to the middle. */
+  final int crowd;
+
+  private final Election election;
+  private final HubTable hubs;
+  private final Lane lane;
+  private final Local local;
+
+  private final boolean forLeaves;
+
+  /** The hubs in spite of which this node took office. */
+  private final Set<Speaker> predecessors;
+
+  private Set<Speaker> substitutesTried = Set.of();
+  private long noticeEndsAt = Timers.NEVER;
+  private long objectedAt = Timers.LONG_AGO;
+  private long retryMillis = RETRY_MIN_MILLIS / 2;
+  private long beganAt;
+  private long awakeAt;
+
+  /**
+   * @param forLeaves it took office for nodes that had no hub, and not to connect hubs
+   */
+  Term(Election election, HubTable hubs, Lane lane, Local local, boolean forLeaves) {
+    this.forLeaves = forLeaves;
+    this.crowd = Math.min(255, lane.crowd.size());
+    this.election = election;
+    this.hubs = hubs;
+    this.lane = lane;
+    this.local = local;
+    this.beganAt = local.timers.now();
+    this.awakeAt = local.timers.now();
+    this.predecessors = new HashSet<>(hubs.inReach());
+  }
+
+  Office office() {
+    if (hubs.isAsleep() || !election.isEligible()) return Office.SLEEPING_HUB;
+    if (noticeEndsAt != Timers.NEVER) return Office.LEAVING_HUB;
+    if (election.isPassing()) return Office.PASSING_HUB;
+    return isSettled() ? Office.HUB : Office.NEW_HUB;
+  }
+
+  boolean hasOwnLeaves() {
+    return objectedAt != Timers.LONG_AGO;
+  }
+
+  boolean hasPredecessors() {
+    return !predecessors.isEmpty();
+  }
+
+  boolean isSettled() {
+    return local.timers.since(beganAt) > SETTLED_MILLIS;
+  }
+
+  /** Whether it is so new that nobody depends on it yet. */
+  boolean isFresh() {
+    // It takes longer to hear of a rival on a full channel, or on Wi-Fi whose multicast is untried.
+    return lane.isCongested() || lane.isHurried()
+        ? !isSettled()
+        : local.timers.since(beganAt) < 3L * lane.roundTripMillis() + 1_000;
+  }
+
+  void heardObjection() {
+    if (noticeEndsAt == Timers.NEVER) return;
+    noticeEndsAt = Timers.NEVER;
+    objectedAt = local.timers.now();
+    retryMillis = Math.min(RETRY_MAX_MILLIS, 2 * retryMillis);
+  }
+
+  /** Gives or withdraws notice as need be, and returns whether it is time to resign. */
+  boolean isOver() {
+    if (!local.canStore()) return true;
+    // One that serves nobody gives way to the first hub that it meets.
+    if (!lane.hasListeners()) beganAt = local.timers.now();
+    if (office() == Office.SLEEPING_HUB) {
+      noticeEndsAt = Timers.NEVER;
+      boolean replaceable =
+          !election.isEligible() || hubs.inReach().stream().anyMatch(this::ranksAbove);
+      return replaceable && local.timers.since(awakeAt) > HANDOVER_MILLIS;
+    }
+    awakeAt = local.timers.now();
+    if (isFresh() && !election.isFlapping() && hasLostToRival()) return true;
+    if ((isFresh() && !lane.isHurried()) || election.isFlapping()) return false;
+    Set<Speaker> substitutes = substitutes();
+    // Lost frames would pass for consent.
+
+    if (substitutes.isEmpty() || (lane.isCongested() && hasOwnLeaves()) || lane.isBusy()) {
+      noticeEndsAt = Timers.NEVER;
+    } else if (noticeEndsAt == Timers.NEVER && isTimeToTry(substitutes)) {
+      substitutesTried = substitutes;
+      noticeEndsAt = local.timers.now() + NOTICE_ROUND_TRIPS * lane.roundTripMillis() + 1_000;
+    }
+    return local.timers.now() >= noticeEndsAt;
+  }
+
+  private boolean hasLostToRival() {
+    Predicate<Speaker> wins =
+        hub ->
+            !predecessors.contains(hub)
+                && !hub.tookOfficeFor(hubs.ownLandmark())
+                && election.believes(hub)
+                && ranksAbove(hub);
+    return (!forLeaves || hubs.inReach().stream().anyMatch(wins))
+        && !election.fillsGap(wins.or(hub -> predecessors.contains(hub) && election.believes(hub)));
+  }
+
+  private boolean ranksAbove(Speaker hub) {
+    Office own = office();
+    if (hub.office() != own)
+      return hub.office() != Office.SLEEPING_HUB
+          && (own == Office.SLEEPING_HUB || hub.office() != Office.PASSING_HUB);
+    int lead = networksOf(hub) - election.networks().size();
+    if (lead == 0 && own == Office.NEW_HUB) lead = hub.presence.crowd() - crowd;
+    return lead == 0 ? Landmarks.outranks(hub.neighbour.device, local.self()) : lead > 0;
+  }
+
+  /** The hubs that could take over; none if this node's place between them needs it. */
+  private Set<Speaker> substitutes() {
+    Set<Speaker> substitutes = new HashSet<>(hubs.inReach());
+    substitutes.removeIf(
+        hub ->
+            !canTakeOver(hub)
+                || (election.keepsSpares() && election.leadsFurther(hub) && !isFeeder(hub)));
+    Predicate<Speaker> connects = hub -> canTakeOver(hub) || hub.office() == Office.PASSING_HUB;
+    return substitutes.size() < (election.needsTwoHubs() ? 2 : 1) || election.fillsGap(connects)
+        ? Set.of()
+        : substitutes;
+  }
+
+  private boolean canTakeOver(Speaker hub) {
+    if (!hub.isProved() || !hub.isEstablished()) return false;
+    return switch (hub.office()) {
+      case HUB -> true;
+      // Of two that could each leave the work to the other, one must stay.
+      case LEAVING_HUB -> Landmarks.outranks(hub.neighbour.device, local.self());
+      case NEW_HUB -> election.isPassing() || isFeeder(hub);
+      default -> false;
+    };
+  }
+
+  private boolean isTimeToTry(Set<Speaker> substitutes) {
+    long gap = substitutesTried.containsAll(substitutes) ? retryMillis : RETRY_MIN_MILLIS / 2;
+    return local.timers.since(objectedAt) > gap;
+  }
+
+  /** Whether the hub brings events from a faster network that this node is not on. */
+  private boolean isFeeder(Speaker hub) {
+    return networksOf(hub) > election.networks().size();
+  }
+
+  private static int networksOf(Speaker hub) {
+    List<Integer> landmarks = hub.presence.landmarks();
+    return (int) landmarks.stream().filter(Landmarks::isNetwork).count();
+  }
+}

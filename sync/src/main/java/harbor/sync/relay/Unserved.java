@@ -1,0 +1,64 @@
+package harbor.sync.relay;
+
+import harbor.room.identity.DeviceId;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.Map;
+
+/**
+ * The neighbours that this node's backbone does not reach: those that hear no hub, and those whose
+ * hubs belong to another partition. This node could serve them by becoming a hub.
+ */
+final class Unserved {
+  private static final int COUNT_MAX = 32;
+  private static final long MEMORY_MILLIS = 30_000;
+
+  /** One or two may only have lost a few frames. */
+  private static final int SURE_FROM = 3;
+
+  private record Heard(long firstAt, long lastAt) {}
+
+  private final Lane lane;
+  private final Timers timers;
+  private final Map<DeviceId, Heard> heard = new Latest<>(COUNT_MAX);
+
+  Unserved(Lane lane, Timers timers) {
+    this.lane = lane;
+    this.timers = timers;
+  }
+
+  void add(Neighbour neighbour) {
+    Heard before = heard.get(neighbour.device);
+    heard.put(
+        neighbour.device,
+        new Heard(before == null ? timers.now() : before.firstAt(), timers.now()));
+  }
+
+  void remove(Neighbour neighbour) {
+    heard.remove(neighbour.device);
+  }
+
+  /** A new hub may have seen to them. Those that it has not will say so again. */
+  void clear() {
+    heard.clear();
+  }
+
+  /** How many have just said so. */
+  int count() {
+    int count = 0;
+    for (Heard each : heard.values())
+      if (timers.since(each.lastAt()) < 3L * lane.roundTripMillis() + 2_000) count++;
+    return count;
+  }
+
+  /** Whether the need is sure: several have said so, or one has after a hub had time to answer. */
+  boolean needHub() {
+    heard.values().removeIf(each -> timers.since(each.lastAt()) > MEMORY_MILLIS);
+    if (count() >= SURE_FROM) return true;
+    for (Heard each : heard.values())
+      if (each.lastAt() - each.firstAt() > lane.roundTripMillis()) return count() > 0;
+    return false;
+  }
+}

@@ -1,0 +1,79 @@
+package harbor.sync.relay;
+
+import harbor.sync.coding.Transcript;
+import harbor.sync.fetch.Listener;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Timers;
+
+/**
+ * Watches whether hubs do their work. Anyone can claim the office and then sit still, and a name
+ * that is shunned is soon replaced. So once talk has gone by with only such claims to rely on, a
+ * hub counts only if it is heard to send repairs that add up.
+ */
+final class Watchdog {
+  /** A new hub has proved itself after about four events. */
+  private static final int ON_TRUST_MAX = 8;
+
+  /** A rush brings that many events before the first repair of them can arrive. */
+  private static final long NEGLECT_MILLIS = 10_000;
+
+  private static final long WARY_MILLIS = 300_000;
+
+  /** Checking a repair costs as much as making it, so most are not checked. */
+  private static final int UNREPAIRED_UNCHECKED = 6;
+
+  private static final long RECENT_MILLIS = 30_000;
+
+  private final HubTable hubs;
+  private final Listener listener;
+  private final Local local;
+  private int onTrust;
+  private long onTrustSince;
+  private long neglectedAt = Timers.LONG_AGO;
+  private int eventsSinceReview;
+
+  Watchdog(HubTable hubs, Listener listener, Local local) {
+    this.hubs = hubs;
+    this.listener = listener;
+    this.local = local;
+  }
+
+  /** Whether a hub's word is taken for what it does. */
+  boolean believes(Speaker hub) {
+    return hub.isProved() || local.timers.since(neglectedAt) > WARY_MILLIS;
+  }
+
+  /** A live event has been stored, while the link had air for repairs. */
+  void noteEvent() {
+    eventsSinceReview++;
+    for (Speaker hub : hubs.where(each -> each.office().isHub())) hub.noteEvent();
+  }
+
+  /**
+   * @param restsOnTrust whether this node would take office, but for hubs that are not proved
+   */
+  void review(boolean restsOnTrust) {
+    if (!restsOnTrust || onTrust == 0) onTrustSince = local.timers.now();
+    onTrust = restsOnTrust ? onTrust + eventsSinceReview : 0;
+    eventsSinceReview = 0;
+    if (onTrust >= ON_TRUST_MAX && local.timers.since(onTrustSince) > NEGLECT_MILLIS)
+      neglectedAt = local.timers.now();
+  }
+
+  void heard(Item.Mix mix, Neighbour from) {
+    Speaker hub = hubs.of(from);
+    if (hub == null || (hub.hasRepaired() && hub.unrepaired() <= UNREPAIRED_UNCHECKED)) return;
+    // The names that it needs come behind it in the frame.
+    local.timers.alarm(() -> check(mix, hub)).after(0);
+  }
+
+  private void check(Item.Mix mix, Speaker hub) {
+    Transcript transcript = listener.transcriptOf(hub.neighbour);
+    if (transcript == null || !local.held.isAnyNewsWithin(RECENT_MILLIS, transcript.hintsIn(mix)))
+      return;
+    if (transcript.canCheck(mix) ? transcript.addsUp(mix) : !hub.neighbour.lane.doubt.isGrave())
+      hub.noteRepair();
+  }
+}
