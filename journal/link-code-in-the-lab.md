@@ -60,9 +60,9 @@ that end for no reason. `BluetoothTest` still covers hanging dials and small wri
 
 | | Real | Lab | Difference |
 | --- | --- | --- | --- |
-| With multicast, talking | 857 | 867 | -1% |
-| With multicast, idle | 65 | 73 (64 to 83) | -11% |
-| Without, talking | 13,002 | 12,963 | 0% |
-| Without, idle | 188 | 194 | -3% |
+| With multicast, talking | 831 | 848 | -2% |
+| With multicast, idle | 41 | 43 (41 to 46) | -4% |
+| Without, talking | 12,898 | 12,963 | 0% |
+| Without, idle | 185 | 194 | -5% |
 
-Idle with multicast is about one datagram a second, so chance alone moves it by 10% or so, and a run may miss the 15%.
+Idle with multicast is under one datagram a second, so chance moves it most: an earlier run, before announcements were slowed, was 11% under the lab.
