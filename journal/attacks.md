@@ -1,5 +1,7 @@
 # Attacks on the air
 
+> The figures are of the first design of sync. `Watchdog` has since replaced `Understudy` and `Lookout`: see [the relay election](relay-election.md).
+
 **The problem.** A signature on every frame would break the airtime budget, so a stranger can forge every item but events and receipts, under any
 name. The standard `hostile` scenario passed on 20 seeds before any defence was written: its attacks last 10 s. Attacks that never stop did not.
 

@@ -1,6 +1,8 @@
 # Members first, where a copy for everyone does not fit
 
-What was built is in [docs/sync.md](../docs/sync.md#when-a-copy-for-everyone-does-not-fit), and the figures are in [docs/performance.md](../docs/performance.md#the-summit-on-connections).
+> This describes the first design of sync. [The relay election](relay-election.md) and [connection pacing](connection-pacing.md) describe what replaced it.
+
+Today's rules are in [docs/sync.md](../docs/sync.md#when-a-copy-for-everyone-does-not-fit), and the figures are in [docs/performance.md](../docs/performance.md#the-summit-on-connections).
 
 ## The problem
 

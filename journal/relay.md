@@ -1,5 +1,7 @@
 # Who relays
 
+> This describes the first design of sync. [The relay election](relay-election.md) and [connection pacing](connection-pacing.md) describe what replaced it.
+
 Figures are from the simulator unless it says otherwise, and are mostly of one or two seeds, taken while the design moved.
 [The baseline](baseline.md) has the settled ones.
 

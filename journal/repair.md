@@ -72,7 +72,7 @@ In three runs of [the sweeps](../docs/scale.md) at `bd599e9`, one phone was stil
 later failures. No phone was stuck for good, but there were three ways to lose half a minute.
 
 - **Deaf on a quiet channel** (bursts of 4, seed 304; of 32, seed 304). The simulator counts a burst in frames. After the talk there is less than one frame in two seconds, so
-  a dozen lost frames last 20 s. The phone asked for a hub once, and then took the seat itself. Now it calls the hub until it hears anything (`Hail`).
+  a dozen lost frames last 20 s. The phone asked for a hub once, and then took the seat itself. Now it calls the hub until it hears anything (`LivenessProbe`).
   Against a fade that lasts a fixed time the calls would only find its end sooner. Here they also shorten it, so the model flatters them.
   A phone that has walked away sends 96 small frames in vain, and stands for the seat about 20 s later.
 - **A hub with no answers left** (32, seed 302). Requests for names had used up the allowance during the talk, and a rest earned only eight. The listener asked six times
