@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.node.Replica;
 import harbor.room.Action;
+import harbor.room.event.Event;
 import harbor.room.event.JoinRule;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +66,24 @@ class RoomsTest {
     ben.tells(phone);
     ana.post("/join/" + room, "");
     assertThat(ana.get("/joined_rooms")).isEqualTo(json("{'joined_rooms': ['" + room + "']}"));
+  }
+
+  @Test
+  void aWipedNodeDoesNotTellAMemberThatSheIsNotInTheRoom() {
+    String room = ben.creates(JoinRule.INVITE);
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    ana.post("/join/" + room, "");
+    List<Event> events = phone.eventsIn(room);
+    phone.wipe();
+    phone.node().tell(Replica::hasRunBefore);
+
+    phone.receive(events.subList(0, events.size() - 1));
+    assertThat(ana.call("GET", "/rooms/" + room + "/messages?dir=b", "").error())
+        .isEqualTo("503 CHAT.HARBOR_CATCHING_UP");
+
+    phone.receive(events);
+    assertThat(ana.get("/rooms/" + room + "/messages?dir=b").path("chunk")).isNotEmpty();
   }
 
   @Test

@@ -15,6 +15,7 @@ import harbor.room.Action;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
+import harbor.room.state.Membership;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +54,11 @@ record Exchange(Call call, Session session, ReadQueue reads, Submitter submitter
 
   RoomView readable(Replica replica) {
     RoomView view = view(replica);
-    if (!view.mayRead()) throw MatrixError.forbidden("You are not in this room.");
-    return view;
+    if (view.mayRead()) return view;
+    MatrixError forbidden = MatrixError.forbidden("You are not in this room.");
+    // The user's join may be among what the node lacks.
+    boolean isBanned = view.room().membership(session.user()) == Membership.BANNED;
+    throw isBanned ? forbidden : missing(replica, forbidden);
   }
 
   RoomView view(Replica replica) {
