@@ -1,0 +1,166 @@
+package harbor.sync.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.sync.Bench;
+import harbor.sync.Tap;
+import harbor.sync.link.Link;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Senders that always have something to send share one first-in, first-out queue, which drops what
+ * would wait more than 2 s. Each learns how long a frame waited a round trip after it got through.
+ */
+class SharedChannelTest {
+  private static final long ROUND_TRIP_MILLIS = 200;
+  private static final long DROP_MILLIS = 2_000;
+  private static final int FRAME_BYTES = 200;
+  private static final int PEERS = 3;
+
+  private record Report(long atMillis, Sender to, long queueMillis) {}
+
+  private final Bench bench = new Bench();
+  private final List<Sender> senders = new ArrayList<>();
+  private final ArrayDeque<Report> reports = new ArrayDeque<>();
+  private double bytesPerSecond = 20_000;
+  private double freeAt;
+  private long longestQueueMillis;
+
+  @ParameterizedTest
+  @CsvSource({"BLUETOOTH, 5000", "BLUETOOTH, 40000", "WIFI, 10000", "WIFI, 400000"})
+  void theRateComesToFillTheChannelAndTheQueueStaysShort(Link.Medium medium, int capacity) {
+    bytesPerSecond = capacity;
+    Sender sender = new Sender(medium);
+    run(60);
+    run(60);
+    assertThat(sender.share()).isBetween(0.8, 1.02);
+    assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 4);
+  }
+
+  @Test
+  void theRateFollowsTheChannelDownAndUpAgain() {
+    Sender sender = new Sender(Link.Medium.WIFI);
+    for (int capacity : new int[] {100_000, 5_000, 100_000}) {
+      bytesPerSecond = capacity;
+      run(60);
+      run(30);
+      assertThat(sender.share()).isBetween(0.8, 1.02);
+      assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 4);
+    }
+  }
+
+  @Test
+  void aLatecomerGetsItsShare() {
+    Sender first = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    Sender second = new Sender(Link.Medium.BLUETOOTH);
+    run(180);
+    run(60);
+    assertThat(first.share()).isBetween(0.35, 0.65);
+    assertThat(second.share()).isBetween(0.35, 0.65);
+    assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 4);
+  }
+
+  @Test
+  void whatNobodyWaitsForYieldsToWhatSomebodyDoes() {
+    Sender spare = new Sender(Link.Medium.BLUETOOTH);
+    spare.channel.setDemand(1, true);
+    run(60);
+    run(30);
+    assertThat(spare.share()).isGreaterThan(0.7);
+
+    Sender wanted = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    run(30);
+    assertThat(wanted.share()).isGreaterThan(0.8);
+  }
+
+  @Test
+  void onePeerInThreeThatFeignsAQueueSlowsNobody() {
+    Sender sender = new Sender(Link.Medium.WIFI);
+    sender.liars = 1;
+    run(60);
+    run(60);
+    assertThat(sender.share()).isGreaterThan(0.8);
+  }
+
+  @Test
+  void aSenderThatIsToldNothingBacksOffButNeverStops() {
+    Sender sender = new Sender(Link.Medium.WIFI);
+    run(60);
+    sender.deaf = true;
+    run(60);
+    run(60);
+    assertThat(sender.share()).isPositive().isLessThan(0.2);
+    assertThat(sender.channel.isKnownCalm()).isFalse();
+  }
+
+  /** The measures start anew with each run. */
+  private void run(int seconds) {
+    longestQueueMillis = 0;
+    senders.forEach(Sender::startCounting);
+    for (int step = 0; step < seconds * 100; step++) {
+      bench.pass(10);
+      while (!reports.isEmpty() && reports.element().atMillis() <= bench.timers.now()) {
+        Report report = reports.remove();
+        report.to().learn(report.queueMillis());
+      }
+      // Whoever always sent last would always find the longer queue.
+      Collections.shuffle(senders, bench.local.random);
+      senders.forEach(Sender::send);
+    }
+  }
+
+  private final class Sender {
+    final SharedChannel channel;
+    int liars;
+    boolean deaf;
+
+    private final List<Lane> peers = new ArrayList<>();
+    private int turn;
+    private long sentBytes;
+    private long countedFrom;
+
+    Sender(Link.Medium medium) {
+      channel = new SharedChannel(medium, bench.timers);
+      channel.measuredRoundTrip(ROUND_TRIP_MILLIS);
+      Link link = new Tap(medium, Link.Mode.UNICAST, 244);
+      for (int peer = 0; peer < PEERS; peer++) peers.add(bench.lane(link, peer, channel));
+      senders.add(this);
+    }
+
+    void startCounting() {
+      sentBytes = 0;
+      countedFrom = bench.timers.now();
+    }
+
+    /** What it has sent in the last run, as a share of what the channel could carry. */
+    double share() {
+      return sentBytes / (bytesPerSecond * bench.timers.since(countedFrom) / 1_000);
+    }
+
+    void send() {
+      long now = bench.timers.now();
+      while (channel.waitMillis() == 0) {
+        channel.sent(FRAME_BYTES);
+        sentBytes += FRAME_BYTES;
+        long queueMillis = (long) Math.max(0, freeAt - now);
+        longestQueueMillis = Math.max(longestQueueMillis, queueMillis);
+        if (queueMillis > DROP_MILLIS) continue;
+        freeAt = Math.max(freeAt, (double) now) + 1_000 * FRAME_BYTES / bytesPerSecond;
+        reports.add(new Report((long) freeAt + ROUND_TRIP_MILLIS, this, queueMillis));
+      }
+    }
+
+    void learn(long queueMillis) {
+      turn = (turn + 1) % PEERS;
+      if (!deaf) channel.measured(peers.get(turn), turn < liars ? DROP_MILLIS : queueMillis);
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package harbor.sync.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.Bench;
+import harbor.sync.Samples;
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.SharedChannel;
+import harbor.sync.link.Attachments;
+import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A {@link Scheduler} and its {@link PeerSendQueue}s. This node is online, and feeds two peers over
+ * Bluetooth connections. Both want one room, and only carry the other.
+ */
+class SchedulerTest {
+  private static final EventId WANTED = new EventId(1L << 32, 0, 0);
+  private static final EventId CARRIED = new EventId(2L << 32, 0, 0);
+
+  private record Sent(long peer, Event event) {}
+
+  private final Bench bench = new Bench();
+  private final List<Sent> sent = new ArrayList<>();
+  private final Link radio = new Radio();
+  private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
+  private final Mesh mesh = new Mesh(radio, bench.local, new Online(), channel);
+  private final Partner first = connect(1);
+  private final Partner second = connect(2);
+  private int clock;
+
+  @Test
+  void aBacklogIsPacedAndComesWholeInOrderAndOnce() {
+    List<Event> backlog = owe(first, WANTED, 100);
+    bench.pass(1_000);
+    assertThat(sentTo(first)).isNotEmpty().hasSizeLessThan(30);
+    assertThat(first.queue.lag()).isGreaterThan(70);
+
+    bench.pass(600_000);
+    assertThat(sentTo(first)).isEqualTo(backlog);
+    assertThat(first.queue.lag()).isZero();
+  }
+
+  @Test
+  void peersOfOneRankTakeTurns() {
+    owe(first, WANTED, 60);
+    owe(second, WANTED, 60);
+    passUntilSent(40);
+    assertThat(sentTo(first).size()).isBetween(12, 28);
+  }
+
+  @Test
+  void whatOnePeerWantsGoesBeforeWhatAnotherOnlyCarries() {
+    List<Event> carried = owe(first, CARRIED, 20);
+    List<Event> wanted = owe(second, WANTED, 20);
+    passUntilSent(40);
+    assertThat(sent.subList(0, 20)).extracting(Sent::event).isEqualTo(wanted);
+    assertThat(sentTo(first)).isEqualTo(carried);
+  }
+
+  @Test
+  void aRoomThatThePeerJoinsMovesAhead() {
+    owe(first, WANTED, 60);
+    List<Event> joined = owe(first, CARRIED, 10);
+    want(first, CARRIED);
+    passUntilSent(20);
+    assertThat(sentTo(first)).containsAll(joined);
+  }
+
+  @Test
+  void wantedTalkOvertakesABacklog() {
+    owe(first, WANTED, 100);
+    bench.pass(5_000);
+    Event talk = talk(first, WANTED);
+    bench.pass(500);
+    assertThat(sentTo(first)).contains(talk).hasSizeLessThan(100);
+  }
+
+  @Test
+  void aHoldStopsOnlyWhatIsCarriedAndEndsByItself() {
+    mesh.scheduler.holdSpare();
+    Event carried = talk(first, CARRIED);
+    List<Event> wanted = owe(first, WANTED, 1);
+    bench.pass(3_000);
+    assertThat(sentTo(first)).isEqualTo(wanted);
+    bench.pass(120_000);
+    assertThat(sentTo(first)).endsWith(carried);
+  }
+
+  @Test
+  void whatThePeerNamesWhileItWaitsIsNotSent() {
+    List<Event> backlog = owe(first, WANTED, 3);
+    first.lane.ledger.mentioned(backlog.get(1).id().hint(), speak(first));
+    bench.pass(60_000);
+    assertThat(sentTo(first)).containsExactly(backlog.get(0), backlog.get(2));
+  }
+
+  @Test
+  void aPeerThatChoosesAnotherFeederIsOwedNothing() {
+    owe(first, WANTED, 100);
+    first.heard(Item.Stand.OUTSIDE, speak(first));
+    bench.pass(600_000);
+    assertThat(sentTo(first)).hasSizeLessThan(30);
+  }
+
+  private Partner connect(int peer) {
+    Lane lane = bench.lane(radio, peer, channel);
+    Partner partner = mesh.add(lane);
+    want(partner, WANTED);
+    bench.pass(5_000);
+    return partner;
+  }
+
+  private void want(Partner partner, EventId room) {
+    partner.heard(
+        new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room.hint())), speak(partner));
+  }
+
+  private Neighbour speak(Partner partner) {
+    return bench.hear(partner.lane, Bench.device((int) partner.lane.peer));
+  }
+
+  private List<Event> owe(Partner partner, EventId room, int count) {
+    List<Event> events = new ArrayList<>();
+    while (events.size() < count) events.add(add(partner, room, true));
+    return events;
+  }
+
+  private Event talk(Partner partner, EventId room) {
+    return add(partner, room, false);
+  }
+
+  private Event add(Partner partner, EventId room, boolean bulk) {
+    Body body = new Body.Message("hello");
+    Event event =
+        Samples.BEN.sign(
+            new Draft(room, 0, null, ++clock, null, Citations.INHERITED, List.of(), body));
+    bench.shelf.add(event);
+    bench.local.held.add(event, !bulk);
+    Neighbour from = speak(partner == first ? second : first);
+    partner.queue.add(new Arrival(event, from, bulk, false, 1), List.of(), true, false, false);
+    return event;
+  }
+
+  private void passUntilSent(int count) {
+    for (int step = 0; step < 60_000 && sent.size() < count; step++) bench.pass(10);
+    assertThat(sent).hasSizeGreaterThanOrEqualTo(count);
+  }
+
+  private List<Event> sentTo(Partner partner) {
+    return sent.stream().filter(each -> each.peer() == partner.lane.peer).map(Sent::event).toList();
+  }
+
+  /** Every event of these tests fits one frame. */
+  private final class Radio implements Link {
+    @Override
+    public Medium medium() {
+      return Medium.BLUETOOTH;
+    }
+
+    @Override
+    public Mode mode() {
+      return Mode.UNICAST;
+    }
+
+    @Override
+    public int mtu() {
+      return 244;
+    }
+
+    @Override
+    public boolean isLossless() {
+      return true;
+    }
+
+    @Override
+    public void send(long peer, byte[] frame) {
+      for (Item item : Frame.decode(frame).items())
+        if (item instanceof Item.Slice slice) sent.add(new Sent(peer, Event.decode(slice.bytes())));
+    }
+  }
+
+  private static final class Online implements Attachments {
+    @Override
+    public List<Integer> networksAbove(Link.Medium medium) {
+      return List.of(Item.Presence.INTERNET);
+    }
+
+    @Override
+    public OptionalInt partitionOn(Link.Medium medium) {
+      return OptionalInt.empty();
+    }
+
+    @Override
+    public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
+      return false;
+    }
+
+    @Override
+    public void noteQueue(Link.Medium medium, long millis) {}
+
+    @Override
+    public boolean isHubBelow(Link.Medium medium) {
+      return false;
+    }
+
+    @Override
+    public boolean isLevel() {
+      return false;
+    }
+
+    @Override
+    public boolean hasConnections() {
+      return false;
+    }
+
+    @Override
+    public boolean ignoresBroadcasts() {
+      return false;
+    }
+
+    @Override
+    public boolean isKnownCalm(Link.Medium medium) {
+      return false;
+    }
+
+    @Override
+    public boolean hasChildren() {
+      return false;
+    }
+  }
+}

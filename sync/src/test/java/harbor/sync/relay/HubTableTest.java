@@ -1,0 +1,90 @@
+package harbor.sync.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.sync.frame.Item.Office;
+import harbor.sync.link.Power;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HubTableTest {
+  private final Hubs hubs = new Hubs();
+  private final HubTable table = hubs.table;
+
+  @Test
+  void madeUpNamesPushOutTheirOwnKindAndNotTheHubsThatWork() {
+    Speaker parent = hubs.rounds(5, 1, 0);
+    Speaker established = hubs.rounds(3, 2, 0);
+    Speaker repairing = hubs.beacon(3);
+    repairing.noteRepair();
+    for (int name = 100; name < 1_000; name++) {
+      hubs.bench.pass(1);
+      hubs.beacon(name);
+    }
+    assertThat(all()).hasSizeLessThan(100).contains(parent, established, repairing);
+    assertThat(table.parent()).isSameAs(parent);
+  }
+
+  @Test
+  void theParentIsKeptAgainstItsEqualAndLeftForAMuchBetterOne() {
+    Speaker first = hubs.rounds(10, 1, 1);
+    for (int round = 0; round < 20; round++) {
+      hubs.round(1, 1);
+      hubs.round(2, 0);
+      assertThat(table.parent()).isSameAs(first);
+    }
+    for (int round = 0; round < 20; round++) {
+      hubs.round(1, 4);
+      hubs.round(2, 0);
+    }
+    assertThat(table.parent()).isSameAs(hubs.beacon(2));
+  }
+
+  @Test
+  void aHubThatRepairsIsPreferredToAClearerOneThatDoesNot() {
+    hubs.rounds(10, 1, 0);
+    Speaker working = hubs.rounds(3, 2, 1);
+    hubs.lane.traffic.add(10);
+    working.noteRepair();
+    table.review();
+    assertThat(table.parent()).isSameAs(working);
+  }
+
+  @Test
+  void aSilentHubIsFirstGivenUpAndLaterForgotten() {
+    hubs.rounds(5, 1, 0);
+    hubs.idle(60);
+    assertThat(table.parent()).isNull();
+    hubs.idle(600);
+    assertThat(all()).isEmpty();
+  }
+
+  @Test
+  void aFaintHubIsAliveButOutOfReach() {
+    Speaker faint = hubs.rounds(30, 1, 7);
+    assertThat(table.alive()).containsExactly(faint);
+    assertThat(table.inReach()).isEmpty();
+  }
+
+  @Test
+  void whereAllLinksSlowlyWorsenTheParentStaysInReach() {
+    for (int lost = 0; lost <= 6; lost++)
+      for (int round = 0; round < 60; round++) {
+        hubs.round(1, lost);
+        hubs.idle(1);
+      }
+    assertThat(table.parent()).isNotNull();
+  }
+
+  @Test
+  void aSleepingHubServesOnlyItsLike() {
+    Speaker sleeper = hubs.beacon(1, Office.SLEEPING_HUB);
+    assertThat(table.inReach()).isEmpty();
+    hubs.bench.local.setPower(Power.SCREEN_OFF);
+    assertThat(table.inReach()).containsExactly(sleeper);
+  }
+
+  private List<Speaker> all() {
+    return table.where(hub -> true);
+  }
+}
