@@ -66,6 +66,8 @@ class StockClientStoriesIT {
     for (String line : lines) home.say(room, line);
     ana.awaitTexts(room, lines.toArray(String[]::new));
 
+    // New talk overtakes catch-up, so the lines can be there before the older room is.
+    awaitCatchUp(ana);
     if (kind != HYDROGEN) assertThat(client.does("directory")).contains("Hall", "Hallway");
     join(ana);
     client.awaits("scrollBack", lines);
@@ -214,9 +216,13 @@ class StockClientStoriesIT {
 
   private void join(RunningNode node) throws Exception {
     Shell.await("the room is known", () -> node.call("GET", path("state"), "").isArray());
-    Shell.await("the node has caught up", () -> !node.status().path("catching_up").asBoolean());
+    awaitCatchUp(node);
     client.does("join", "!" + room + ":harbor");
     client.awaits("rooms", List.of("Hallway"));
+  }
+
+  private static void awaitCatchUp(RunningNode node) throws Exception {
+    Shell.await("the node has caught up", () -> !node.status().path("catching_up").asBoolean());
   }
 
   private void awaitBen(RunningNode node, String membership) throws Exception {
