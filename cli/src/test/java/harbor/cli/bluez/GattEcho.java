@@ -25,7 +25,17 @@ public final class GattEcho implements ObjectManager {
     void RegisterApplication(DBusPath application, Map<String, Variant<?>> options);
   }
 
-  private final DBusConnection bus = DBusConnectionBuilder.forSystemBus().build();
+  /**
+   * One thread takes the calls. bluetoothd confirms a write before this service has handled it, so
+   * with dbus-java's usual four, one echo can overtake another.
+   */
+  private final DBusConnection bus =
+      DBusConnectionBuilder.forSystemBus()
+          .receivingThreadConfig()
+          .withMethodCallThreadCount(1)
+          .connectionConfig()
+          .build();
+
   private final JsonNode uuids;
 
   GattEcho(String adapterPath, JsonNode uuids) throws DBusException {
