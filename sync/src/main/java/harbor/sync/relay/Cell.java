@@ -136,7 +136,7 @@ public final class Cell {
         && hub.office().isHub()
         && !hub.isClear()
         && hubs.parent() != null
-        && sharesPartition(hub);
+        && !mayBeCutOff(hub);
   }
 
   /**
@@ -153,12 +153,16 @@ public final class Cell {
         && hub != hubs.parent()
         && hubs.parent().isProved()
         && !hub.wasMetInOfficeWithin(SETTLED_MILLIS)
-        && sharesPartition(hub);
+        && !mayBeCutOff(hub);
   }
 
-  /** If not, this node may be the only way to that hub, however badly it is placed. */
-  private boolean sharesPartition(Speaker hub) {
-    return hub.presence.partition().name() == election.partition().name();
+  /**
+   * If so, this node may be the only way to that hub, however badly it is placed. The names of
+   * connected hubs differ for a while after each election, so under talk the difference must last.
+   */
+  private boolean mayBeCutOff(Speaker hub) {
+    return hub.presence.partition().name() != election.partition().name()
+        && (!beacon.isBrisk() || hub.otherPartitionMillis() > SETTLED_MILLIS);
   }
 
   /**
@@ -207,6 +211,8 @@ public final class Cell {
   public void heard(Item item, Neighbour from) {
     if (item instanceof Item.Presence presence) {
       election.heard(presence, from);
+      Speaker hub = hubs.of(from);
+      if (hub != null) hub.comparePartition(election.partition());
       settle();
       if (isHub() && presence.office() == Item.Office.ORPHAN) beacon.announceTwice();
       if (presence.office() == Item.Office.DISTANT_LEAF

@@ -47,6 +47,7 @@ final class Speaker {
   private List<Integer> firstNamed;
   private long hubSince;
   private long presentAt;
+  private long samePartitionAt;
   private int counted;
   private long countedAt;
   private int framesAtCount;
@@ -70,6 +71,7 @@ final class Speaker {
     this.timers = timers;
     this.hubSince = timers.now();
     this.presentAt = timers.now();
+    this.samePartitionAt = timers.now();
     this.firstNamed = presence.landmarks();
     this.counted = presence.frames();
     this.countedAt = timers.now();
@@ -126,6 +128,15 @@ final class Speaker {
   /** Whether it is heard nearly as well as this node hears anyone. */
   boolean isClear() {
     return clear;
+  }
+
+  void comparePartition(Item.Partition own) {
+    if (presence.partition().name() == own.name()) samePartitionAt = timers.now();
+  }
+
+  /** For how long its beacons have named another partition than this node's. */
+  long otherPartitionMillis() {
+    return presentAt - samePartitionAt;
   }
 
   Office office() {
