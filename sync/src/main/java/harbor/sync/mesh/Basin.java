@@ -10,6 +10,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
+import harbor.sync.relay.Landmarks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -185,9 +186,13 @@ final class Basin {
     Item.Stand stand = partner.tie.heard();
     if (!stand.isInside())
       return hasTrees() ? !partner.lane.channel.isFull() : treesNeededInMillis() == 0 || isInside();
-    // Two wells of one network compare over that.
+    // Two wells of one network compare over that. Two networks with no name may not be one.
     boolean bothWells =
-        isInside() && feeder == null && stand.depth() == depth && stand.basin() == name;
+        isInside()
+            && feeder == null
+            && stand.depth() == depth
+            && stand.basin() == name
+            && name != Item.Partition.ofNetwork(Landmarks.UNNAMED_NETWORK).name();
     return !isFed() && (hasTrees() || !bothWells);
   }
 
