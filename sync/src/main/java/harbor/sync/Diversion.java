@@ -24,6 +24,8 @@ final class Diversion {
   private final Reconciler reconciler;
   private long differedAt = Timers.LONG_AGO;
   private long progressAt;
+  private long lead;
+  private long leadShrankAt;
   private long askedAt = Timers.LONG_AGO;
 
   Diversion(Local local, Ports ports, Reconciler reconciler) {
@@ -32,14 +34,20 @@ final class Diversion {
     this.reconciler = reconciler;
   }
 
-  /** A digest has come over a link that leaves long catch-ups to connections. */
-  void heard(Item.Summary summary, Lane lane) {
+  /**
+   * A digest has come over a link that leaves long catch-ups to connections.
+   *
+   * @param fromParent it is of this node's hub, which seldom hears a leaf's digest in return
+   */
+  void heard(Item.Summary summary, Lane lane, boolean fromParent) {
     long lacking = 0;
     for (Item.Digest digest : summary.digests())
       lacking += digest.count() - (long) local.held.count(digest.range());
+    boolean stuck = fromParent && staysBehind(-lacking);
     if (lacking >= LONG_FROM) suspect(lane);
     // The other is behind, and will see that for itself.
-    else if (-lacking >= LONG_FROM && !lane.floor.isLeftToTour()) lane.floor.leaveToTour(1);
+    else if (-lacking >= LONG_FROM && !stuck && !lane.floor.isLeftToTour())
+      lane.floor.leaveToTour(1);
   }
 
   /** Others on that link seem to be far ahead. */
@@ -56,6 +64,16 @@ final class Diversion {
   /** Catch-up has come over a connection. */
   void noteProgress() {
     progressAt = local.timers.now();
+  }
+
+  /** Whether the parent has long failed to gain on this node, which holds so many more events. */
+  private boolean staysBehind(long events) {
+    boolean flooded = ports.all().stream().anyMatch(port -> port.mesh.isFlooded());
+    if (flooded || lead < LONG_FROM || events <= lead - LONG_FROM || events < LONG_FROM) {
+      lead = events;
+      leadShrankAt = local.timers.now();
+    }
+    return local.timers.since(leadShrankAt) > 2 * PATIENCE_MILLIS;
   }
 
   private void askPeers() {

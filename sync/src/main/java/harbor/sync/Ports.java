@@ -79,7 +79,9 @@ final class Ports implements Attachments {
 
   @Override
   public boolean ignoresBroadcasts() {
-    if (!local.power().listens()) return hasConnections();
+    // A connection that leads to no listener is no substitute.
+    if (!local.power().listens())
+      return any(Link.Medium.BLUETOOTH, port -> port.mesh.basinName().isPresent());
     return any(Link.Medium.BLUETOOTH, port -> port.mesh.prefersFeed());
   }
 

@@ -151,7 +151,7 @@ public final class Sync {
 
   private void take(Item item, Neighbour from, Station station) {
     if (item instanceof Item.Summary summary && station.leavesCatchUpToConnections())
-      diversion.heard(summary, from.lane);
+      diversion.heard(summary, from.lane, from == station.hub());
     if (isLeftToOthers(item, from, station)) {
       gatherer.reconciler.noteGaps(item, from);
       return;
@@ -170,7 +170,7 @@ public final class Sync {
     } else if (item instanceof Item.Repair repair) {
       gatherer.heard(repair, from, station);
     } else if (item instanceof Item.Share share) {
-      gatherer.unpacker.heard(share, from, !station.isOthersHub(from));
+      gatherer.unpacker.heard(share, from);
     } else if (item instanceof Item.Sketch sketch) {
       gatherer.reconciler.heard(sketch, from);
     } else if (item instanceof Item.Span span) {

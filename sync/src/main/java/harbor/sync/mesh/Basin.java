@@ -103,7 +103,17 @@ final class Basin {
   /** Whether a phone's own connections carry only what is wanted, since so much is being said. */
   boolean isFlooded() {
     return link.isLossless()
-        && (topics.isSwampedNow() || (feeder != null && feeder.tie.heard().flooded()));
+        && (topics.isSwampedNow()
+            || (feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful()));
+  }
+
+  /** A feeder that brings nothing is not believed against a peer that knows of no flood. */
+  private boolean isFloodDoubtful() {
+    return local.timers.since(fedAt) > 3 * FLOW_MILLIS
+        && partners.stream()
+            .map(partner -> partner.tie.heard())
+            .anyMatch(
+                stand -> stand.isInside() && stand.role() == Item.Role.NONE && !stand.flooded());
   }
 
   boolean isHeavy() {

@@ -75,20 +75,13 @@ public final class Unpacker {
   }
 
   public void heard(Item.Share share, Neighbour from) {
-    heard(share, from, true);
-  }
-
-  /**
-   * @param mayAsk whether to ask the sender for more shares, if too few come
-   */
-  public void heard(Item.Share share, Neighbour from, boolean mayAsk) {
     Label label = new Label(from, share.parcel(), share.size(), share.bytes().length);
     if (closed.containsKey(label) || !local.canStore()) return;
     if (!Parcel.isPossible(label.size, label.shareBytes)) return;
     if (open.size() == OPEN_MAX && !open.containsKey(label)) dropSmallest();
     Heap heap = open.computeIfAbsent(label, each -> new Heap());
     if (heap.shares.isEmpty()) heap.beganAt = local.timers.now();
-    if (!mayAsk) heap.tries = TRIES_MAX;
+    
     if (heap.shares.putIfAbsent(share.index(), share.bytes()) != null) return;
     if (heap.shares.size() == share.size()) {
       unpack(label, heap);

@@ -1,5 +1,6 @@
 package harbor.sync.relay;
 
+import harbor.sync.frame.Item;
 import harbor.sync.frame.Item.Office;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * 2001). That needs no root, and a break is mended by the nodes beside it.
  */
 final class Connectivity {
+  /** More than one beacon can name are not met in an honest venue, and each costs a search. */
+  private static final int HUBS_MAX = Item.Presence.LANDMARKS_MAX;
+
   private final List<Speaker> carriers = new ArrayList<>();
   private final boolean needsSpare;
 
@@ -41,7 +45,7 @@ final class Connectivity {
 
   /** Whether something among these would be cut off from the rest without this node. */
   boolean hasGap(List<Speaker> hubs, List<Integer> networks) {
-    for (int i = 0; i < hubs.size(); i++) {
+    for (int i = 0; i < Math.min(hubs.size(), HUBS_MAX); i++) {
       int hub = hubs.get(i).landmark;
       // A way to a faster network through further hubs would throw its speed away.
       for (int network : networks) if (!areJoinedDirectly(hub, network)) return true;
@@ -59,7 +63,7 @@ final class Connectivity {
   /** A hub that is walking is gone long before it is missed, so no way may depend on one alone. */
   private boolean areJoined(Speaker one, Speaker other) {
     if (one.names(other.landmark) || other.names(one.landmark)) return true;
-    for (Speaker carrier : carriers)
+    for (Speaker carrier : carriers.size() > HUBS_MAX ? List.<Speaker>of() : carriers)
       if ((needsSpare || isPassing(carrier))
           && carrier != one
           && carrier != other

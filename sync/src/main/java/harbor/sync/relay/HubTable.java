@@ -71,6 +71,8 @@ final class HubTable {
   }
 
   void heard(Item.Presence presence, Neighbour from) {
+    // The crowd may have forgotten the hub, and the record that it kept would stay silent.
+    speakers.computeIfPresent(from.device, (id, known) -> known.neighbour == from ? known : null);
     Speaker speaker = speakers.get(from.device);
     if (speaker != null) speaker.heard(presence);
     else if (presence.office().isHub()) speaker = add(presence, from);

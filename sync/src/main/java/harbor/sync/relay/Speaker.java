@@ -225,6 +225,6 @@ final class Speaker {
     return unanswered >= EVENTS_UNTIL_GONE
         && neighbour.silentMillis() >= waited
         && waited > patience * reaction
-        && !neighbour.lane.isCongested();
-  }
+        && !neighbour.lane.isCongested() && !neighbour.lane.isQuietCrowd();
+ }
 }

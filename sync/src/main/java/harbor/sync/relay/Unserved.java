@@ -56,7 +56,7 @@ final class Unserved {
   /** Whether the need is sure: several have said so, or one has after a hub had time to answer. */
   boolean needHub() {
     heard.values().removeIf(each -> timers.since(each.lastAt()) > MEMORY_MILLIS);
-    if (count() >= SURE_FROM) return true;
+    if (count() >= SURE_FROM && !lane.isQuietCrowd()) return true;
     for (Heard each : heard.values())
       if (each.lastAt() - each.firstAt() > lane.roundTripMillis()) return count() > 0;
     return false;
