@@ -115,6 +115,11 @@ final class Gatherer implements Unpacker.Recipient {
     if (lacks(hint) && !flooded) fetcher.want(hint, from, bulk, patienceMillis);
   }
 
+  /** Whether it was fetched ahead of the backlog, so that what it needs should be too. */
+  boolean isNeededByTalk(Event event) {
+    return hurried.getOrDefault(event.id().hint(), 0) > 0;
+  }
+
   /** An event's needs and parents are the quickest sign of a gap. */
   void followReferences(Arrival arrival, Station station) {
     if (station.willBringPastOf(arrival.event())) return;

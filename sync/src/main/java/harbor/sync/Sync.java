@@ -299,8 +299,10 @@ public final class Sync {
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp();
         if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress();
         station.noteClaim(arrival);
-        // A tour names all needs, and parents would lead away from it.
-        boolean leadsAway = arrival.bulk() || station.leavesCatchUpToConnections();
+        // A tour names all needs, and parents would lead away from it. Talk cannot wait for it.
+        boolean leadsAway =
+            (arrival.bulk() && !gatherer.isNeededByTalk(arrival.event()))
+                || station.leavesCatchUpToConnections();
         if (!leadsAway || !station.lane.floor.isLeftToTour())
           gatherer.followReferences(arrival, station);
       }
