@@ -95,6 +95,11 @@ final class Orphans {
     return true;
   }
 
+  private boolean wasAskedFor(DeviceId device) {
+    Search search = searches.get(device);
+    return search != null && search.tries() > 0;
+  }
+
   private void dropOld() {
     for (Iterator<Orphan> each = byHint.values().iterator(); each.hasNext(); ) {
       Orphan oldest = each.next();
@@ -114,7 +119,11 @@ final class Orphans {
           for (int at = 0; at < devices.size(); at += DEVICES_PER_ITEM) {
             List<DeviceId> some =
                 devices.subList(at, Math.min(devices.size(), at + DEVICES_PER_ITEM));
-            source.lane.send(Priority.CONTROL, new Item.WhoIs(source.address(), some));
+            Item question = new Item.WhoIs(source.address(), some);
+            source.lane.send(Priority.CONTROL, question);
+            // Asking has failed before, and a question is cheap beside another round trip.
+            if (some.stream().anyMatch(this::wasAskedFor) && !source.lane.doubt.isRaised())
+              source.lane.sendAgain(question);
           }
           ask.within(source.lane.roundTripMillis() * 3L / 2 + 200);
         });
