@@ -19,7 +19,7 @@ final class Beacon {
   private static final long ONLINE_MILLIS = 5_000;
 
   /** How often a change is said, since others act on the lack of it. */
-  private static final int COPIES = 3;
+  static final int COPIES = 3;
 
   private final Lane lane;
   private final Local local;

@@ -74,8 +74,7 @@ final class Candidacy {
 
   void review() {
     if (!isOrphan(election::believes)) {
-      // Neighbours who heard it ask twice are about to take office for it.
-      if (solicitations > 1 && unserved.count() == 0) election.announce();
+      if (solicitations > 1 && unserved.count() == 0) retract();
       putOff();
     } else if (!solicit.isSet() && election.isEligible())
       solicit.after(Math.max(0, LISTEN_MILLIS - election.listenedMillis()) + lane.turnMillis() / 2);
@@ -109,6 +108,30 @@ final class Candidacy {
     unserved.clear();
   }
 
+  /** Neighbours who heard it ask twice are about to take office for it, and each must hear this. */
+  private void retract() {
+    election.announce();
+    for (int i = 1; i < Beacon.COPIES; i++)
+      local.timers.alarm(election::announce).after(i * (lane.roundTripMillis() / 2L + 1));
+  }
+
+  /** Where little is said, a second hub costs more than the talk, so a retraction is waited for. */
+  private double quietRoundTrips() {
+    return lane.isQuietCrowd() ? 1.5 : 0;
+  }
+
+  /**
+   * One Wi-Fi reaches everyone. Hubs there that do not name each other have most likely lost
+   * beacons in a rush or a fresh election, and further hubs would lose more.
+   */
+  private boolean isGapDoubtful() {
+    if (election.isDense()) return true;
+    return lane.isHurried()
+        && election.networks().isEmpty()
+        && (lane.isCongested()
+            || hubs.inReach().stream().anyMatch(hub -> hub.office() != Office.HUB));
+  }
+
   private boolean isOrphan(Predicate<Speaker> counts) {
     return hubs.inReach().stream().noneMatch(counts);
   }
@@ -119,7 +142,7 @@ final class Candidacy {
         && !hubs.isAsleep()
         && !isOrphan(election::believes)
         && ((isNeededByLeaves() && !lane.isCongested())
-            || (election.fillsGap(election::believes) && !election.isDense()));
+            || (election.fillsGap(election::believes) && !isGapDoubtful()));
   }
 
   private boolean isNeededByLeaves() {
@@ -138,7 +161,8 @@ final class Candidacy {
     int served = unserved.count() + 2 * Math.max(0, election.landmarks().size() - 2);
     boolean few = election.keepsSpares();
     double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
-    double turn = (few ? 0.35 : 0.7) * lane.turnMillis();
+    if (unserved.count() == 1) roundTrips += quietRoundTrips();
+ double turn = (few ? 0.35 : 0.7) * lane.turnMillis();
     return (long) (roundTrips * lane.roundTripMillis() + turn) + reluctanceMillis();
   }
 
@@ -166,8 +190,8 @@ final class Candidacy {
   private long standMillis() {
     if (!lane.hasCompany()) return lane.turnMillis() / 2 + reluctanceMillis();
     // The best placed go first, and so does a neighbour who has a hub, if there is one.
-    long others = election.networks().isEmpty() ? lane.roundTripMillis() : 0;
-    return others + lane.turnMillis() + reluctanceMillis();
+    double others = (election.networks().isEmpty() ? 1 : 0) + quietRoundTrips();
+ return (long) (others * lane.roundTripMillis()) + lane.turnMillis() + reluctanceMillis();
   }
 
   /** Mains power comes first. One that started with nothing would be the worst of hubs. */

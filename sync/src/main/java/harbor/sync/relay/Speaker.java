@@ -207,8 +207,9 @@ final class Speaker {
    */
   boolean isAlive(double patience) {
     long pace = Beacon.paceMillis(presence.brisk());
-    return office().isHub()
-        && neighbour.silentMillis() <= patience * BEACONS_UNTIL_GONE * pace
+    // Of a hundred leaves, one is always in a run of losses, and few frames go by to end it.
+    double beacons = BEACONS_UNTIL_GONE + (neighbour.lane.isQuietCrowd() ? 1 : 0);
+    return office().isHub() && neighbour.silentMillis() <= patience * beacons * pace
         && timers.since(presentAt) <= patience * 8 * pace
         && !ignoresTalk(patience);
   }
