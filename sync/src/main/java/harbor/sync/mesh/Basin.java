@@ -7,10 +7,11 @@ import harbor.sync.frame.Scramble;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
-import harbor.sync.time.Timers;
 import harbor.sync.relay.Landmarks;
+import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -70,6 +71,7 @@ final class Basin {
   private Set<Integer> wanted = Set.of();
   private long inPartitionAt = Timers.LONG_AGO;
   private long fedAt = Timers.LONG_AGO;
+  private long overloadedAt = Timers.LONG_AGO;
 
   Basin(
       Link link, Local local, List<Partner> partners, Attachments attachments, Runnable onLeaving) {
@@ -285,8 +287,15 @@ final class Basin {
       for (Partner partner : partners)
         partner.tie.say(standFor(partner, crossings.contains(partner), wantsAll, rooms));
     }
-    for (Partner partner : partners) partner.tie.settle(topics.isHeavy());
+    if (isOverloaded()) overloadedAt = local.timers.now();
+    for (Partner partner : partners) partner.tie.settle(overloadedAt);
     if (isActive()) review.within(REVIEW_MILLIS);
+  }
+
+  private boolean isOverloaded() {
+    if (partners.isEmpty() || !topics.isHeavy()) return false;
+    SharedChannel channel = partners.get(0).lane.channel;
+    return topics.isHeavyNow() || channel.isFull() || channel.isCongested();
   }
 
   private Item.Stand standFor(

@@ -75,12 +75,13 @@ final class Tie {
   }
 
   /**
-   * Opens or closes the feed, as the two stands call for.
+   * Opens or closes the feed, as the two stands call for. An overload may swallow every copy of a
+   * stand, so it is repeated until it has been told once after the overload.
    *
-   * @param heavy the air may have been too full for any number of copies of the last stand
+   * @param overloadedAt when the talk was last heavy, or the channel full of its backlog
    */
-  void settle(boolean heavy) {
-    if (heavy
+  void settle(long overloadedAt) {
+    if (overloadedAt >= toldAt
         && !partner.lane.link.isLossless()
         && mine.isInside()
         && local.timers.since(toldAt) > REPEAT_MILLIS) tell.within(0);

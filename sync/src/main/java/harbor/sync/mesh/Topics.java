@@ -106,6 +106,10 @@ final class Topics {
     return local.timers.since(heavyAt) < HEAVY_MILLIS;
   }
 
+  boolean isHeavyNow() {
+    return local.timers.since(heavyAt) < CATCH_UP_MILLIS;
+  }
+
   boolean isSwampedNow() {
     return local.timers.since(swampedAt) < CATCH_UP_MILLIS;
   }
