@@ -95,11 +95,6 @@ final class Orphans {
     return true;
   }
 
-  private boolean wasAskedFor(DeviceId device) {
-    Search search = searches.get(device);
-    return search != null && search.tries() > 0;
-  }
-
   private void dropOld() {
     for (Iterator<Orphan> each = byHint.values().iterator(); each.hasNext(); ) {
       Orphan oldest = each.next();
@@ -119,11 +114,7 @@ final class Orphans {
           for (int at = 0; at < devices.size(); at += DEVICES_PER_ITEM) {
             List<DeviceId> some =
                 devices.subList(at, Math.min(devices.size(), at + DEVICES_PER_ITEM));
-            Item question = new Item.WhoIs(source.address(), some);
-            source.lane.send(Priority.CONTROL, question);
-            // Asking has failed before, and a question is cheap beside another round trip.
-            if (some.stream().anyMatch(this::wasAskedFor) && !source.lane.doubt.isRaised())
-              source.lane.sendAgain(question);
+            source.lane.send(Priority.CONTROL, new Item.WhoIs(source.address(), some));
           }
           ask.within(source.lane.roundTripMillis() * 3L / 2 + 200);
         });

@@ -123,13 +123,8 @@ public final class Server implements Lane.Backlog {
         if (!lane.ledger.mayServe(hint, lane.roundTripMillis())) continue;
         if (lane.queuedBytes(Priority.LIVE) > 4 * LIVE_FRAMES_MAX * lane.room()
             || !affordsWhole(enrolment)) return;
-        boolean wasLost =
-            !lane.link.isLossless()
-                && lane.ledger.wasAiredWithin(3L * lane.roundTripMillis(), hint);
-        int copies = wasLost && !lane.isCongested() && affordsWhole(enrolment) ? 2 : 1;
         lane.ledger.served(hint);
-        for (int i = 0; i < copies; i++)
-          lane.sendEvent(priority, enrolment, true, false, Item.Slice.HOPS_MAX);
+        lane.sendEvent(priority, enrolment, true, false, Item.Slice.HOPS_MAX);
       }
     }
   }
@@ -360,15 +355,9 @@ public final class Server implements Lane.Backlog {
         if ((order.insisted || order.volunteered)
             && !lane.isCongested()
             && order.pieces.size() <= (isBulk ? PIECES_TO_REPEAT : 2)
-            && lane.room() < 3 * Piece.BYTES) sendSecondCopy(order, isBulk);
+            && lane.room() < 3 * Piece.BYTES) sendPlain(order, isBulk);
       }
     }
-  }
-
-  /** Two copies of a short event would share a frame, and be lost together. */
-  private void sendSecondCopy(Order order, boolean isBulk) {
-    if (2 * order.event.bytes().length > lane.room()) sendPlain(order, isBulk);
-    else local.timers.alarm(() -> sendPlain(order, isBulk)).after(lane.roundTripMillis() / 16 + 1);
   }
 
   private void sendPlain(Order order, boolean isBulk) {
