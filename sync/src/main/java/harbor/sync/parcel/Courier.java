@@ -20,8 +20,11 @@ public final class Courier {
   private static final int PARCELS_KEPT = 6;
   private static final long KEEP_MILLIS = 60_000;
 
-  /** For a tenth lost, until listeners say otherwise. */
-  private static final double SPARE_USUAL = 0.18;
+  /**
+   * For a tenth lost in runs, until listeners say otherwise. A short catch-up is over before they
+   * can, and its unluckiest listener would add two round trips to it.
+   */
+  private static final double SPARE_USUAL = 0.28;
 
   private static final double SPARE_MIN = 0.04;
   private static final double SPARE_TOO_MANY_TO_DEFLATE = 0.35;
