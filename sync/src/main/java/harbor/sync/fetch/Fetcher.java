@@ -391,7 +391,10 @@ public final class Fetcher {
   private Item.Manner mannerOf(Need need, Lane lane) {
     // Sending a whole backlog twice is a last resort.
     int tries = need.tries - (need.yieldsToLiveTalk() && bulkCount > FEW ? 1 : 0);
-    if (tries >= TRIES_BEFORE_PLAIN || assembler.wasSpoiled(need.hint))
+    // Among a few there is little to mix, and a second copy costs less than another round trip.
+    boolean amongFew = lane.isBroadcast() && lane.crowd.size() < Listener.SMALL_CROWD;
+    boolean holdsUpTalk = need.urgent || (!need.bulk && amongFew);
+    if (tries >= (holdsUpTalk ? 1 : TRIES_BEFORE_PLAIN) || assembler.wasSpoiled(need.hint))
       return Item.Manner.INSISTENT;
     boolean neverAired = need.bulk && need.count == 0;
     boolean starving = !need.bulk && (lane.isSpeaker() || lane.isOutOfRange());

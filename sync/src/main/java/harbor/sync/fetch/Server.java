@@ -355,9 +355,15 @@ public final class Server implements Lane.Backlog {
         if ((order.insisted || order.volunteered)
             && !lane.isCongested()
             && order.pieces.size() <= (isBulk ? PIECES_TO_REPEAT : 2)
-            && lane.room() < 3 * Piece.BYTES) sendPlain(order, isBulk);
+            && lane.room() < 3 * Piece.BYTES) sendSecondCopy(order, isBulk);
       }
     }
+  }
+
+  /** Two copies of a short event would share a frame, and be lost together. */
+  private void sendSecondCopy(Order order, boolean isBulk) {
+    if (2 * order.event.bytes().length > lane.room()) sendPlain(order, isBulk);
+    else local.timers.alarm(() -> sendPlain(order, isBulk)).after(lane.roundTripMillis() / 16 + 1);
   }
 
   private void sendPlain(Order order, boolean isBulk) {
