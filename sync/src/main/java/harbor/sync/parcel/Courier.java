@@ -24,7 +24,7 @@ public final class Courier {
    * For a tenth lost in runs, until listeners say otherwise. A short catch-up is over before they
    * can, and its unluckiest listener would add two round trips to it.
    */
-  private static final double SPARE_USUAL = 0.28;
+  private static final double SPARE_USUAL = 0.24;
 
   private static final double SPARE_MIN = 0.04;
   private static final double SPARE_TOO_MANY_TO_DEFLATE = 0.35;
@@ -82,7 +82,7 @@ public final class Courier {
     double margin =
         !last || lane.isHurried()
             ? 0
-            : 0.4 * Math.sqrt(size) + (lane.crowd.size() > SMALL_CROWD ? 2.5 : 0.5);
+            : 0.8 * Math.sqrt(size) + (lane.crowd.size() > SMALL_CROWD ? 2.5 : 0.5);
     int spares = lane.link.isLossless() ? 0 : (int) Math.ceil(size * spare + margin);
     boolean affordable = lane.budget.affordsEvents(spares, consignment.parcel.share(0).length);
     consignment.owed = size + (affordable ? spares : 0);

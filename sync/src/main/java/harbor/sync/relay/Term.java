@@ -144,10 +144,10 @@ final class Term {
   /** The hubs that could take over; none if this node's place between them needs it. */
   private Set<Speaker> substitutes() {
     Set<Speaker> substitutes = new HashSet<>(hubs.inReach());
+    // A hub in a doorway has other rooms to serve on its one radio, and cannot also feed this one.
+    boolean keepsItsRoom = election.keepsSpares() || !election.networks().isEmpty();
     substitutes.removeIf(
-        hub ->
-            !canTakeOver(hub)
-                || (election.keepsSpares() && election.leadsFurther(hub) && !isFeeder(hub)));
+        hub -> !canTakeOver(hub) || (keepsItsRoom && election.leadsFurther(hub) && !isFeeder(hub)));
     Predicate<Speaker> connects = hub -> canTakeOver(hub) || hub.office() == Office.PASSING_HUB;
     return substitutes.size() < (election.needsTwoHubs() ? 2 : 1) || election.fillsGap(connects)
         ? Set.of()
