@@ -7,6 +7,8 @@ import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import harbor.room.event.Event;
+import harbor.sync.lane.Arrival;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -72,6 +74,20 @@ class DiversionTest {
   void soDoesALongOneWithoutAConnection() {
     rig.sync.peerLeft(connection, Rig.PEER);
     assertStaysOnBroadcasts(FAR);
+  }
+
+  /** The hub seldom hears a leaf's digest, so it may never learn that it is behind. */
+  @Test
+  void aLeafThatIsFarAheadComparesWithAHubThatDoesNotCatchUp() {
+    for (int number = 0; number < 200; number++) {
+      Event event = Samples.numbered(number);
+      rig.shelf.add(event);
+      rig.sync.stored(List.of(new Arrival(event, null, true, false, 0)));
+    }
+    for (int round = 0; round < 6; round++) hearHub(0);
+    assertThat(air.sent(Item.Ask.class)).isEmpty();
+    for (int round = 0; round < 60; round++) hearHub(0);
+    assertThat(air.sent(Item.Ask.class)).isNotEmpty();
   }
 
   private void assertStaysOnBroadcasts(int lacking) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.sync.frame.Item.Office;
 import java.util.List;
+import java.util.AbstractList;
 import org.junit.jupiter.api.Test;
 
 /** This node hears a left and a right hub. Are they connected without it? */
@@ -94,6 +95,19 @@ class ConnectivityTest {
     assertThat(connectivity(false).hasGap(List.of(left), List.of(WIFI))).isFalse();
   }
 
+  /** One search for each pair of hubs and each walker would read their beacons millions of times. */
+  @Test
+  void aTableFullOfMadeUpWalkersCostsFewSearches() {
+    bothName(WIFI);
+    CountingList names = new CountingList(WIFI);
+    for (int name = 100; name < 200; name++) {
+      hubs.bench.pass(1);
+      hubs.beacon(name, Office.PASSING_HUB, names);
+    }
+    assertThat(connectivity(false).hasGap(hubs.table.inReach(), List.of())).isFalse();
+    assertThat(names.reads).isLessThan(100_000);
+  }
+
   private void bothName(int landmark) {
     hubs.beacon(LEFT, landmark);
     hubs.beacon(RIGHT, landmark);
@@ -113,5 +127,26 @@ class ConnectivityTest {
 
   private Connectivity connectivity(boolean needsSpare) {
     return new Connectivity(hubs.table, hub -> true, needsSpare);
+  }
+
+  /** A list of one landmark, which counts how often it is read. */
+  private static final class CountingList extends AbstractList<Integer> {
+    private final int landmark;
+    int reads;
+
+    CountingList(int landmark) {
+      this.landmark = landmark;
+    }
+
+    @Override
+    public Integer get(int index) {
+      reads++;
+      return landmark;
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
   }
 }

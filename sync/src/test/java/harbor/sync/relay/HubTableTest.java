@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.sync.frame.Item.Office;
 import harbor.sync.link.Power;
 import java.util.List;
+import harbor.sync.Bench;
 import org.junit.jupiter.api.Test;
 
 class HubTableTest {
@@ -23,6 +24,15 @@ class HubTableTest {
     }
     assertThat(all()).hasSizeLessThan(100).contains(parent, established, repairing);
     assertThat(table.parent()).isSameAs(parent);
+  }
+
+  @Test
+  void aHubIsFollowedAgainAfterMadeUpNamesHavePushedItOutOfTheCrowd() {
+    hubs.rounds(5, 1, 0);
+    for (int name = 100; name < 5_000; name++) hubs.bench.hear(hubs.lane, Bench.device(name));
+    assertThat(hubs.lane.crowd.has(Bench.device(1))).isFalse();
+    Speaker hub = hubs.rounds(30, 1, 0);
+    assertThat(table.parent()).isSameAs(hub);
   }
 
   @Test

@@ -27,7 +27,11 @@ final class Hubs {
   }
 
   Speaker beacon(int hub, Office office, Integer... names) {
-    return hear(hub, office, framesSent.merge(hub, 1, Integer::sum), List.of(names));
+    return beacon(hub, office, List.of(names));
+  }
+
+  Speaker beacon(int hub, Office office, List<Integer> names) {
+    return hear(hub, office, framesSent.merge(hub, 1, Integer::sum), names);
   }
 
   /** A beacon in the hub's name, whose count is so far ahead of the true one. */
