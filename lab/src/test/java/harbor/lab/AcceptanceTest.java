@@ -44,7 +44,12 @@ class AcceptanceTest {
           "rejoin-bridge",
           "corridor",
           "keynote",
-          "keynote-narrow", "room", "crowd-both", "pockets", "wifi-slow", "wifi-filtered");
+          "keynote-narrow",
+          "room",
+          "crowd-both",
+          "pockets",
+          "wifi-slow",
+          "wifi-filtered");
 
   private static final Path OUT = Path.of("target/acceptance");
 

@@ -2,13 +2,13 @@ package harbor.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
+import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import harbor.room.event.Event;
-import harbor.sync.lane.Arrival;
 import org.junit.jupiter.api.Test;
 
 /**

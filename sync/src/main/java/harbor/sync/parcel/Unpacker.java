@@ -81,7 +81,7 @@ public final class Unpacker {
     if (open.size() == OPEN_MAX && !open.containsKey(label)) dropSmallest();
     Heap heap = open.computeIfAbsent(label, each -> new Heap());
     if (heap.shares.isEmpty()) heap.beganAt = local.timers.now();
-    
+
     if (heap.shares.putIfAbsent(share.index(), share.bytes()) != null) return;
     if (heap.shares.size() == share.size()) {
       unpack(label, heap);

@@ -162,7 +162,7 @@ final class Candidacy {
     boolean few = election.keepsSpares();
     double roundTrips = (few ? 0.25 : 0.5) + 0.75 / (1 + served / 3.0);
     if (unserved.count() == 1) roundTrips += quietRoundTrips();
- double turn = (few ? 0.35 : 0.7) * lane.turnMillis();
+    double turn = (few ? 0.35 : 0.7) * lane.turnMillis();
     return (long) (roundTrips * lane.roundTripMillis() + turn) + reluctanceMillis();
   }
 
@@ -191,7 +191,7 @@ final class Candidacy {
     if (!lane.hasCompany()) return lane.turnMillis() / 2 + reluctanceMillis();
     // The best placed go first, and so does a neighbour who has a hub, if there is one.
     double others = (election.networks().isEmpty() ? 1 : 0) + quietRoundTrips();
- return (long) (others * lane.roundTripMillis()) + lane.turnMillis() + reluctanceMillis();
+    return (long) (others * lane.roundTripMillis()) + lane.turnMillis() + reluctanceMillis();
   }
 
   /** Mains power comes first. One that started with nothing would be the worst of hubs. */

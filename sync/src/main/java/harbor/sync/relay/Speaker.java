@@ -209,7 +209,8 @@ final class Speaker {
     long pace = Beacon.paceMillis(presence.brisk());
     // Of a hundred leaves, one is always in a run of losses, and few frames go by to end it.
     double beacons = BEACONS_UNTIL_GONE + (neighbour.lane.isQuietCrowd() ? 1 : 0);
-    return office().isHub() && neighbour.silentMillis() <= patience * beacons * pace
+    return office().isHub()
+        && neighbour.silentMillis() <= patience * beacons * pace
         && timers.since(presentAt) <= patience * 8 * pace
         && !ignoresTalk(patience);
   }
@@ -226,6 +227,7 @@ final class Speaker {
     return unanswered >= EVENTS_UNTIL_GONE
         && neighbour.silentMillis() >= waited
         && waited > patience * reaction
-        && !neighbour.lane.isCongested() && !neighbour.lane.isQuietCrowd();
- }
+        && !neighbour.lane.isCongested()
+        && !neighbour.lane.isQuietCrowd();
+  }
 }

@@ -4,8 +4,8 @@ import static harbor.sync.relay.Hubs.landmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.sync.frame.Item.Office;
-import java.util.List;
 import java.util.AbstractList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** This node hears a left and a right hub. Are they connected without it? */
@@ -95,7 +95,9 @@ class ConnectivityTest {
     assertThat(connectivity(false).hasGap(List.of(left), List.of(WIFI))).isFalse();
   }
 
-  /** One search for each pair of hubs and each walker would read their beacons millions of times. */
+  /**
+   * One search for each pair of hubs and each walker would read their beacons millions of times.
+   */
   @Test
   void aTableFullOfMadeUpWalkersCostsFewSearches() {
     bothName(WIFI);

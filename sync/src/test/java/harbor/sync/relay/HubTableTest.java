@@ -2,10 +2,10 @@ package harbor.sync.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.sync.Bench;
 import harbor.sync.frame.Item.Office;
 import harbor.sync.link.Power;
 import java.util.List;
-import harbor.sync.Bench;
 import org.junit.jupiter.api.Test;
 
 class HubTableTest {

@@ -23,9 +23,9 @@ class FramingTest {
       sent.add(bytes(size));
       framer.add(sent.get(size - 1));
       while (size % 4 == 0 && !framer.isEmpty()) carry(writeMax);
- }
- while (!framer.isEmpty()) carry(writeMax);
- assertThat(read).containsExactlyElementsOf(sent);
+    }
+    while (!framer.isEmpty()) carry(writeMax);
+    assertThat(read).containsExactlyElementsOf(sent);
   }
 
   @Test
