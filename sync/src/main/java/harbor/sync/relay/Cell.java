@@ -295,12 +295,24 @@ public final class Cell {
   }
 
   private void forward(Arrival arrival) {
-    if (overflow.takes(arrival.event(), freight.isUnderWay())) {
+    if (overflow.takes(arrival.event(), freight.isUnderWay()) || wouldDelayRepairs(arrival)) {
       freight.send(arrival, forwards());
     } else {
       lane.sendEvent(arrival.event(), false, false, arrival.cameOver(lane) ? arrival.hops() : 0);
       repairs.add(arrival, true);
     }
+  }
+
+  /**
+   * The repairs of a rush fill the hub's radio. A long event from the internet would put them
+   * behind their names, and every listener would ask for them at once.
+   */
+  private boolean wouldDelayRepairs(Arrival arrival) {
+    Neighbour from = arrival.from();
+    return talk.perSecond() > RUSH_PER_SECOND
+        && from != null
+        && from.lane.isStream()
+        && !lane.fitsWhole(arrival.event());
   }
 
   /** Whether this hub stands between nodes that do not hear each other, and so repeats all. */
