@@ -67,7 +67,7 @@ seconds, for the first span of the run and its slowest path. Airtime is for each
 | `keynote-hall` | **0 of 2** | | 70, 79 | 4.02, 4.15 | Catch-up (45) and airtime (3). |
 | `real-phones`\* | **0 of 3** | 1.2 | 174 (179) | 2.65 (2.70) | Catch-up (90). |
 | `summit-floor`\* | **0 of 1** | 29 | not by the end | | **The views still differ when the run ends**, as in the first design. |
-| `summit-links`\* | **0 of 1** | 6.2 | not by the end | | SUMMITLINKS |
+| `summit-links` | **0 of 4** | 6.2 | 500 (507) | | **Catch-up (240); the first design took 203.** The scenario ends before the views agree, so these runs were lengthened to 1,100 s. With one hall, 21 seeds took 209 to 272 s. The cause is not known. |
 | `summit`\* | 3 of 3 | 2.5 (2.7) | 28 (38), then 16 (17) | | |
 | `crowd` | 10 of 10 | 2.4 (2.5) | 9 (12) | 2.22 (2.25) | |
 | `crowd-quiet` | 10 of 10 | 2.8 (4.3) | 14 (21) | 2.62 (2.76) | |
