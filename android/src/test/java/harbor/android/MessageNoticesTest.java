@@ -1,5 +1,9 @@
 package harbor.android;
 
+import java.util.Random;
+import harbor.room.identity.SigningKey;
+import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.robolectric.Shadows.shadowOf;
@@ -73,6 +77,21 @@ public class MessageNoticesTest {
     ben.set(room, "announcements", "true");
     receive(ben.say(room, "Keynote moved"));
     assertThat(told()).containsExactly("mentions: Ben in Hall A | Keynote moved");
+  }
+
+  @Test
+  public void tellsOfAMentionThatRepliesToABannedUsersEnrolment() {
+    Enrolment spammer =
+        Device.enrol(phone.badge(10, Role.ATTENDEE, "Spam"), SigningKey.generate(new Random(1)))
+            .enrolment();
+    peer.assembly.node().tell(replica -> replica.publish(spammer, refusal -> {}));
+    String ban = "{\"user_id\":\"@u10:harbor\"}";
+    phone.await(() -> ben.call("POST", "unstable/chat.harbor/ban", ban).status() == 200);
+    receive(ben.say(room, "The spammer is gone"));
+
+    receive(ben.reply(room, "$" + spammer.id(), "Hi @Ana"));
+
+    assertThat(told()).containsExactly("mentions: Ben in Hall A | Hi @Ana");
   }
 
   @Test

@@ -97,6 +97,29 @@ class HttpLimitsTest {
   }
 
   @Test
+  void headersAndTrailersAreBoundedInNumber() throws IOException {
+    InetSocketAddress address = serve(9, 60_000);
+    String start = "PUT /echo HTTP/1.1\r\n";
+    String chunked = start + "Transfer-Encoding: chunked\r\n\r\n0\r\n";
+    for (String before : List.of(start, chunked)) {
+      assertThat(connect(address).exchange(before + "a:\r\n".repeat(64) + "\r\n").status())
+          .isEqualTo(200);
+      assertThat(connect(address).exchange(before + "a:\r\n".repeat(65) + "\r\n").status())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aClientThatAsksFirstIsToldWhetherToSendItsBody() throws IOException {
+    RawHttp client = connect(serve(1, 60_000));
+    String head = "PUT /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    assertThat(client.exchange(head.formatted(3)).status()).isEqualTo(100);
+    assertThat(client.exchange("abc").body()).contains("3");
+    assertThat(client.exchange(head.formatted(65_537)).status()).isEqualTo(413);
+    assertThat(client.drain()).isZero();
+  }
+
+  @Test
   void oneConnectionTooManyIsTurnedAway() throws IOException {
     InetSocketAddress address = serve(2, 60_000);
     RawHttp first = connect(address);

@@ -39,6 +39,7 @@ final class Phone implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Device device;
   private MemoryStore disk = new MemoryStore();
+  private Replica replica;
   private Node node;
   private MatrixServer server;
 
@@ -59,7 +60,8 @@ final class Phone implements AutoCloseable {
     // A node that has just started holds its sends, so this one is told that it started long ago.
     AtomicLong agoMillis = new AtomicLong(60_000);
     Clock clock = Clocks.reading(() -> Clock.SYSTEM.steadyMillis() - agoMillis.get());
-    node = new Node(new Replica(device, disk, Notary.PLAIN, clock, new Random(user().number())));
+    replica = new Replica(device, disk, Notary.PLAIN, clock, new Random(user().number()));
+    node = new Node(replica);
     agoMillis.set(0);
     try {
       InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -74,6 +76,7 @@ final class Phone implements AutoCloseable {
     server.close();
     node.close();
     disk.close();
+    assertThat(replica.readers().faultCount()).as("faults of readers").isZero();
   }
 
   void restart() {

@@ -66,9 +66,9 @@ public final class Node implements AutoCloseable {
             each -> {
               try {
                 answer.complete(question.apply(each));
-              } catch (RuntimeException e) {
+              } catch (RuntimeException | StackOverflowError e) {
                 answer.completeExceptionally(e);
-                if (e instanceof StorageException failure && failure.isFatal()) throw e;
+                if (e instanceof StorageException failure && failure.isFatal()) throw failure;
               }
             }));
     return answer;
@@ -92,12 +92,18 @@ public final class Node implements AutoCloseable {
       long deadline = replica.advance();
       while (running) {
         deadline = turn(deadline);
-        for (LongSupplier watcher : watchers) deadline = Math.min(deadline, watcher.getAsLong());
+        for (LongSupplier watcher : watchers) deadline = Math.min(deadline, dueAt(watcher));
       }
       stopped.complete(null);
     } catch (InterruptedException | RuntimeException | Error e) {
       stopped.completeExceptionally(e);
     }
+  }
+
+  private long dueAt(LongSupplier watcher) {
+    long[] dueAt = {Long.MAX_VALUE};
+    replica.readers().run(() -> dueAt[0] = watcher.getAsLong());
+    return dueAt[0];
   }
 
   private long turn(long deadline) throws InterruptedException {

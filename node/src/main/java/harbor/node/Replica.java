@@ -56,7 +56,7 @@ public final class Replica {
   private final Readiness readiness;
   private final Deliveries deliveries;
   private final @Nullable HomeReceipts homeReceipts;
-  private final List<Listener> listeners = new ArrayList<>();
+  private final Readers readers = new Readers();
   private final List<Write> requests = new ArrayList<>();
   private final List<Write> chores = new ArrayList<>();
   private boolean enrolled;
@@ -112,7 +112,11 @@ public final class Replica {
   }
 
   public void listen(Listener listener) {
-    listeners.add(listener);
+    readers.add(listener);
+  }
+
+  public Readers readers() {
+    return readers;
   }
 
   public void peerCame(Link link, long peer) {
@@ -180,7 +184,7 @@ public final class Replica {
     if (clock.steadyMillis() >= probeAt) probe();
     long beganAt = clock.steadyMillis();
     Group committed = commit(takeWrites());
-    // A failure from here on stops the node: what is durable must not be refused.
+    // A failure of the store from here on stops the node: what is durable must not be refused.
     if (committed != null) announce(committed, clock.steadyMillis() - beganAt);
     dueAt = Math.min(sync().advance(), nextOwnDeadline());
     if (recovery.isUnderway())
@@ -245,20 +249,23 @@ public final class Replica {
     for (Placed placed : group.placed) sync.placed(placed.id());
     group.deliveries.forEach(this::track);
     readiness.note(group);
-    group.answers.forEach(Runnable::run);
+    group.answers.forEach(readers::run);
     if (!group.stored.isEmpty())
-      for (Listener listener : listeners) listener.stored(group.stored, tookMillis);
+      readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));
     if (group.placed.isEmpty() && group.deliveries.isEmpty() && !group.overdrawn) return;
-    for (Listener listener : listeners) {
-      group.placed.forEach(listener::placed);
-      group.changes.forEach(listener::changed);
-      group.resets.forEach(listener::reset);
-      for (OwnEvent own : group.deliveries) {
-        if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
-          listener.delivered(own.id(), own.delivery());
-      }
-      listener.settled();
+    readers.forEachListener(listener -> tell(listener, group));
+  }
+
+  /** Each call stands alone, so that one bad event does not hide the rest of its group. */
+  private void tell(Listener listener, Group group) {
+    group.placed.forEach(placed -> readers.run(() -> listener.placed(placed)));
+    group.changes.forEach(change -> readers.tell(listener, change));
+    group.resets.forEach(room -> readers.run(() -> listener.reset(room)));
+    for (OwnEvent own : group.deliveries) {
+      if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
+        readers.run(() -> listener.delivered(own.id(), own.delivery()));
     }
+    readers.run(listener::settled);
   }
 
   /** What came from others is simply dropped: it was not acknowledged, and will be found again. */
@@ -273,7 +280,7 @@ public final class Replica {
         full
             ? new Refused(Refused.Reason.STORAGE_FULL, "this device is out of storage")
             : new Refused(Refused.Reason.STORAGE_FAILED, "this device's storage has failed");
-    for (Write write : writes) write.refuse(refusal);
+    for (Write write : writes) readers.run(() -> write.refuse(refusal));
   }
 
   private void probe() {

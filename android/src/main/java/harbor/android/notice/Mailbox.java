@@ -114,7 +114,8 @@ public final class Mailbox implements harbor.node.Listener {
 
   private boolean isAnswer(Placed placed) {
     Placed target = placed.target() == null ? null : replica.history().placed(placed.target());
-    return target != null && target.roomEvent().sender().equals(owner);
+    // A void target may be any event, even an enrolment.
+    return target != null && target.id().author().equals(owner);
   }
 
   private boolean mentionsOwner(String text) {

@@ -59,6 +59,10 @@ final class Exposition {
         "unknown_items",
         "Items of frames that were skipped, being of a later version.",
         Map.of(Labels.EMPTY, (double) reading.unknownItems()));
+    counters(
+        "reader_faults",
+        "Failures of code that reads the history, which the node has survived.",
+        Map.of(Labels.EMPTY, (double) reading.readerFaults()));
     Function<Reading.Gateway, Labels> named =
         gateway -> Labels.of("user", Ids.user(gateway.user()), "name", gateway.name());
     gauges(

@@ -145,6 +145,9 @@ final class Uptime implements Receiver {
   private void turn() {
     while (!inputs.isEmpty()) inputs.remove().run();
     deadlineMicros = clock.agendaMicros(replica.advance());
+    // A real node survives such a fault, but in the lab it must not pass unnoticed.
+    if (replica.readers().faultCount() > 0)
+      throw new IllegalStateException("a reader of the node failed; the log has the cause");
     audit.advanced(replica);
     afterAdvance.run();
   }

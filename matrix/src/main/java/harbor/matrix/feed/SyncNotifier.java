@@ -212,10 +212,15 @@ final class SyncNotifier implements Listener {
     List<Runnable> woken = new ArrayList<>();
     waiters.forEach(
         (wake, waiter) -> {
-          if (concerned.test(waiter)) woken.add(wake);
+          Runnable look =
+              () -> {
+                if (concerned.test(waiter)) woken.add(wake);
+              };
+          // One whose news cannot be read is woken too, so that only that sync fails.
+          if (!replica.readers().run(look)) woken.add(wake);
         });
     woken.forEach(waiters::remove);
-    woken.forEach(Runnable::run);
+    woken.forEach(replica.readers()::run);
   }
 
   private boolean concerns(Waiter waiter) {

@@ -1,5 +1,6 @@
 package harbor.matrix.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBufUtil;
@@ -114,7 +115,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     Routes.Match match;
     Map<String, List<String>> query;
     try {
-      QueryStringDecoder target = new QueryStringDecoder(request.uri());
+      QueryStringDecoder target = new QueryStringDecoder(request.uri(), UTF_8, true, HttpLimits.QUERY_PARAMETERS_MAX);
       match = routes.match(request.method().name(), target.rawPath());
       query = target.parameters();
     } catch (IllegalArgumentException e) {

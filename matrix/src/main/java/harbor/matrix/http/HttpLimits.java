@@ -21,6 +21,11 @@ public record HttpLimits(
 
   static final int BODY_BYTES_MAX = 65_536;
   static final int HEAD_BYTES_MAX = 8_192;
+  static final int HEADERS_MAX = 64;
+  static final int QUERY_PARAMETERS_MAX = 64;
+
+  /** The decoder keeps all of a read for as long as its last byte is of an unfinished line. */
+  static final int READ_BYTES_MAX = 8_192;
 
   /** Its heads, its TLS, and what the backlog does not count, twice over. */
   private static final int HEAP_BYTES_PER_CONNECTION = 96 << 10;

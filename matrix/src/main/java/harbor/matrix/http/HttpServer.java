@@ -1,5 +1,8 @@
 package harbor.matrix.http;
 
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
 import harbor.node.Clock;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -39,6 +42,10 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channelFactory(NioServerSocketChannel::new)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(64, 2_048, HttpLimits.READ_BYTES_MAX)
+                    .maxMessagesPerRead(1))
             .childHandler(new Greeter(https, routes, limits, connections))
             .bind(address)
             .awaitUninterruptibly();
@@ -99,14 +106,21 @@ public final class HttpServer implements AutoCloseable {
       }
       connections.add(channel);
       if (https != null) channel.pipeline().addLast(https.newHandler(channel.alloc()));
-      int headBytes = HttpLimits.HEAD_BYTES_MAX;
       channel
           .pipeline()
           .addLast(
-              new HttpServerCodec(headBytes, headBytes, headBytes),
+              new HttpServerCodec(decoding()),
               backlog.meter(),
               new BoundedBody(),
               welcome ? serve(channel, peer) : turnAway(channel, peer));
+    }
+
+    private static HttpDecoderConfig decoding() {
+      return new HttpDecoderConfig()
+          .setMaxInitialLineLength(HttpLimits.HEAD_BYTES_MAX)
+          .setMaxHeaderSize(HttpLimits.HEAD_BYTES_MAX)
+          .setHeadersFactory(BoundedHeaders.FACTORY)
+          .setTrailersFactory(BoundedHeaders.FACTORY);
     }
 
     private ChannelHandler serve(Channel channel, InetAddress peer) {

@@ -117,6 +117,7 @@ public final class Monitor {
             replica.underway(),
             status.online() ? 0 : streams.messagesSinceCut(),
             replica.unknownItems(),
+            replica.readers().faultCount(),
             waits,
             space.get(),
             clients.get());

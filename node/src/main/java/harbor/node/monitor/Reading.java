@@ -16,6 +16,7 @@ import java.util.Locale;
  * @param gateways empty but on the home server
  * @param messagesSinceCut anyone's, stored here since the node was last online, or else its start
  * @param unknownItems items of frames that were skipped, being of a later version
+ * @param readerFaults failures of listeners and the like, which the node has survived
  */
 public record Reading(
     long steadyMillis,
@@ -27,6 +28,7 @@ public record Reading(
     Underway underway,
     int messagesSinceCut,
     long unknownItems,
+    long readerFaults,
     Waits waits,
     Space space,
     Clients clients) {

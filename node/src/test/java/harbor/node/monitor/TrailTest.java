@@ -37,6 +37,7 @@ class TrailTest {
         new Underway(0, 0),
         0,
         0,
+        0,
         Waits.NONE,
         new Space(0, 0),
         new Reading.Clients(0, 0, 0));

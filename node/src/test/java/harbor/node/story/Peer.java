@@ -143,6 +143,7 @@ final class Peer implements Clock {
     if (replica == null) return;
     input.accept(replica);
     long next = replica.advance();
+    assertThat(replica.readers().faultCount()).as("faults of readers").isZero();
     if (next == wakeAt || next == Timers.NEVER) return;
     wakeAt = next;
     conference.after(Math.max(0, next - conference.steadyMillis()), () -> wake(next));

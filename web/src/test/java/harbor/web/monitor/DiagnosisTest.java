@@ -101,6 +101,7 @@ class DiagnosisTest {
         new Underway(onlyHere, onlyHere),
         0,
         0,
+        0,
         waits,
         new Space(1_000, freeBytes),
         new Reading.Clients(0, connections, 100));

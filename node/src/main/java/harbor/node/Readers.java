@@ -1,0 +1,60 @@
+package harbor.node;
+
+import harbor.node.store.StorageException;
+import harbor.room.Change;
+import harbor.room.event.EventId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the code that only reads a node: its listeners and watchers, and whoever waits for an
+ * answer. Such code sees whatever any badge has signed, and cannot damage the history. So its
+ * faults are logged and counted, and the node goes on. A failure of the store is passed on.
+ */
+public final class Readers {
+  private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
+  private static final int FAULTS_ALL_LOGGED = 16;
+
+  private final List<Listener> listeners = new ArrayList<>();
+  private long faultCount;
+
+  Readers() {}
+
+  /** Returns false if the reader failed. On the node's thread. */
+  public boolean run(Runnable reader) {
+    try {
+      reader.run();
+      return true;
+    } catch (StorageException failure) {
+      throw failure;
+    } catch (RuntimeException | StackOverflowError fault) {
+      // Whoever can cause one fault can cause many, and must not fill the disk with the log.
+      if (++faultCount <= FAULTS_ALL_LOGGED || Long.bitCount(faultCount) == 1)
+        LOG.error("A reader failed, and the node goes on (fault {})", faultCount, fault);
+      return false;
+    }
+  }
+
+  /** Since the start. Each is a bug. */
+  public long faultCount() {
+    return faultCount;
+  }
+
+  void add(Listener listener) {
+    listeners.add(listener);
+  }
+
+  void forEachListener(Consumer<Listener> action) {
+    listeners.forEach(action);
+  }
+
+  /** A listener that has missed a change may hold something stale, so it reads the room again. */
+  void tell(Listener listener, Change change) {
+    EventId room = change.placed().room();
+    if (!run(() -> listener.changed(change)) && !room.equals(EventId.VENUE))
+      run(() -> listener.reset(room));
+  }
+}
