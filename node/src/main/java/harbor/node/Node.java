@@ -1,5 +1,7 @@
 package harbor.node;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import harbor.node.store.StorageException;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -19,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * piles up during one sync of the disk goes into the next, which is all there is to group commit.
  */
 public final class Node implements AutoCloseable {
-  private static final int FRAMES_QUEUED_MAX = 4_096;
   private static final int GROUP_MAX = 512;
 
   private record Task(boolean reads, Consumer<Replica> work) {}
 
   private final Replica replica;
   private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
+  private final Map<Link, LinkQueue> linkQueues = new ConcurrentHashMap<>();
   private final List<LongSupplier> watchers = new CopyOnWriteArrayList<>();
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run, "harbor-node");
@@ -52,9 +54,23 @@ public final class Node implements AutoCloseable {
     onInput = action;
   }
 
-  /** Like {@link #tell}, but a node that is too busy drops the frame, as a radio would. */
+  /** Gives the replica an input from a peer, in order with the frames that are heard from it. */
+  public void tell(Link link, long peer, Consumer<Replica> input) {
+    onInput.run();
+    queueOf(link).add(peer, () -> input.accept(replica));
+  }
+
+  /** A node that is too busy drops the frame, as a radio would. */
   public void heard(Link link, long peer, byte[] frame) {
-    if (tasks.size() < FRAMES_QUEUED_MAX) tell(each -> each.heard(link, peer, frame));
+    onInput.run();
+    // On a broadcast link the sender can be made up.
+    long source = link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer;
+    queueOf(link).offer(source, () -> replica.heard(link, peer, frame));
+  }
+
+  private LinkQueue queueOf(Link link) {
+    return linkQueues.computeIfAbsent(
+        link, same -> new LinkQueue(System::nanoTime, () -> tell(each -> queueOf(link).serve())));
   }
 
   /** Runs on the node's thread, at a moment when all that it can see is durable. It may submit. */

@@ -111,6 +111,11 @@ public final class Replica {
     sync().setPower(power);
   }
 
+  /** Bounds the memory of what waits to be sent, in sum over all peers. */
+  public void limitQueuesTo(long bytes) {
+    sync.limitQueuesTo(bytes);
+  }
+
   public void listen(Listener listener) {
     readers.add(listener);
   }

@@ -33,9 +33,11 @@ final class Port {
   private final Custodian custodian;
 
   private final Budgets budgets;
+  private final QueueLimit queueLimit;
   private final Timers.Alarm watch;
 
-  Port(Link link, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
+  Port(Link link, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments, QueueLimit queueLimit) {
+    this.queueLimit = queueLimit;
     this.link = link;
     this.local = local;
     this.fetcher = fetcher;
@@ -74,6 +76,7 @@ final class Port {
       stations.remove(peer);
       mesh.remove(station.partner);
       station.lane.close();
+      queueLimit.release(station);
       budgets.handBack(station.lane.budget);
     }
   }

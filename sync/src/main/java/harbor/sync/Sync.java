@@ -53,6 +53,8 @@ public final class Sync {
   private final Diversion diversion;
   private final Census census;
   private final Outlook outlook;
+  private final FrameAllowance allowance;
+  private final QueueLimit queueLimit = new QueueLimit();
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
@@ -68,6 +70,7 @@ public final class Sync {
     guide = new Guide(local);
     visitor = new Visitor(local, gatherer.fetcher);
     census = new Census(local.timers, this::lanes);
+    allowance = new FrameAllowance(local, gatherer::solverSteps);
     outlook = new Outlook(local, this::lanes);
   }
 
@@ -84,7 +87,7 @@ public final class Sync {
   }
 
   public void attach(Link link) {
-    ports.add(new Port(link, local, gatherer.fetcher, custodian, ports));
+    ports.add(new Port(link, local, gatherer.fetcher, custodian, ports, queueLimit));
     recall.laneOpened();
   }
 
@@ -103,6 +106,11 @@ public final class Sync {
     Station station =
         port(link).stations.get(link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer);
     if (station == null) return;
+    heard(station, delivered);
+    queueLimit.enforce(station);
+  }
+
+  private void heard(Station station, byte[] delivered) {
     byte[] bytes = station.lane.fragments.reassemble(delivered);
     if (bytes == null) return;
     Frame frame;
@@ -132,7 +140,9 @@ public final class Sync {
     if (fromHub) gatherer.reconciler.suspectTrickle(from);
     gatherer.reconciler.heard(
         from, (station.isResponsible() || fromHub) && !station.isCatchingUp());
+    allowance.open(bytes.length);
     for (Item item : frame.items()) {
+      if (!allowance.admits(item)) break;
       if (item instanceof Item.Extension) {
         outlook.noteUnknownItem();
         continue;
@@ -341,6 +351,11 @@ public final class Sync {
 
   public void setPower(Power power) {
     local.setPower(power);
+  }
+
+  /** What all peers together may have waiting for them: see {@link QueueLimit}. */
+  public void limitQueuesTo(long bytes) {
+    queueLimit.bytesMax = bytes;
   }
 
   public void setCanStore(boolean canStore) {

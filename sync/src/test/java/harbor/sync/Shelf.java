@@ -1,5 +1,8 @@
 package harbor.sync;
 
+import java.util.function.UnaryOperator;
+import java.util.ArrayList;
+import java.util.HashMap;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -29,6 +32,13 @@ public final class Shelf implements Holdings {
   /** Each counts as a read of all events. */
   public int highlightings;
 
+  /** What a read by hint makes of each event. */
+  public UnaryOperator<Event> reading = event -> event;
+
+  /** Of events by their hints. */
+  public long reads;
+
+  private final Map<Integer, List<Event>> byHint = new HashMap<>();
   private final Map<EventId, Event> events = new LinkedHashMap<>();
 
   public Shelf(Collection<Event> events) {
@@ -37,7 +47,9 @@ public final class Shelf implements Holdings {
 
   /** Returns whether it is new. */
   public boolean add(Event event) {
-    return events.put(event.id(), event) == null;
+    if (events.put(event.id(), event) != null) return false;
+    byHint.computeIfAbsent(event.id().hint(), hint -> new ArrayList<>(1)).add(event);
+    return true;
   }
 
   @Override
@@ -60,7 +72,8 @@ public final class Shelf implements Holdings {
 
   @Override
   public List<Event> withHint(int hint) {
-    return events.values().stream().filter(event -> event.id().hint() == hint).toList();
+    reads++;
+    return byHint.getOrDefault(hint, List.of()).stream().map(reading).toList();
   }
 
   @Override

@@ -34,14 +34,14 @@ final class NodeInbox implements Inbox {
 
   @Override
   public void peerCame(Link link, long peer) {
-    node.tell(replica -> replica.peerCame(link, peer));
+    node.tell(link, peer, replica -> replica.peerCame(link, peer));
   }
 
   @Override
   public void streamOpened(Link link, long peer, DeviceId device) {
     Stream stream = new Stream(link, peer);
     node.tell(
-        replica -> {
+        link, peer, replica -> {
           if (dismissIfRevoked(replica, stream, device)) return;
           admitted.put(stream, device);
           replica.peerCame(link, peer);
@@ -51,7 +51,7 @@ final class NodeInbox implements Inbox {
   @Override
   public void peerLeft(Link link, long peer) {
     node.tell(
-        replica -> {
+        link, peer, replica -> {
           admitted.remove(new Stream(link, peer));
           replica.peerLeft(link, peer);
         });
@@ -65,7 +65,7 @@ final class NodeInbox implements Inbox {
   @Override
   public void streamed(Link link, long peer, byte[] frame, Runnable whenTaken) {
     node.tell(
-        replica -> {
+        link, peer, replica -> {
           if (admitted.containsKey(new Stream(link, peer))) replica.heard(link, peer, frame);
           whenTaken.run();
         });

@@ -95,6 +95,11 @@ public final class Assembler {
     return spoiled.containsKey(hint);
   }
 
+  /** A measure of the work that repairs have taken so far. */
+  public long solverSteps() {
+    return solver.stepCount();
+  }
+
   List<Event> atHand(int hint) {
     return known.apply(hint);
   }

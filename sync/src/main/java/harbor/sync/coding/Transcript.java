@@ -33,6 +33,9 @@ public final class Transcript {
   private final Names names = new Names();
   private final Names lacking = new Names();
 
+  /** Lacking names whose hint is that of an event at hand with another length. */
+  private final Names mismatched = new Names();
+
   /** Cells from here to {@link #end} are either on the tape or unknown. */
   private int floor;
 
@@ -219,6 +222,7 @@ public final class Transcript {
     unknown.dropBefore(floor);
     names.dropBefore(floor);
     lacking.dropBefore(floor);
+    mismatched.dropBefore(floor);
     for (Solver<Integer> column : columns) column.dropBefore(floor);
   }
 
@@ -255,12 +259,15 @@ public final class Transcript {
 
   /** Returns whether the whole event was at hand, rather than some pieces or nothing. */
   private boolean copy(int at, Item.Name name) {
-    for (Event event : assembler.atHand(name.hint())) {
+    // A false name stays lacking, and would have the store read again for every span.
+    List<Event> atHand = mismatched.covers(at) ? List.of() : assembler.atHand(name.hint());
+    for (Event event : atHand) {
       byte[] bytes = event.bytes();
       if (Tape.cellsFor(bytes.length) != name.cells()) continue;
       learn(at, Tape.ending(bytes, bytes.length));
       return true;
     }
+    if (!atHand.isEmpty()) mismatched.add(at, name);
     int count = Tape.piecesIn(name.cells());
     for (int index = 0; count > 1 && index < count; index++) {
       byte[] piece = assembler.loose(new Piece(name.hint(), count, index));

@@ -39,7 +39,7 @@ public final class Custodian {
   private void answer(Neighbour claimant, EventId id) {
     pending.remove(id.hint());
     if (!local.canStore()) return;
-    for (Enrolment enrolment : local.holdings.trustedEnrolments(claimant.device)) {
+    for (Enrolment enrolment : local.trustedEnrolments(claimant.device)) {
       Item receipt = new Item.Receipt(id.hint(), seals.issue(enrolment, id));
       // A claim that is repeated has lost a receipt already, and two in one frame are lost
       // together.

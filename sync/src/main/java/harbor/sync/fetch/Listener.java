@@ -57,7 +57,7 @@ public final class Listener {
 
   /** Returns the events that it yields. */
   public List<Event> heard(Item.Span span, Neighbour from) {
-    if (!from.isSpeaker() || !local.canStore()) return List.of();
+    if (!lane.isBroadcast() || !from.isSpeaker() || !local.canStore()) return List.of();
     dropStale();
     Following stream = streams.get(from.device);
     if (stream == null) {

@@ -16,6 +16,10 @@ final class Order {
   private static final int ASKERS_MAX = 16;
 
   final Event event;
+
+  /** Its tables, and its event both as bytes and decoded. */
+  final int memoryBytes;
+
   final SortedSet<Piece> pieces = new TreeSet<>();
   final Map<DeviceId, Integer> countByAsker = new LinkedHashMap<>(4);
 
@@ -39,6 +43,7 @@ final class Order {
   Order(Event event, boolean mixable, long takenAt) {
     this.takenAt = takenAt;
     this.event = event;
+    this.memoryBytes = 600 + 3 * event.bytes().length;
     this.mixable = mixable;
   }
 

@@ -92,6 +92,15 @@ public final class Fragments {
     return frame;
   }
 
+  /** The most that the incomplete frames can take. */
+  public long memoryBytes() {
+    return 4L * FRAGMENT_BYTES_MAX * incompleteByHash.size();
+  }
+
+  public void clear() {
+    incompleteByHash.clear();
+  }
+
   private static int hashOf(byte[] frame) {
     return (int) new WireReader(Sha256.of(frame)).fixed(HASH_BYTES);
   }

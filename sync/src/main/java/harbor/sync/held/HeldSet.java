@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class HeldSet {
   private static final int USUAL_SALT = 0;
   private static final int BLOCK = 128;
+
+  /** Whoever takes a list of hints goes on to put them in sets. */
+  private static final int STEPS_PER_LISTED = 10;
+
   private static final int CAUGHT_UP_MIN = 30;
   private static final int RECENT_MAX = 4_096;
   private static final long RECENT_MILLIS = 60_000;
@@ -37,6 +41,7 @@ public final class HeldSet {
   private long[] middles = new long[0];
   private final Fading caughtUp;
   private int size;
+  private long stepCount;
 
   /** Entry k is the sum of all before block k, and is right up to {@code blocksSummed}. */
   private long[] blockSums = new long[1];
@@ -116,6 +121,7 @@ public final class HeldSet {
 
   /** The hints of the live events that were added lately. */
   public List<Integer> newsWithin(long millis) {
+    stepCount += recent.size();
     List<Integer> news = new ArrayList<>();
     for (Added added : recent) if (timers.since(added.atMillis()) <= millis) news.add(added.hint());
     return news;
@@ -141,6 +147,11 @@ public final class HeldSet {
 
   public int size() {
     return size;
+  }
+
+  /** A measure of the work that passes over the set have taken so far. */
+  public long stepCount() {
+    return stepCount;
   }
 
   public int count(Range range) {
@@ -186,6 +197,7 @@ public final class HeldSet {
   }
 
   private long sum(int from, int to, int salt) {
+    stepCount += Math.max(0, to - from);
     long key = Scramble.of(salt + 1L);
     long sum = 0;
     for (int i = from; i < to; i++)
@@ -198,6 +210,7 @@ public final class HeldSet {
   public List<Integer> hints(Range range) {
     List<Integer> found = new ArrayList<>();
     for (int i = indexOf(range), end = indexAfter(range.to()); i < end; i++) found.add(hints[i]);
+    stepCount += (long) STEPS_PER_LISTED * found.size();
     return found;
   }
 
@@ -218,6 +231,7 @@ public final class HeldSet {
       Added added = each.next();
       if (timers.since(added.atMillis()) > millis) break;
       found.add(added.position());
+      stepCount += 2;
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package harbor.sync.held;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
@@ -30,6 +31,7 @@ public final class Local {
   private Power power = Power.SCREEN_ON;
 
   private boolean canStore = true;
+  private long readCount;
 
   public Local(Device device, Holdings holdings, Timers timers, Random random) {
     this.device = device;
@@ -68,7 +70,29 @@ public final class Local {
   }
 
   public List<Event> withHint(int hint) {
-    return held.hasHint(hint) ? holdings.withHint(hint) : List.of();
+    if (!held.hasHint(hint)) return List.of();
+    List<Event> events = holdings.withHint(hint);
+    readCount += Math.max(1, events.size());
+    return events;
+  }
+
+  public List<Enrolment> enrolments(DeviceId device) {
+    return counted(holdings.enrolments(device));
+  }
+
+  public List<Enrolment> trustedEnrolments(DeviceId device) {
+    return counted(holdings.trustedEnrolments(device));
+  }
+
+  /** The first is free, since honest claims and questions have no bytes to spare for it. */
+  private List<Enrolment> counted(List<Enrolment> enrolments) {
+    readCount += Math.max(0, enrolments.size() - 1);
+    return enrolments;
+  }
+
+  /** How many events have been read through this so far. */
+  public long readCount() {
+    return readCount;
   }
 
   /** Within a quarter of the given time, so that nodes fall out of step. */

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Crowd {
   private static final int SIZE_MAX = 1_024;
+
+  /** One peer has one name, but may claim any number. */
+  private static final int UNICAST_SIZE_MAX = 16;
+
   private static final long FORGET_MILLIS = 600_000;
 
   private static final long LATELY_MILLIS = 120_000;
@@ -26,13 +30,14 @@ public final class Crowd {
   private final Timers timers;
 
   /** The longest silent first. */
-  private final Map<DeviceId, Neighbour> neighbours = new Latest<>(SIZE_MAX);
+  private final Map<DeviceId, Neighbour> neighbours;
 
   private @Nullable Neighbour last;
 
   Crowd(Lane lane, Timers timers) {
     this.lane = lane;
     this.timers = timers;
+    this.neighbours = new Latest<>(lane.isBroadcast() ? SIZE_MAX : UNICAST_SIZE_MAX);
   }
 
   Neighbour heard(Frame frame) {

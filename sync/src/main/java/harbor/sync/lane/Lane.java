@@ -353,6 +353,17 @@ public final class Lane {
     return outbox.queuedBytes(priority);
   }
 
+  /** About how much memory its queues take. */
+  public long memoryBytes() {
+    return outbox.memoryBytes() + offers.memoryBytes() + fragments.memoryBytes();
+  }
+
+  public void dropQueued() {
+    outbox.clear();
+    offers.clear();
+    fragments.clear();
+  }
+
   public void drain(Backlog backlog) {
     this.backlog = backlog;
     flush.within(0);

@@ -106,4 +106,12 @@ public final class Offers {
   public void withdraw(int hint) {
     offers.remove(hint);
   }
+
+  long memoryBytes() {
+    return 100L * offers.size();
+  }
+
+  void clear() {
+    offers.clear();
+  }
 }

@@ -1,5 +1,6 @@
 package harbor.sync.lane;
 
+import java.util.Arrays;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
@@ -24,7 +25,7 @@ final class Outbox {
   private final int[] queuedBytes = new int[Priority.values().length];
 
   /** Small items that wait a while for a frame to share, since a frame costs more than they do. */
-  private final ArrayDeque<byte[]> riders = new ArrayDeque<>();
+  private ArrayDeque<byte[]> riders = new ArrayDeque<>();
 
   private final Map<Item.Tone, Set<Integer>> mentions = new EnumMap<>(Item.Tone.class);
   private int riderBytes;
@@ -56,6 +57,23 @@ final class Outbox {
 
   int queuedBytes(Priority priority) {
     return queuedBytes[priority.ordinal()];
+  }
+
+  /** Most items are smaller than the objects that hold them. */
+  long memoryBytes() {
+    long bytes = riderBytes + 24L * riders.size();
+    for (int i = 0; i < queuedBytes.length; i++) bytes += queuedBytes[i] + 24L * queues.get(i).size();
+    for (Set<Integer> hints : mentions.values()) bytes += 64L * hints.size();
+    return bytes;
+  }
+
+  void clear() {
+    queues.replaceAll(queue -> new ArrayDeque<>(0));
+    Arrays.fill(queuedBytes, 0);
+    riders = new ArrayDeque<>();
+    mentions.clear();
+    riderBytes = 0;
+    ridersDueAt = Timers.NEVER;
   }
 
   /** When a frame should next go, if the pace allows. */

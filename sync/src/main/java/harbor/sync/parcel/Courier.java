@@ -119,6 +119,18 @@ public final class Courier {
     return false;
   }
 
+  /** About how much memory the kept parcels take, with their events' hints. */
+  public long memoryBytes() {
+    long bytes = 0;
+    for (Consignment each : consignments.values())
+      bytes += (long) each.parcel.size() * shareBytesMax() + 64L * each.hints.size();
+    return bytes;
+  }
+
+  public void dropAll() {
+    consignments.clear();
+  }
+
   public int sharesOwed() {
     int owed = 0;
     for (Consignment each : consignments.values()) owed += each.owed;

@@ -55,6 +55,7 @@ public final class Assembly implements AutoCloseable {
     this.device = device;
     this.tenure = tenure;
     this.replica = new Replica(device, tenure.store(), Notary.PLAIN, clock, new SecureRandom());
+    replica.limitQueuesTo(Runtime.getRuntime().maxMemory() / 4);
     if (hasRunBefore) replica.hasRunBefore();
     if (tenure.isUnbroken()) replica.takesOver();
     this.node = new Node(replica);

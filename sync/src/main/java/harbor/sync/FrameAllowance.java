@@ -1,0 +1,60 @@
+package harbor.sync;
+
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the work that one frame may cause. An item of five bytes can call for hundreds of reads,
+ * or for a pass over all that is held, and a frame has room for thousands of items. The allowance
+ * is more than an honest frame needs. What is left of a frame that has spent it counts as lost.
+ *
+ * <p>Work is counted and not timed, so that runs replay. The unit is some 20 ns of a server's core.
+ */
+final class FrameAllowance {
+  private static final long READ = 1_000;
+  private static final long SOLVER_STEP = 3;
+
+  /** It goes through its stream's whole window. */
+  private static final long SPAN = 25 * READ;
+
+  /** It has each of the asker's rooms looked up. */
+  private static final long RECALL = 50 * READ;
+
+  private static final long PER_FRAME = 500 * READ;
+
+  /** A request names an event in four bytes. */
+  private static final long PER_BYTE = 300;
+
+  /** Honest listings and digests in one frame do not overlap, so a few passes do for them all. */
+  private static final long PER_EVENT_HELD = 40;
+
+  private final Local local;
+  private final LongSupplier solverSteps;
+  private long forItems;
+  private long spentMax;
+
+  FrameAllowance(Local local, LongSupplier solverSteps) {
+    this.local = local;
+    this.solverSteps = solverSteps;
+  }
+
+  void open(int frameBytes) {
+    spentMax = spent() + PER_FRAME + PER_BYTE * frameBytes + PER_EVENT_HELD * local.held.size();
+  }
+
+  /** Whether the next item of the frame may be handled. The first always may. */
+  boolean admits(Item item) {
+    if (spent() > spentMax) return false;
+    if (item instanceof Item.Span) forItems += SPAN;
+    if (item instanceof Item.Recall) forItems += RECALL;
+    return true;
+  }
+
+  private long spent() {
+    return forItems
+        + READ * local.readCount()
+        + local.held.stepCount()
+        + SOLVER_STEP * solverSteps.getAsLong();
+  }
+}
