@@ -1,0 +1,12 @@
+# D1. One reply stopped the node on every Android phone in the room
+
+- **Status:** fixed
+- **Test:** `MessageNoticesTest.tellsOfAMentionThatRepliesToABannedUsersEnrolment`, `ReadersTest`
+- **Cost:** none measured
+
+**How it showed.** Once anybody was banned from the venue, a reply to that user's enrolment was accepted, since its target was void. Each phone in the room then
+showed "Harbor cannot run".
+
+**Cause.** `Mailbox.isAnswer` took the target for a room event, and the exception passed through `Replica.announce`.
+
+**Fix.** It compares the author in the target's id. And a listener's fault no longer stops a node: see R1.
