@@ -1,9 +1,5 @@
 package harbor.android;
 
-import java.util.Random;
-import harbor.room.identity.SigningKey;
-import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.robolectric.Shadows.shadowOf;
@@ -13,10 +9,14 @@ import android.content.Intent;
 import harbor.android.notice.MessageNotices;
 import harbor.android.notice.StatusNotice;
 import harbor.node.link.lan.LocalNetwork;
+import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Rule;

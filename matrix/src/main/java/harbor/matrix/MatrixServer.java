@@ -56,7 +56,6 @@ public final class MatrixServer implements AutoCloseable {
             });
     pages.accept(routes, sessions);
     HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
-    if (address.getAddress().isLoopbackAddress()) limits = limits.evictingIdle();
     return new MatrixServer(
         new HttpServer(address, https, routes, limits, loops), limits, sessions);
   }

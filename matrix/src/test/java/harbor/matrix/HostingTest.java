@@ -249,4 +249,63 @@ class HostingTest {
 
     assertThat(ana.signIn(gateway).texts(room)).containsExactly("once");
   }
+
+  @Test
+  void aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword() {
+    Client stolen = ana.signIn(gateway);
+    String password = passwordOf(stolen);
+    Client thief = logInWith(password);
+    for (int i = 0; i < Sessions.PER_DEVICE_MAX; i++) thief = logInWith(password);
+    Client other = ana.signIn(gateway);
+    assertThat(whoIs(thief)).isEqualTo("@u17:harbor");
+    gateway.restart();
+
+    stolen.post("/logout", "{}");
+
+    assertThat(whoIs(thief)).isEqualTo(UNKNOWN);
+    assertThat(logIn("u17", password).status()).isEqualTo(403);
+    assertThat(whoIs(other)).isEqualTo("@u17:harbor");
+  }
+
+  @Test
+  void aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse() {
+    String password = passwordOf(ana.signIn(gateway));
+    Client stock = logInWith(password);
+
+    assertThat(stock.call("POST", Client.HARBOR + "/password", "").status()).isEqualTo(403);
+
+    stock.post("/logout", "{}");
+    assertThat(whoIs(logInWith(password))).isEqualTo("@u17:harbor");
+  }
+
+  @Test
+  void aLongPollGivesNothingAfterItsSessionHasEnded() {
+    Client owner = ana.signIn(gateway);
+    String room = owner.createRoom();
+    Client thief = ana.signIn(gateway);
+    String since = thief.get("/sync").path("next_batch").asText();
+    var poll = thief.begin("GET", "/sync?timeout=300000&since=" + since, "");
+    thief.get("/sync");
+
+    thief.post("/logout", "{}");
+    owner.say(room, "A secret");
+
+    // The node's status may have ended the poll before the logout.
+    assertThat(poll.join().json().toString()).doesNotContain("A secret");
+  }
+
+  @Test
+  void aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns() {
+    String password = passwordOf(ana.signIn(gateway));
+    for (int i = 0; i < 2_500; i++)
+      gateway.client(null).call("POST", Client.HARBOR + "/device/challenge", "{}");
+    for (int i = 0; i < 30; i++) logIn("u18", "a guess");
+
+    for (int i = 0; i < 20; i++) ben.signIn(gateway);
+    logIn("u17", password).ok();
+  }
+
+  private Client logInWith(String password) {
+    return gateway.client(logIn("u17", password).ok().path("access_token").asText());
+  }
 }

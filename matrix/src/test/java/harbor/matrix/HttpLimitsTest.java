@@ -139,7 +139,7 @@ class HttpLimitsTest {
   }
 
   @Test
-  void onLoopbackAnIdleConnectionMakesRoomButOneThatIsBeingServedDoesNot() throws Exception {
+  void anIdleConnectionMakesRoomButOneThatIsBeingServedDoesNot() throws Exception {
     InetSocketAddress address = serve(new HttpLimits(100, 2, BACKLOG_BYTES, 60_000, 1_000, true));
     RawHttp polling = connect(address);
     polling.write(request("GET", "/late", ""));
@@ -152,6 +152,13 @@ class HttpLimitsTest {
     assertThat(idle.drain()).isZero();
     late.complete(Json.object());
     assertThat(polling.exchange("").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aWholeVenueFitsBehindOneAddressAndSilentConnectionsDoNotShutItOut() {
+    HttpLimits limits = HttpLimits.forHeap(1_000_000_000);
+    assertThat(limits.connectionsPerAddress()).isGreaterThan(2 * 3_000);
+    assertThat(limits.evictsIdle()).isTrue();
   }
 
   @Test

@@ -98,6 +98,39 @@ class SearchTest {
     return made;
   }
 
+  @Test
+  void resultsAndTheirContextsShareOnePageAndNoneIsLost() {
+    ben.hears(phone, room);
+    ben.does(room, new Action.Join());
+    List<String> said = new ArrayList<>();
+    for (int i = 0; i < 30; i++) said.add(0, ben.says(room, "the " + "\u0001".repeat(7_900)));
+    ben.tells(phone);
+    String body =
+        "{'search_categories': {'room_events': {'search_term': 'the', 'event_context': {},"
+            + " 'filter': {'limit': 50}}}}";
+
+    List<String> found = new ArrayList<>();
+    for (String from = ""; ; ) {
+      JsonNode page = ana.post("/search" + from, body).at("/search_categories/room_events");
+      assertThat(page.toString().length()).isLessThan(2 << 20);
+      page.path("results").forEach(each -> found.add(each.at("/result/event_id").asText()));
+      if (!page.has("next_batch")) break;
+      from = "?next_batch=" + page.path("next_batch").asText();
+    }
+    assertThat(found).isEqualTo(said);
+  }
+
+  @Test
+  void stepsThatEndEarlyAmongLongMessagesSkipNone() {
+    ben.hears(phone, room);
+    ben.does(room, new Action.Join());
+    List<String> said = new ArrayList<>();
+    for (int i = 0; i < 150; i++) said.add(0, ben.says(room, "needle " + "x".repeat(7_900)));
+    ben.tells(phone);
+
+    assertThat(pages("needle", "{'limit': 50}").stream().flatMap(List::stream)).isEqualTo(said);
+  }
+
   private List<List<String>> pages(String term, String filter) {
     String body =
         "{'search_categories': {'room_events': {'search_term': '%s', 'filter': %s}}}"

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import static java.util.Objects.requireNonNull;
+
 import harbor.sync.time.Latest;
 import java.util.ArrayDeque;
 import java.util.Comparator;

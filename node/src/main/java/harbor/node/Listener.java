@@ -7,7 +7,10 @@ import harbor.room.graph.Placed;
 import harbor.sync.lane.Arrival;
 import java.util.List;
 
-/** Told of what happened, on the node's thread, and only once it is durable. A call that throws does not stop the node: see {@link Readers}. */
+/**
+ * Told of what happened, on the node's thread, and only once it is durable. A call that throws does
+ * not stop the node: see {@link Readers}.
+ */
 public interface Listener {
   /**
    * In the rooms that were opened with {@link Replica#room}, and of profiles and revocations. Needs

@@ -1,13 +1,13 @@
 package harbor.node;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import harbor.node.store.StorageException;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;

@@ -42,6 +42,9 @@ final class OrderClock {
   }
 
   long nowMillis(EventId room) {
+    // A request may name any id for its room, and must leave nothing behind if it is refused.
+    if (!offsets.containsKey(room) && !room.equals(EventId.VENUE) && !store.events().holds(room))
+      return clock.wallMillis();
     long offset = offsets.computeIfAbsent(room, id -> wallOffset() + savedLead(id));
     return clock.steadyMillis() + Math.max(offset, wallOffset());
   }

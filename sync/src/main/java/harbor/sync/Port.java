@@ -36,7 +36,13 @@ final class Port {
   private final QueueLimit queueLimit;
   private final Timers.Alarm watch;
 
-  Port(Link link, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments, QueueLimit queueLimit) {
+  Port(
+      Link link,
+      Local local,
+      Fetcher fetcher,
+      Custodian custodian,
+      Attachments attachments,
+      QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
     this.link = link;
     this.local = local;

@@ -1,11 +1,11 @@
 package harbor.sync;
 
-import harbor.sync.lane.Arrival;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -66,7 +66,8 @@ class QueueLimitTest {
 
   private void askForEverything(long peer) {
     rig.sync.peerCame(tap, peer);
-    for (int from = 0; from < EVENTS.size(); from += 300) ask(peer, EVENTS.subList(from, from + 300));
+    for (int from = 0; from < EVENTS.size(); from += 300)
+      ask(peer, EVENTS.subList(from, from + 300));
   }
 
   private void ask(long peer, List<Event> events) {

@@ -1,8 +1,5 @@
 package harbor.sync;
 
-import java.util.function.UnaryOperator;
-import java.util.ArrayList;
-import java.util.HashMap;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
@@ -14,13 +11,16 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.sync.held.Highlights;
 import harbor.sync.held.Holdings;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

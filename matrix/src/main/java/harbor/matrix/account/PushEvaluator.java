@@ -1,10 +1,10 @@
 package harbor.matrix.account;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.view.Folding;
 import harbor.matrix.view.Glob;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +32,9 @@ public final class PushEvaluator {
   private static final Pattern COMPARISON = Pattern.compile("(==|<|>|<=|>=|)([0-9]{1,9})");
 
   private final List<Rule> rules = new ArrayList<>();
+  private final int size;
+  private String lastText = "";
+  private String lastLower = "";
 
   public PushEvaluator(PushRules source) {
     for (String kind : PushRules.KINDS) {
@@ -43,11 +46,12 @@ public final class PushEvaluator {
                 outcomeOf(rule.path("actions"))));
       }
     }
+    size = rules.stream().mapToInt(rule -> Math.max(1, rule.conditions().size())).sum();
   }
 
   /** The number of conditions, which bounds the work for one event. */
-  int size() {
-    return rules.stream().mapToInt(rule -> Math.max(1, rule.conditions().size())).sum();
+  public int size() {
+    return size;
   }
 
   public Outcome evaluate(Facts facts) {
@@ -74,7 +78,7 @@ public final class PushEvaluator {
     return !notifies ? Outcome.SILENT : highlights ? Outcome.HIGHLIGHT : Outcome.NOTIFY;
   }
 
-  private static List<Predicate<Facts>> conditionsOf(String kind, JsonNode rule) {
+  private List<Predicate<Facts>> conditionsOf(String kind, JsonNode rule) {
     String id = rule.path("rule_id").asText();
     List<Predicate<Facts>> conditions = new ArrayList<>();
     if (TEXT_MENTIONS.contains(id))
@@ -89,7 +93,7 @@ public final class PushEvaluator {
   }
 
   /** As Matrix says, a condition of an unknown kind never holds. */
-  private static Predicate<Facts> condition(JsonNode json) {
+  private Predicate<Facts> condition(JsonNode json) {
     String key = json.path("key").asText();
     Function<Facts, JsonNode> property = property(key);
     JsonNode value = json.path("value");
@@ -101,14 +105,14 @@ public final class PushEvaluator {
           facts ->
               Glob.containsWords(
                   lower(facts.event().path("content").path("body").asText()),
-                  lower(facts.displayName()));
+                  Folding.lower(facts.displayName()));
       case "room_member_count" -> memberCount(json.path("is").asText());
       case "sender_notification_permission" -> Facts::senderMayNotifyRoom;
       default -> facts -> false;
     };
   }
 
-  private static Predicate<Facts> eventMatch(String key, String pattern) {
+  private Predicate<Facts> eventMatch(String key, String pattern) {
     Glob glob = new Glob(lower(pattern));
     boolean isBody = key.equals("content.body");
     if (isBody) glob.requireShort();
@@ -126,7 +130,7 @@ public final class PushEvaluator {
     for (int i = 0; i < names.length; i++) names[i] = names[i].replace("\\.", ".");
     return facts -> {
       JsonNode value = facts.event();
-      for (String name : names) value = value.path(name);
+      for (int i = 0; i < names.length && !value.isMissingNode(); i++) value = value.path(names[i]);
       return value;
     };
   }
@@ -152,7 +156,12 @@ public final class PushEvaluator {
             facts.joinedCount() < bound ? "<" : facts.joinedCount() > bound ? ">" : "=");
   }
 
-  private static String lower(String text) {
-    return text.toLowerCase(Locale.ROOT);
+  /** Every keyword is looked for in the same body, which is put in lower case once. */
+  private String lower(String text) {
+    if (!text.equals(lastText)) {
+      lastText = text;
+      lastLower = Folding.lower(text);
+    }
+    return lastLower;
   }
 }

@@ -53,7 +53,7 @@ public final class Api {
     new LoginApi(sessions, new Reception(node)).addTo(api);
     api.signing.addTo(api);
     Syncs syncs = new Syncs(node, cache, throttle, timer);
-    new SyncApi(syncs).addTo(api);
+    new SyncApi(syncs, sessions).addTo(api);
     new AccountApi(new AccountData(node), syncs).addTo(api);
     KeysApi.addTo(api);
     ProfileApi.addTo(api);

@@ -10,6 +10,7 @@ import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Folding;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
@@ -20,7 +21,6 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class DirectoryApi {
       EventId id, @Nullable String name, @Nullable String topic, int joined, boolean official) {
     boolean mentions(String term) {
       String text = Objects.toString(name, "") + "\n" + Objects.toString(topic, "");
-      return text.toLowerCase(Locale.ROOT).contains(term.toLowerCase(Locale.ROOT));
+      return term.length() <= text.length() && Folding.lower(text).contains(Folding.lower(term));
     }
   }
 

@@ -10,6 +10,7 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.RateLimit;
+import harbor.matrix.http.StrangersQueue;
 import harbor.matrix.session.Reception;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
@@ -23,6 +24,7 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
+import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -33,7 +35,7 @@ final class LoginApi {
   private static final String PASSWORD = "m.login.password";
   private static final int GUESSES_AT_ONCE = 20;
   private static final long GUESS_GAP_MILLIS = 3_000;
-  // A hall of 750 may be behind one address, and signing in with a badge takes two calls.
+  // For each badge, once it is proved. A limit by address would let one stranger shut out a venue.
   private static final int CALLS_AT_ONCE = 2_000;
   private static final long CALL_GAP_MILLIS = 40;
 
@@ -42,6 +44,9 @@ final class LoginApi {
         Enrolment enrolment, byte[] challenge, byte[] proof, Executor caller);
   }
 
+  private record Guesser(InetAddress address, UserId user) {}
+
+  private final StrangersQueue checks = new StrangersQueue("harbor-sign-ins");
   private final Sessions sessions;
   private final Reception reception;
   private final RateLimit calls = new RateLimit(CALLS_AT_ONCE, CALL_GAP_MILLIS, Clock.SYSTEM);
@@ -72,8 +77,6 @@ final class LoginApi {
   }
 
   private CompletableFuture<JsonNode> logIn(Call call) {
-    wrongGuesses.check(call.peer());
-    calls.spend(call.peer());
     Fields body = call.body();
     if (!body.text("type").equals(PASSWORD)) {
       throw new MatrixError(400, "M_UNKNOWN", "Only passwords are supported.");
@@ -81,20 +84,21 @@ final class LoginApi {
     String name = (body.has("identifier") ? body.object("identifier") : body).text("user");
     UserId user = Ids.parseUser(name.startsWith("@") ? name : "@" + name + ":" + Ids.SERVER);
     String client = clientIn(body);
+    Guesser guesser = new Guesser(call.peer(), user);
+    wrongGuesses.check(guesser);
     return sessions
         .check(user, body.text("password"))
         .whenComplete(
-            (device, failure) -> {
-              if (failure != null) wrongGuesses.charge(call.peer());
+            (proof, failure) -> {
+              if (failure != null) wrongGuesses.charge(guesser);
             })
-        .thenCompose(device -> sessions.open(device, client))
+        .thenCompose(proof -> open(proof, client))
         .thenApply(LoginApi::describe);
   }
 
   private CompletableFuture<JsonNode> challenge(Call call) {
-    calls.spend(call.peer());
     return reception
-        .invite(decode(call.body(), "badge", LoginApi::badgeIn), call.loop())
+        .invite(decode(call.body(), "badge", LoginApi::badgeIn), checks.forCaller(call.peer()))
         .thenApply(
             invitation ->
                 Json.object()
@@ -105,7 +109,6 @@ final class LoginApi {
   }
 
   private CompletableFuture<JsonNode> challengeDevice(Call call) {
-    calls.spend(call.peer());
     byte[] challenge = reception.challengeFor(enrolmentIn(call.body()));
     return completedFuture(Json.object().put("challenge", Secrets.text(challenge)));
   }
@@ -116,15 +119,20 @@ final class LoginApi {
   }
 
   private CompletableFuture<JsonNode> admit(Call call, ProofCheck check) {
-    calls.spend(call.peer());
     Fields body = call.body();
     Enrolment enrolment = enrolmentIn(body);
     String client = clientIn(body);
     byte[] challenge = Secrets.bytes(body.text("challenge"));
     return check
-        .admit(enrolment, challenge, Secrets.bytes(body.text("proof")), call.loop())
-        .thenCompose(device -> sessions.open(device, client))
+        .admit(
+            enrolment, challenge, Secrets.bytes(body.text("proof")), checks.forCaller(call.peer()))
+        .thenCompose(device -> open(new Sessions.Proof(device, null), client))
         .thenApply(LoginApi::describe);
+  }
+
+  private CompletableFuture<Sessions.Grant> open(Sessions.Proof proof, @Nullable String client) {
+    calls.spend(proof.device().user());
+    return sessions.open(proof, client);
   }
 
   private static @Nullable String clientIn(Fields body) {
@@ -148,12 +156,12 @@ final class LoginApi {
   }
 
   private CompletableFuture<JsonNode> drawPassword(Exchange exchange) {
-    calls.spend(exchange.call().peer());
+    calls.spend(exchange.session().user());
     if (exchange.session().keyInBrowser()) {
       throw MatrixError.forbidden("A password is for a hosted device: sign in with the badge.");
     }
     return sessions
-        .drawPassword(exchange.session().device())
+        .drawPassword(exchange.session(), requireNonNull(exchange.call().accessToken()))
         .thenApply(password -> Json.object().put("password", password));
   }
 

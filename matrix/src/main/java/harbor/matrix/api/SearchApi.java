@@ -21,9 +21,11 @@ import harbor.matrix.view.RoomView;
 import harbor.matrix.view.Search;
 import harbor.matrix.view.SearchTerms;
 import harbor.node.Replica;
+import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,36 +79,44 @@ final class SearchApi {
         .thenCompose(
             page ->
                 exchange.read(
-                    replica -> contexts(page, criteria, exchange, replica),
-                    contexts -> json(page, contexts, words, exchange.session())));
+                    replica -> results(page, criteria, exchange, replica),
+                    results ->
+                        json(results.page(), results.contexts(), words, exchange.session())));
   }
 
   /** What lies around a result, and the members who sent it all, if the client asks for those. */
   private record Surroundings(Context context, @Nullable List<ClientEvent> members) {}
 
-  private static Map<EventId, Surroundings> contexts(
-      Page page, Fields criteria, Exchange exchange, Replica replica) {
-    Map<EventId, Surroundings> found = new HashMap<>();
-    if (!criteria.has("event_context")) return found;
-    Fields asked = criteria.object("event_context");
+  private record Results(Page page, Map<EventId, Surroundings> contexts) {}
+
+  /** The page ends early, once its results and their contexts together have filled it. */
+  private static Results results(Page page, Fields criteria, Exchange exchange, Replica replica) {
+    List<ClientEvent> lines = new ArrayList<>();
+    Map<EventId, Surroundings> contexts = new HashMap<>();
+    int bytes = 0;
     for (ClientEvent event : page.lines()) {
-      RoomView view =
-          exchange
-              .reads()
-              .cache
-              .view(
-                  replica,
-                  requireNonNull(replica.room(event.placed().room())),
-                  exchange.session().user());
-      Context context =
-          Context.around(
-              event, view, contextSize(asked, "before_limit"), contextSize(asked, "after_limit"));
-      found.put(
-          event.id(),
-          new Surroundings(
-              context, asked.flag("include_profile") ? view.membersIn(context.events()) : null));
+      lines.add(event);
+      bytes += event.weightBytes();
+      if (criteria.has("event_context")) {
+        Surroundings around = around(event, criteria.object("event_context"), exchange, replica);
+        contexts.put(event.id(), around);
+        for (ClientEvent near : around.context().events()) bytes += near.weightBytes();
+      }
+      if (bytes >= Page.BYTES_MAX && lines.size() < page.lines().size())
+        return new Results(new Page(lines, PageTokens.tokenBefore(event.placed().key())), contexts);
     }
-    return found;
+    return new Results(page, contexts);
+  }
+
+  private static Surroundings around(
+      ClientEvent event, Fields asked, Exchange exchange, Replica replica) {
+    Room room = requireNonNull(replica.room(event.placed().room()));
+    RoomView view = exchange.reads().cache.view(replica, room, exchange.session().user());
+    Context context =
+        Context.around(
+            event, view, contextSize(asked, "before_limit"), contextSize(asked, "after_limit"));
+    return new Surroundings(
+        context, asked.flag("include_profile") ? view.membersIn(context.events()) : null);
   }
 
   private static int contextSize(Fields asked, String name) {

@@ -10,6 +10,7 @@ import harbor.matrix.feed.SyncQuery;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Json;
+import harbor.matrix.session.Sessions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,9 +29,11 @@ final class SyncApi {
   private final Map<String, SyncFilter> filters = new ConcurrentHashMap<>();
 
   private final Syncs syncs;
+  private final Sessions sessions;
   private final SyncJson json = new SyncJson();
 
-  SyncApi(Syncs syncs) {
+  SyncApi(Syncs syncs, Sessions sessions) {
+    this.sessions = sessions;
     this.syncs = syncs;
   }
 
@@ -58,7 +61,12 @@ final class SyncApi {
     CompletableFuture<byte[]> answer =
         syncs.sync(query, timeout, batch -> json.write(batch, exchange.session()), call.loop());
     call.hungUp().thenRun(() -> answer.complete(new byte[0])).thenRun(giveUp);
-    return answer.whenComplete((bytes, failure) -> timer.cancel(false)).thenApply(Json::written);
+    return answer
+        .whenComplete((bytes, failure) -> timer.cancel(false))
+        // The session may have ended while the poll waited.
+        .thenCompose(
+            bytes ->
+                sessions.authenticate(call.accessToken()).thenApply(same -> Json.written(bytes)));
   }
 
   private SyncFilter parsed(String filter) {

@@ -20,6 +20,7 @@ import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what a replica reports into syncs, and wakes those who wait. On the node's thread only. */
 final class SyncNotifier implements Listener {
+  /** Some 30 ms. One room may take several times that. */
+  private static final long COUNTING_WORK_PER_TURN = 4 << 20;
+
   private record Waiter(UserId user, Map<EventId, MembershipTracker.Tracked> memberships) {}
 
   private final Replica replica;
@@ -91,17 +95,29 @@ final class SyncNotifier implements Listener {
     return items;
   }
 
-  /** The unread notifications of each joined room that the batch speaks of. */
-  Map<EventId, Map<String, UnreadCounter.Counts>> unreadIn(Batch batch, SyncQuery query) {
+  /** The joined rooms that the batch speaks of, whose unread notifications go with it. */
+  Set<EventId> roomsToCount(Batch batch) {
     Set<EventId> rooms = new HashSet<>();
     for (RoomBatch room : batch.rooms())
       if (room.membership() == Membership.JOINED) rooms.add(room.id());
     for (SyntheticEvent synthetic : batch.synthetics()) rooms.add(synthetic.about().room());
     for (AccountData.Item item : batch.accountData())
       if (!item.room().equals(AccountData.GLOBAL)) rooms.add(Ids.parseRoom(item.room()));
+    return rooms;
+  }
+
+  /** Takes rooms out of the set and counts them, for as long as one turn of the node allows. */
+  Map<EventId, Map<String, UnreadCounter.Counts>> countSome(Set<EventId> rooms, SyncQuery query) {
     Map<EventId, Map<String, UnreadCounter.Counts>> counts = new HashMap<>();
-    for (EventId room : rooms)
-      counts.put(room, unread.count(query.user(), room, query.filter().countsByThread()));
+    long workMax = unread.workDone() + COUNTING_WORK_PER_TURN;
+    for (Iterator<EventId> each = rooms.iterator();
+        each.hasNext() && unread.workDone() < workMax; ) {
+      EventId room = each.next();
+      each.remove();
+      // The user's membership may have been withdrawn since an earlier turn.
+      if (requireNonNull(replica.room(room)).member(query.user()) != null)
+        counts.put(room, unread.count(query.user(), room, query.filter().countsByThread()));
+    }
     return counts;
   }
 

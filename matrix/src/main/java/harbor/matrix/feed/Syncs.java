@@ -17,7 +17,10 @@ import harbor.room.event.EventId;
 import harbor.room.graph.OrderKey;
 import harbor.room.identity.UserId;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -155,6 +158,8 @@ public final class Syncs {
     private final Executor writer;
     private final FairScheduler scheduler;
     private final UserId user;
+    private final Set<EventId> uncounted = new HashSet<>();
+    private final Map<EventId, Map<String, UnreadCounter.Counts>> unread = new HashMap<>();
     private SyncQuery query;
     private boolean found;
 
@@ -178,11 +183,22 @@ public final class Syncs {
           user,
           () ->
               node.<@Nullable Batch>ask(replica -> look(replica, notifier.join()))
-                  .thenCompose(batch -> batch == null ? completedFuture(0L) : write(batch))
+                  .thenCompose(batch -> batch == null ? completedFuture(0L) : finish(batch))
                   .whenComplete(
                       (restMillis, failure) -> {
                         if (failure != null) answer.completeExceptionally(failure);
                       }));
+    }
+
+    /** The rooms that are left are counted in further turns, with others' work between them. */
+    private CompletableFuture<Long> finish(Batch batch) {
+      if (uncounted.isEmpty() || answer.isDone()) return write(batch.withUnread(unread));
+      return node.ask(replica -> notifier.join().countSome(uncounted, query))
+          .thenCompose(
+              counts -> {
+                unread.putAll(counts);
+                return finish(batch);
+              });
     }
 
     private CompletableFuture<Long> write(Batch batch) {
@@ -204,7 +220,11 @@ public final class Syncs {
         batch = new StockClientAdapter(replica, cache, query, nowMillis()).adapt(batch);
       found = !batch.isEmpty() || timeout.isDone();
       // Harbor's app counts what is unread for itself.
-      if (found) return query.isStock() ? batch.withUnread(news.unreadIn(batch, query)) : batch;
+      if (found && query.isStock()) {
+        uncounted.addAll(news.roomsToCount(batch));
+        unread.putAll(news.countSome(uncounted, query));
+      }
+      if (found) return batch;
       query = query.from(batch.next());
       news.await(query.user(), this);
       return null;

@@ -60,10 +60,17 @@ final class UnreadCounter {
   /** The same events are judged for every reader, so each is put into JSON once. */
   private final Map<EventId, JsonNode> eventJson = new HashMap<>();
 
+  private long workDone;
+
   UnreadCounter(Replica replica, ReadCache cache, Feed feed) {
     this.replica = replica;
     this.cache = cache;
     this.feed = feed;
+  }
+
+  /** A measure of the work done so far: the bytes of events, times the rules tried on them. */
+  long workDone() {
+    return workDone;
   }
 
   /** To be called with the user's account data that has changed. */
@@ -187,6 +194,7 @@ final class UnreadCounter {
         // Whoever speaks has read what came before.
         if (placed.kind() == Kind.MESSAGE) readInThread.put(thread, placed.key());
       } else if (entry.redaction() == null && view.shows(placed)) {
+        workDone += (long) rules.size() * placed.event().bytes().length;
         Outcome outcome = rules.evaluate(factsOf(entry, view));
         if (outcome != Outcome.SILENT)
           counts.merge(thread, new Counts(1, outcome == Outcome.HIGHLIGHT ? 1 : 0), Counts::plus);

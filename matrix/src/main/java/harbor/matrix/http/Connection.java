@@ -115,7 +115,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     Routes.Match match;
     Map<String, List<String>> query;
     try {
-      QueryStringDecoder target = new QueryStringDecoder(request.uri(), UTF_8, true, HttpLimits.QUERY_PARAMETERS_MAX);
+      QueryStringDecoder target =
+          new QueryStringDecoder(request.uri(), UTF_8, true, HttpLimits.QUERY_PARAMETERS_MAX);
       match = routes.match(request.method().name(), target.rawPath());
       query = target.parameters();
     } catch (IllegalArgumentException e) {
@@ -171,7 +172,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void awaitClient() {
     stopWaiting();
     if (!channel.isActive()) return;
-    idle.add(channel);
+    idle.add(channel, peer);
     deadline =
         channel.eventLoop().schedule(() -> channel.close(), maxWaitMillis, TimeUnit.MILLISECONDS);
   }

@@ -24,6 +24,10 @@ final class ConnectionCounter {
     return true;
   }
 
+  synchronized boolean isAtLimit(InetAddress address) {
+    return byAddress.getOrDefault(address, 0) >= perAddressMax;
+  }
+
   synchronized void release(InetAddress address) {
     byAddress.computeIfPresent(address, (same, open) -> open == 1 ? null : open - 1);
     total--;

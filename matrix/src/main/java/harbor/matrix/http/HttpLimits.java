@@ -31,21 +31,12 @@ public record HttpLimits(
   private static final int HEAP_BYTES_PER_CONNECTION = 96 << 10;
 
   /**
-   * A browser keeps one connection for its long poll and one for the rest, and opens six at most.
-   * One address may have those six for each of 768, but never the last quarter of all.
+   * A browser keeps one connection for its long poll and one for the rest, and opens six at most. A
+   * whole venue may be behind one address, which may have all but the last quarter.
    */
   public static HttpLimits forHeap(long heapBytes) {
     int connections = (int) Math.min(16_384, heapBytes / HEAP_BYTES_PER_CONNECTION);
-    int perAddress = Math.min(4_608, connections / 4 * 3);
-    return new HttpLimits(connections, perAddress, heapBytes / 4, 60_000, 20_000, false);
-  }
-
-  /**
-   * For loopback, where every program on the machine has the same address. So one that holds idle
-   * connections, and needs no password for that, would use up the others' share.
-   */
-  public HttpLimits evictingIdle() {
-    return new HttpLimits(
-        connections, connectionsPerAddress, backlogBytes, maxWaitMillis, requestBurst, true);
+    int perAddress = connections / 4 * 3;
+    return new HttpLimits(connections, perAddress, heapBytes / 4, 60_000, 20_000, true);
   }
 }

@@ -1,24 +1,26 @@
 package harbor.matrix.http;
 
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.ChannelOption;
 import harbor.node.Clock;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Serves routes on one address, within limits. */
@@ -80,6 +82,7 @@ public final class HttpServer implements AutoCloseable {
     private final ConnectionCounter turnedAway =
         new ConnectionCounter(TURNED_AWAY_MAX, TURNED_AWAY_MAX / 2);
     private final IdleConnections idle = new IdleConnections();
+    private final StrangersQueue handshakes = new StrangersQueue("harbor-handshakes");
     private final Backlog backlog;
     private final RateLimit requests;
 
@@ -99,13 +102,13 @@ public final class HttpServer implements AutoCloseable {
     protected void initChannel(SocketChannel channel) {
       InetAddress peer = channel.remoteAddress().getAddress();
       boolean welcome =
-          served.admit(peer) || (limits.evictsIdle() && idle.closeOldest() && served.admit(peer));
+          served.admit(peer) || (limits.evictsIdle() && makeRoomFor(peer) && served.admit(peer));
       if (!welcome && !turnedAway.admit(peer)) {
         channel.close();
         return;
       }
       connections.add(channel);
-      if (https != null) channel.pipeline().addLast(https.newHandler(channel.alloc()));
+      if (https != null) channel.pipeline().addLast(tls(https, channel, peer));
       channel
           .pipeline()
           .addLast(
@@ -113,6 +116,25 @@ public final class HttpServer implements AutoCloseable {
               backlog.meter(),
               new BoundedBody(),
               welcome ? serve(channel, peer) : turnAway(channel, peer));
+    }
+
+    /** An address that has had its share can take only the place of one of its own. */
+    private boolean makeRoomFor(InetAddress peer) {
+      return served.isAtLimit(peer) ? idle.closeOldestOf(peer) : idle.closeOldest();
+    }
+
+    private SslHandler tls(SslContext https, Channel channel, InetAddress peer) {
+      Executor queue = handshakes.forCaller(peer);
+      SslHandler handler =
+          https.newHandler(
+              channel.alloc(),
+              step ->
+                  queue.execute(
+                      () -> {
+                        if (channel.isOpen()) step.run();
+                      }));
+      CheapGroups.imposeOn(handler.engine());
+      return handler;
     }
 
     private static HttpDecoderConfig decoding() {

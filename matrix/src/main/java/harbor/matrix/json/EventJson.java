@@ -52,7 +52,9 @@ public final class EventJson {
       unsigned.put("chat.harbor.withdrawn", Ids.word(entry.verdict()));
       event.remove("redacts");
     } else if (entry.redaction() != null) {
-      unsigned.set("redacted_because", bundled(entry.redaction(), line));
+      ObjectNode redaction = bundled(entry.redaction(), line);
+      if (line.hidesRedactionReason()) redaction.withObjectProperty("content").remove("reason");
+      unsigned.set("redacted_because", redaction);
     } else {
       if (entry.edit() != null) {
         unsigned.withObjectProperty("m.relations").set("m.replace", bundled(entry.edit(), line));

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a badge in a browser into a device on this node, as docs/client-api.md describes.
- * Signatures are checked on the caller's thread, so that strangers cannot keep the node's busy.
+ * Signatures are checked on an executor that the caller gives, so that strangers cannot keep the
+ * node's busy.
  */
 public final class Reception {
   /**

@@ -19,11 +19,16 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  * something random. Each device has one note, with a line for each of its sessions: the token's
  * hash, and the client. The node's password is a token too, and needs no disk, so it works when the
  * disk is empty, old or full.
+ *
+ * <p>Whatever a guest's token gives ends with its logout, so that a stolen one is of no lasting
+ * use. So the note of a guest's password, and the line of each session that it opens, end with a
+ * space and the hash of the token that drew it: their parent.
  */
 public final class Sessions {
   /** As a token it can be guessed at the full rate of requests, so it must be a real secret. */
@@ -46,6 +55,13 @@ public final class Sessions {
 
   /** What a login gives. */
   public record Grant(Session session, String token) {}
+
+  /**
+   * A device that the caller has proved.
+   *
+   * @param passwordNote set if that was with a drawn password
+   */
+  public record Proof(Device device, @Nullable String passwordNote) {}
 
   private final Node node;
   private final byte[] passwordHash;
@@ -110,7 +126,7 @@ public final class Sessions {
       if (!line.startsWith(hash)) continue;
       Device device = tag == null ? deviceOf(replica, user) : browserDevice(replica, id);
       if (device == null) break;
-      Session session = new Session(device, line.substring(hash.length()));
+      Session session = new Session(device, withoutParent(line).substring(hash.length()));
       known.put(hash, session);
       return session;
     }
@@ -131,16 +147,18 @@ public final class Sessions {
   }
 
   /** The device that the node's password, or one from {@link #drawPassword}, stands for. */
-  public CompletableFuture<Device> check(UserId user, String password) {
+  public CompletableFuture<Proof> check(UserId user, String password) {
     boolean nodes = isPassword(password);
     String hash = hash(password);
     return node.ask(
         replica -> {
-          if (nodes && user.equals(replica.device().user())) return replica.device();
+          if (nodes && user.equals(replica.device().user()))
+            return new Proof(replica.device(), null);
           DeviceId id = Devices.idOf(replica, user);
-          if (id != null && Secrets.same(hash, String.valueOf(replica.note(passwordOf(id))))) {
+          String note = id == null ? null : livePassword(replica, id);
+          if (note != null && Secrets.same(hash, withoutParent(note))) {
             Device device = deviceOf(replica, user);
-            if (device != null) return device;
+            if (device != null) return new Proof(device, note);
           }
           throw MatrixError.forbidden("Wrong user or password.");
         });
@@ -153,15 +171,39 @@ public final class Sessions {
   }
 
   /** Replaces the device's last one. It is drawn here, so a plain hash is enough to keep. */
-  public CompletableFuture<String> drawPassword(Device device) {
+  public CompletableFuture<String> drawPassword(Session session, String token) {
     String password = Passwords.draw();
+    DeviceId id = session.device().id();
+    boolean guest = isGuest(session);
+    String parent = hash(token);
+    String drawn = hash(password) + (guest ? " " + parent : "");
+    Predicate<Replica> mayDraw =
+        replica ->
+            !guest
+                || lines(replica.note(sessionsOf(id))).stream()
+                    .anyMatch(line -> line.startsWith(parent) && parentOf(line).isEmpty());
+    AtomicBoolean saved = new AtomicBoolean();
     return Durably.write(
-            node, (replica, done) -> replica.putNote(passwordOf(device.id()), hash(password), done))
-        .thenApply(saved -> password);
+            node,
+            (replica, done) ->
+                replica.reviseNote(
+                    passwordOf(id),
+                    // Judged with the write, so that no logout can come between them.
+                    last -> {
+                      saved.set(mayDraw.test(replica));
+                      return saved.get() ? drawn : Objects.toString(last, "");
+                    },
+                    done))
+        .thenApply(
+            durable -> {
+              if (saved.get()) return password;
+              throw MatrixError.forbidden("A new password needs a sign-in with the badge.");
+            });
   }
 
-  /** For a caller who has proved the device. Completes once it would survive a restart. */
-  public CompletableFuture<Grant> open(Device device, @Nullable String client) {
+  /** Completes once the session would survive a restart. */
+  public CompletableFuture<Grant> open(Proof proof, @Nullable String client) {
+    Device device = proof.device();
     if (client != null && !client.matches("[!-~]{1,64}")) {
       throw MatrixError.invalid("A device id is 1 to 64 visible ASCII characters.");
     }
@@ -170,9 +212,14 @@ public final class Sessions {
     String token = holder + "_" + Secrets.text(Secrets.draw(32));
     return revise(
             device,
-            lines -> {
-              lines.add(hash(token) + session.client());
-              if (lines.size() > PER_DEVICE_MAX) lines.remove(0);
+            (replica, lines) -> {
+              String password = Objects.toString(livePassword(replica, device.id()), "");
+              String proved = proof.passwordNote();
+              // If the password has ended since it was checked, so has this session.
+              if (proved != null && !proved.equals(password)) return;
+              String parent = proved == null ? "" : parentOf(proved);
+              lines.add(hash(token) + session.client() + (parent.isEmpty() ? "" : " " + parent));
+              if (lines.size() > PER_DEVICE_MAX) lines.remove(oldestChildless(lines, password));
             })
         .thenApply(saved -> new Grant(session, token));
   }
@@ -180,10 +227,48 @@ public final class Sessions {
   public CompletableFuture<@Nullable Void> close(Session session, String token) {
     if (isPassword(token)) throw MatrixError.forbidden("The password cannot be logged out.");
     String hash = hash(token);
-    return revise(session.device(), lines -> lines.removeIf(line -> line.startsWith(hash)));
+    return revise(
+        session.device(),
+        (replica, lines) ->
+            lines.removeIf(line -> line.startsWith(hash) || parentOf(line).equals(hash)));
   }
 
-  private CompletableFuture<@Nullable Void> revise(Device device, Consumer<List<String>> change) {
+  /** A thief must not push out the session whose logout would end the thief's own. */
+  private static int oldestChildless(List<String> lines, String password) {
+    Set<String> parents = new HashSet<>(Set.of(parentOf(password)));
+    for (String line : lines) parents.add(parentOf(line));
+    parents.remove("");
+    for (int i = 0; i < lines.size() - 1; i++) {
+      if (parents.stream().noneMatch(lines.get(i)::startsWith)) return i;
+    }
+    return 0;
+  }
+
+  /** Null if there is none, or if the session that drew it has ended. */
+  private static @Nullable String livePassword(Replica replica, DeviceId device) {
+    String note = replica.note(passwordOf(device));
+    if (note == null) return null;
+    String parent = parentOf(note);
+    boolean live =
+        parent.isEmpty()
+            || lines(replica.note(sessionsOf(device))).stream()
+                .anyMatch(line -> line.startsWith(parent));
+    return live ? note : null;
+  }
+
+  /** Empty if it has none. */
+  private static String parentOf(String line) {
+    int space = line.indexOf(' ');
+    return space < 0 ? "" : line.substring(space + 1);
+  }
+
+  private static String withoutParent(String line) {
+    int space = line.indexOf(' ');
+    return space < 0 ? line : line.substring(0, space);
+  }
+
+  private CompletableFuture<@Nullable Void> revise(
+      Device device, BiConsumer<Replica, List<String>> change) {
     return Durably.write(
         node,
         (replica, done) ->
@@ -191,7 +276,7 @@ public final class Sessions {
                 sessionsOf(device.id()),
                 note -> {
                   List<String> lines = lines(note);
-                  change.accept(lines);
+                  change.accept(replica, lines);
                   return String.join("\n", lines);
                 },
                 refusal -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param answered for a reply, the verdict on what it answers
  * @param previous for state, the event that it replaced
  * @param thread set if it is the root of a thread
+ * @param hidesRedactionReason it was redacted after the reader lost the right to read on
  */
 public record ClientEvent(
     Entry entry,
@@ -35,7 +37,8 @@ public record ClientEvent(
     @Nullable Verdict answered,
     @Nullable ClientEvent previous,
     MessageOptions.Type messageType,
-    @Nullable ThreadSummary thread) {
+    @Nullable ThreadSummary thread,
+    boolean hidesRedactionReason) {
   static final int ENVELOPE_BYTES = 400;
 
   /**
@@ -86,6 +89,12 @@ public record ClientEvent(
   /** Roughly its size as JSON. */
   public int weightBytes() {
     return weightBytes(entry)
+        + escapeBytes(placed())
+        + (entry.edit() == null ? 0 : escapeBytes(entry.edit()))
+        + (placed().kind() == Kind.EDIT ? placed().event().bytes().length : 0)
+        + (entry.redaction() == null
+            ? 0
+            : entry.redaction().event().bytes().length + escapeBytes(entry.redaction()))
         + (previous == null ? 0 : previous.weightBytes())
         + (thread == null ? 0 : thread.latest().weightBytes());
   }
@@ -94,5 +103,24 @@ public record ClientEvent(
     Placed edit = entry.edit();
     int editBytes = edit == null ? 0 : ENVELOPE_BYTES + 2 * edit.event().bytes().length;
     return ENVELOPE_BYTES + entry.placed().event().bytes().length + editBytes;
+  }
+
+  /** What JSON adds to the event's text, which it can make six times as long. */
+  private static int escapeBytes(Placed placed) {
+    Body body = placed.roomEvent().body();
+    if (body instanceof Body.Message message) return escapeBytes(message.text());
+    // An edit has its text twice.
+    if (body instanceof Body.Edit edit) return 2 * escapeBytes(edit.text());
+    return escapeBytes(body instanceof Body.Setting setting ? setting.value() : body.reason());
+  }
+
+  private static int escapeBytes(String text) {
+    int bytes = 0;
+    for (int at = 0; at < text.length(); at++) {
+      char each = text.charAt(at);
+      if (each == '"' || each == '\\' || each == '\n') bytes += 1;
+      else if (each < ' ' || Character.isSurrogate(each)) bytes += 5;
+    }
+    return bytes;
   }
 }

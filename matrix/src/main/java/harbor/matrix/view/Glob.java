@@ -1,6 +1,7 @@
 package harbor.matrix.view;
 
 import harbor.matrix.http.MatrixError;
+import java.util.Arrays;
 
 /**
  * A Matrix pattern, in which * stands for any text and ? for any character. Clients supply both the
@@ -14,12 +15,23 @@ public final class Glob {
   private final boolean literal;
   private final long stars;
   private final long end;
+  private final long any;
+
+  /** The pattern's characters, sorted, and where each of them occurs in it. */
+  private final char[] letters;
+
+  private final long[] positions;
 
   public Glob(String text) {
     pattern = text.replaceAll("\\*+", "*");
     literal = !pattern.contains("*") && !pattern.contains("?");
     if (!literal) requireShort();
+    letters = pattern.length() > WILDCARD_LENGTH_MAX ? new char[0] : distinct(pattern);
+    positions = new long[letters.length];
+    for (int at = 0; letters.length > 0 && at < pattern.length(); at++)
+      positions[Arrays.binarySearch(letters, pattern.charAt(at))] |= 1L << at;
     stars = positionsOf('*');
+    any = positionsOf('?');
     end = 1L << pattern.length();
   }
 
@@ -48,7 +60,6 @@ public final class Glob {
   }
 
   private boolean run(String text, boolean amongWords) {
-    long any = positionsOf('?');
     long state = 0;
     for (int at = 0; ; at++) {
       boolean boundary = amongWords && isBoundary(text, at);
@@ -61,11 +72,14 @@ public final class Glob {
   }
 
   private long positionsOf(char wanted) {
-    long positions = 0;
-    for (int at = pattern.indexOf(wanted); at >= 0; at = pattern.indexOf(wanted, at + 1)) {
-      positions |= 1L << at;
-    }
-    return positions;
+    int index = Arrays.binarySearch(letters, wanted);
+    return index < 0 ? 0 : positions[index];
+  }
+
+  private static char[] distinct(String text) {
+    StringBuilder letters = new StringBuilder();
+    text.chars().distinct().sorted().forEach(letter -> letters.append((char) letter));
+    return letters.toString().toCharArray();
   }
 
   private static boolean isBoundary(String text, int at) {

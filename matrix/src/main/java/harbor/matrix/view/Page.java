@@ -39,6 +39,8 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
   public static Page read(RoomView view, Query query) {
     List<ClientEvent> lines = new ArrayList<>();
     int step = Math.max(STEP_MIN, Math.min(query.limit() + 1, 8 * STEP_MIN));
+    // A sync shares its bytes out among all of a user's rooms, and so shares this out too.
+    int scannedMax = Math.max(2 * STEP_MIN, Math.min(SCANNED_MAX, query.bytesMax() / 64));
     int scanned = 0;
     int bytes = 0;
     OrderKey at = query.from();
@@ -56,7 +58,7 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
         if (query.isPast(key) || (horizon != null && key.compareTo(horizon) > 0))
           return new Page(lines, null);
         boolean full =
-            lines.size() >= query.limit() || bytes >= query.bytesMax() || scanned >= SCANNED_MAX;
+            lines.size() >= query.limit() || bytes >= query.bytesMax() || scanned >= scannedMax;
         if (full && scanned > 0) return new Page(lines, query.tokenPast(requireNonNull(at)));
         at = key;
         scanned++;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Search {
   public static final int STEP_EVENTS = 256;
 
+  /** Long messages end a step sooner. */
+  private static final int STEP_BYTES = 512 << 10;
+
   /** Besides one for each room. After these the page ends, however short. */
   public static final int STEPS_MAX = 32;
 
@@ -63,7 +66,15 @@ public final class Search {
     RoomView view = cache.view(replica, requireNonNull(replica.room(cursor.room())), reader);
     if (!view.mayReadAll()) return;
     List<Entry> entries = view.room().acceptedPage(true, cursor.at(), STEP_EVENTS);
+    OrderKey at = cursor.at();
+    int bytes = 0;
     for (Entry entry : entries) {
+      if (bytes > STEP_BYTES) {
+        cursors.add(new Cursor(cursor.room(), at));
+        return;
+      }
+      at = entry.placed().key();
+      bytes += ClientEvent.weightBytes(entry);
       if (!view.shows(entry.placed()) || !matches.test(entry)) continue;
       found.put(entry.placed().key(), view.line(entry));
       if (found.size() > limit) found.pollLastEntry();

@@ -3,11 +3,8 @@ package harbor.matrix.view;
 import harbor.matrix.http.MatrixError;
 import harbor.room.Entry;
 import harbor.room.event.Body;
-import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 public record SearchTerms(List<String> all) {
   private static final int LENGTH_MAX = 100;
   private static final int COUNT_MAX = 8;
-  private static final Pattern ACCENTS = Pattern.compile("[\\u0300-\\u036f]+");
 
   public static SearchTerms of(String term) {
-    List<String> words = Arrays.asList(plain(term).trim().split("\\s+"));
+    List<String> words = Arrays.asList(Folding.plain(term).trim().split("\\s+"));
     if (term.length() > LENGTH_MAX || words.size() > COUNT_MAX || words.contains("")) {
       throw MatrixError.invalid("Search for one to eight words, of 100 letters at most.");
     }
@@ -28,7 +24,7 @@ public record SearchTerms(List<String> all) {
 
   public boolean areIn(Entry entry) {
     String shown = shownText(entry);
-    return shown != null && all.stream().allMatch(plain(shown)::contains);
+    return shown != null && all.stream().allMatch(Folding.plain(shown)::contains);
   }
 
   /** What was withdrawn, deleted or edited away must not be found. */
@@ -38,10 +34,5 @@ public record SearchTerms(List<String> all) {
     return entry.edit() == null
         ? message.text()
         : ((Body.Edit) entry.edit().roomEvent().body()).text();
-  }
-
-  private static String plain(String text) {
-    String apart = Normalizer.normalize(text.toLowerCase(Locale.ROOT), Normalizer.Form.NFD);
-    return ACCENTS.matcher(apart).replaceAll("");
   }
 }

@@ -3,14 +3,32 @@ package harbor.matrix.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +54,51 @@ class HttpsTest {
     assertRefused(certificate, pem(algorithm + " PRIVATE KEY", secret), "openssl pkcs8");
     assertRefused(certificate, certificate, certificate + " holds no PEM private key");
     assertRefused(key, certificate, key + " holds no PEM certificate");
+  }
+
+  @Test
+  void aHandshakeIsNotWorkedOutOnTheThreadThatServesConnections() throws Exception {
+    KeyStore made = selfSigned("EC");
+    PrivateKey key = (PrivateKey) made.getKey("mykey", PASSWORD.toCharArray());
+    X509Certificate certificate = (X509Certificate) made.getCertificate("mykey");
+    // The server asks whether it trusts a client's certificates as it answers the hello.
+    Set<Thread> workers = ConcurrentHashMap.newKeySet();
+    SslContext https =
+        SslContextBuilder.forServer(key, certificate)
+            .clientAuth(ClientAuth.OPTIONAL)
+            .trustManager(trustingAll(() -> workers.add(Thread.currentThread())))
+            .build();
+    SSLContext client = SSLContext.getInstance("TLS");
+    client.init(null, new TrustManager[] {trustingAll(() -> {})}, null);
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (HttpServer server =
+            new HttpServer(any, https, new Routes(), HttpLimits.forHeap(1 << 28), loops);
+        SSLSocket socket = (SSLSocket) client.getSocketFactory().createSocket()) {
+      workers.clear();
+      socket.connect(server.address());
+      socket.startHandshake();
+
+      assertThat(workers).isNotEmpty().noneMatch(loops.next()::inEventLoop);
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  private static TrustManager trustingAll(Runnable whenAsked) {
+    return new X509TrustManager() {
+      @Override
+      public void checkClientTrusted(X509Certificate[] chain, String kind) {}
+
+      @Override
+      public void checkServerTrusted(X509Certificate[] chain, String kind) {}
+
+      @Override
+      public X509Certificate[] getAcceptedIssuers() {
+        whenAsked.run();
+        return new X509Certificate[0];
+      }
+    };
   }
 
   private static void assertRefused(Path certificate, Path key, String why) {

@@ -41,7 +41,9 @@ final class NodeInbox implements Inbox {
   public void streamOpened(Link link, long peer, DeviceId device) {
     Stream stream = new Stream(link, peer);
     node.tell(
-        link, peer, replica -> {
+        link,
+        peer,
+        replica -> {
           if (dismissIfRevoked(replica, stream, device)) return;
           admitted.put(stream, device);
           replica.peerCame(link, peer);
@@ -51,7 +53,9 @@ final class NodeInbox implements Inbox {
   @Override
   public void peerLeft(Link link, long peer) {
     node.tell(
-        link, peer, replica -> {
+        link,
+        peer,
+        replica -> {
           admitted.remove(new Stream(link, peer));
           replica.peerLeft(link, peer);
         });
@@ -65,7 +69,9 @@ final class NodeInbox implements Inbox {
   @Override
   public void streamed(Link link, long peer, byte[] frame, Runnable whenTaken) {
     node.tell(
-        link, peer, replica -> {
+        link,
+        peer,
+        replica -> {
           if (admitted.containsKey(new Stream(link, peer))) replica.heard(link, peer, frame);
           whenTaken.run();
         });

@@ -17,7 +17,9 @@ final class Equation<K extends Comparable<K>> {
     if (factor != null) Gf256.addMultiple(value, factor, bytes);
   }
 
-  /** Cancels {@code pivot} with another equation, in which its factor is 1. Returns the steps taken. */
+  /**
+   * Cancels {@code pivot} with another equation, in which its factor is 1. Returns the steps taken.
+   */
   int eliminate(K pivot, Equation<K> other) {
     Integer multiple = factors.get(pivot);
     if (multiple == null) return 1;

@@ -1,7 +1,7 @@
 package harbor.sync.held;
 
-import harbor.room.event.Enrolment;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Frame;

@@ -1,12 +1,12 @@
 package harbor.sync.lane;
 
-import java.util.Arrays;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -62,7 +62,8 @@ final class Outbox {
   /** Most items are smaller than the objects that hold them. */
   long memoryBytes() {
     long bytes = riderBytes + 24L * riders.size();
-    for (int i = 0; i < queuedBytes.length; i++) bytes += queuedBytes[i] + 24L * queues.get(i).size();
+    for (int i = 0; i < queuedBytes.length; i++)
+      bytes += queuedBytes[i] + 24L * queues.get(i).size();
     for (Set<Integer> hints : mentions.values()) bytes += 64L * hints.size();
     return bytes;
   }

@@ -1,0 +1,12 @@
+# H8. A stranger's TLS handshakes on the HTTPS port froze the home server's links
+
+- **Status:** fixed
+- **Test:** `HttpsTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesConnections`, `StrangersQueueTest`
+- **Cost:** HTTPS no longer allows P-521 or finite-field groups
+
+**How it showed.** A wave of 1,000 replayed hellos for P-521 held the only network thread for 10 s, and messages between the halls waited as long.
+
+**Cause.** The client API shares the links' thread, and did its handshakes there.
+
+**Fix.** A `StrangersQueue` does them on a thread of its own, where addresses take turns. The step of a connection that has closed is skipped. `CheapGroups`
+refuses the costliest key exchanges.

@@ -1,0 +1,12 @@
+# M11. Whoever was kicked from a private room still read later edits
+
+- **Status:** fixed
+- **Test:** `FormerMemberTest`
+- **Cost:** none measured
+
+**How it showed.** After a kick a member edited an older message, and the kicked user got the new text under `m.relations`. The reasons of later redactions
+leaked too.
+
+**Cause.** `RoomView.line` used the message's present entry, whatever the reader's horizon.
+
+**Fix.** Such a reader gets the last edit that they may read. A later redaction still hides the message, and comes without its reason.

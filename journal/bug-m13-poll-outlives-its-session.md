@@ -1,0 +1,11 @@
+# M13. A long poll outlived a revocation or a logout
+
+- **Status:** fixed
+- **Test:** `HostingTest.aLongPollGivesNothingAfterItsSessionHasEnded`
+- **Cost:** one more hash for each sync
+
+**How it showed.** A thief's open poll returned a private message that was sent after the device was revoked.
+
+**Cause.** `SyncApi.sync` authenticated only at its start.
+
+**Fix.** It authenticates again once the answer has been worked out, and gives 401 if the session has ended.

@@ -1,0 +1,13 @@
+# M4. Messages of combining marks made every search freeze the node
+
+- **Status:** fixed
+- **Test:** `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone`
+- **Cost:** none measured
+
+**How it showed.** After 256 messages of accents in the wrong order, any search held the node's thread for 5 s.
+
+**Cause.** Normalising is quadratic in a run of marks, and a step of a search was bounded in events and not in bytes. `String.toLowerCase` is quadratic too, in
+capital sigmas and dotted capital I's.
+
+**Fix.** `Folding` normalises pieces of 64 characters at most, and lowers each letter alone. Search, push rules and the directory use it. A step ends after 512
+KiB.

@@ -1,0 +1,11 @@
+# M5. Refused requests filled a host's memory
+
+- **Status:** fixed
+- **Test:** `RequestCostTest.aRefusedRequestForAnUnknownRoomLeavesNothingBehind`, `RequestCostTest.creationsThatAreNeverStoredAreForgotten`
+- **Cost:** none measured
+
+**How it showed.** Each write to a room that did not exist was refused, and kept 152 bytes until the next start.
+
+**Cause.** `OrderClock` made a clock for any id. `Composer` remembered every creation that it had drafted.
+
+**Fix.** There is a clock only for a room that is held, and the last 1,024 creations are remembered.

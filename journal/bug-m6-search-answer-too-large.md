@@ -1,0 +1,12 @@
+# M6. One search's answer could be 157 MB, and killed a phone
+
+- **Status:** fixed
+- **Test:** `SearchTest.resultsAndTheirContextsShareOnePageAndNoneIsLost`
+- **Cost:** a page of long results has fewer of them
+
+**How it showed.** A search with 50 results and the default context, among long messages of control characters, ended a phone with `OutOfMemoryError`.
+
+**Cause.** Each result's context had a megabyte of its own, and `ClientEvent.weightBytes` ignored that JSON makes such text six times longer.
+
+**Fix.** An event's weight includes its escapes, for every kind of page. A search's page ends, with a `next_batch`, once its results and their contexts together
+pass a megabyte.

@@ -1,0 +1,67 @@
+package harbor.matrix.http;
+
+import static java.util.Objects.requireNonNull;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs the cryptography that anyone can call for, on one thread that serves nothing else. Addresses
+ * take turns, and nobody is refused, since a whole venue may be behind one. Within an address it is
+ * a lottery, or whoever calls most would always head the queue. A connection has one task at a
+ * time, so the limits on connections bound it. Any thread may call it.
+ */
+public final class StrangersQueue {
+  private final Map<InetAddress, List<Runnable>> byAddress = new LinkedHashMap<>();
+  private final Random random = new Random();
+  private final Executor worker;
+
+  /** Its thread ends by itself when there is no work. */
+  public StrangersQueue(String threadName) {
+    this(
+        new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            task -> {
+              Thread thread = new Thread(task, threadName);
+              thread.setDaemon(true);
+              return thread;
+            }));
+  }
+
+  StrangersQueue(Executor worker) {
+    this.worker = worker;
+  }
+
+  public Executor forCaller(InetAddress address) {
+    return task -> {
+      add(address, task);
+      worker.execute(() -> next().run());
+    };
+  }
+
+  private synchronized void add(InetAddress address, Runnable task) {
+    byAddress.computeIfAbsent(address, same -> new ArrayList<>()).add(task);
+  }
+
+  private synchronized Runnable next() {
+    InetAddress address = byAddress.keySet().iterator().next();
+    List<Runnable> tasks = requireNonNull(byAddress.remove(address));
+    Collections.swap(tasks, random.nextInt(tasks.size()), tasks.size() - 1);
+    Runnable drawn = tasks.remove(tasks.size() - 1);
+    if (!tasks.isEmpty()) byAddress.put(address, tasks);
+    return drawn;
+  }
+}

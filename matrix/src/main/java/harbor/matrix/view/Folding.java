@@ -1,0 +1,49 @@
+package harbor.matrix.view;
+
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+
+/**
+ * Text without its case or accents, in linear time. The JDK's own methods are quadratic in a run of
+ * combining marks, of capital sigmas or of dotted capital I's, and members choose the text.
+ */
+public final class Folding {
+  static final int PIECE_LENGTH_MAX = 64;
+  private static final Pattern ACCENTS = Pattern.compile("[\\u0300-\\u036f]+");
+
+  private Folding() {}
+
+  /** Each letter alone, so a final sigma becomes an ordinary one. */
+  public static String lower(String text) {
+    StringBuilder lower = new StringBuilder(text.length());
+    for (int at = 0; at < text.length(); ) {
+      int letter = text.codePointAt(at);
+      at += Character.charCount(letter);
+      lower.appendCodePoint(letter == 'ς' ? 'σ' : Character.toLowerCase(letter));
+    }
+    return lower.toString();
+  }
+
+  /** In lower case, and without accents. */
+  static String plain(String text) {
+    String lower = lower(text);
+    StringBuilder apart = new StringBuilder(lower.length());
+    for (int from = 0, to; from < lower.length(); from = to) {
+      to = endOfPiece(lower, from);
+      apart.append(Normalizer.normalize(lower.substring(from, to), Normalizer.Form.NFD));
+    }
+    return ACCENTS.matcher(apart).replaceAll("");
+  }
+
+  /** A letter keeps its marks, unless it has more than any language needs. */
+  private static int endOfPiece(String text, int from) {
+    int to = from;
+    while (to < text.length() && to - from < PIECE_LENGTH_MAX) {
+      int next = text.codePointAt(to);
+      if (to - from >= PIECE_LENGTH_MAX / 2
+          && Character.getType(next) != Character.NON_SPACING_MARK) break;
+      to += Character.charCount(next);
+    }
+    return to;
+  }
+}

@@ -1,0 +1,60 @@
+package harbor.matrix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.event.JoinRule;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ana has been kicked from a private room, and reads it as it was then. */
+class FormerMemberTest {
+  private final Phone phone = new Phone(17, "Ana");
+  private final Client ana = phone.owner();
+  private final Attendee ben = new Attendee(2, "Ben");
+  private final String room = ben.creates(JoinRule.INVITE);
+  private String code = "";
+
+  @BeforeEach
+  void kickAna() {
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    ana.post("/join/" + room, "{}");
+    ben.hears(phone, room);
+    code = ben.says(room, "the password is rose");
+    ben.does(room, new Action.Edit(Ids.parseEvent(code), "the password is violet"));
+    ben.does(room, new Action.Kick(phone.user()));
+  }
+
+  @AfterEach
+  void stop() {
+    phone.close();
+  }
+
+  @Test
+  void aMessageComesWithTheLastEditFromBeforeTheKick() {
+    ben.does(room, new Action.Edit(Ids.parseEvent(code), "the password is tulip"));
+    ben.tells(phone);
+
+    assertThat(ana.event(room, code).toString()).contains("violet");
+    assertThat(allThatAnaReads()).doesNotContain("tulip");
+  }
+
+  @Test
+  void aLaterRedactionHidesTheMessageAndKeepsItsReasonToItself() {
+    ben.does(room, new Action.Redact(Ids.parseEvent(code), "it is tulip now"));
+    ben.tells(phone);
+
+    assertThat(allThatAnaReads()).contains("redacted_because").doesNotContain("tulip", "violet");
+  }
+
+  private String allThatAnaReads() {
+    String filter = Client.encode("{'room': {'include_leave': true}}");
+    return ana.history(room, "f", 100).toString()
+        + ana.event(room, code)
+        + ana.get("/rooms/" + room + "/context/" + code)
+        + ana.get("/sync?filter=" + filter);
+  }
+}
