@@ -69,6 +69,18 @@ final class Port {
     return mesh.size() > 0;
   }
 
+  /** Whether the link leads anywhere: a peer that cannot store is a dead end. */
+  boolean hasWorkingPeers() {
+    for (Station station : stations.values())
+      if (station instanceof UnicastStation unicast && unicast.health.isWorking()) return true;
+    return false;
+  }
+
+  void ownStorageChanged() {
+    for (Station station : stations.values())
+      if (station instanceof UnicastStation unicast) unicast.health.ownStorageChanged();
+  }
+
   void peerCame(long peer) {
     peerLeft(peer);
     UnicastStation station =

@@ -48,9 +48,13 @@ final class Ports implements Attachments {
   public List<Integer> networksAbove(Link.Medium medium) {
     List<Integer> networks = new ArrayList<>();
     if (medium == Link.Medium.BLUETOOTH) wifiNetwork().ifPresent(networks::add);
-    if (medium != Link.Medium.INTERNET && any(Link.Medium.INTERNET, Port::hasPeers))
+    if (medium != Link.Medium.INTERNET && any(Link.Medium.INTERNET, Port::hasWorkingPeers))
       networks.add(Item.Presence.INTERNET);
     return networks;
+  }
+
+  boolean hasStream() {
+    return any(Link.Medium.INTERNET, Port::hasPeers);
   }
 
   @Override
@@ -111,7 +115,7 @@ final class Ports implements Attachments {
     for (Port port : all())
       if (!name.isPresent() && port.link.medium() == Link.Medium.WIFI) name = port.mesh.basinName();
     if (name.isPresent()) return OptionalInt.of(Landmarks.ofNetwork(name.getAsInt()));
-    return any(Link.Medium.WIFI, Port::hasPeers)
+    return any(Link.Medium.WIFI, Port::hasWorkingPeers)
         ? OptionalInt.of(Landmarks.UNNAMED_NETWORK)
         : OptionalInt.empty();
   }

@@ -359,7 +359,9 @@ public final class Sync {
   }
 
   public void setCanStore(boolean canStore) {
+    if (canStore == local.canStore()) return;
     local.setCanStore(canStore);
+    ports.all().forEach(Port::ownStorageChanged);
   }
 
   /** Until when own sends must wait after the start. It may move nearer. */
@@ -449,7 +451,7 @@ public final class Sync {
   }
 
   public boolean hasStream() {
-    return ports.networksAbove(Link.Medium.WIFI).contains(Item.Presence.INTERNET);
+    return ports.hasStream();
   }
 
   public int heldCount() {

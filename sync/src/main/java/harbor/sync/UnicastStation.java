@@ -25,6 +25,7 @@ final class UnicastStation extends Station {
   private static final int SUMMARIES_IN_DOUBT_MAX = 40;
 
   final Partner partner;
+  final PeerHealth health;
   private final Local local;
   private final Mesh mesh;
   private final Timers.Alarm summarise;
@@ -39,6 +40,7 @@ final class UnicastStation extends Station {
     this.local = local;
     this.mesh = mesh;
     this.partner = mesh.add(lane);
+    this.health = new PeerHealth(lane, local);
     this.summarise = local.timers.alarm(this::summarise);
     this.gapMillis = lane.roundTripMillis();
     summarise.after(0);
@@ -54,6 +56,7 @@ final class UnicastStation extends Station {
   @Override
   void observe(Item item, Neighbour from) {
     partner.heard(item, from);
+    health.heard(item);
     if (item instanceof Item.Summary summary) {
       level = summary.digests().stream().mapToLong(Item.Digest::count).sum() == local.held.size();
       if (level && !lane.isStream() && gapMillis < busyGapMillis()) startBusyPace();
@@ -119,6 +122,7 @@ final class UnicastStation extends Station {
           .ifPresent(
               item -> lane.sendWithin(Math.min(gapMillis / 8, SUMMARY_LINGER_MAX_MILLIS), item));
     if (!isIdle()) lane.pingIfDue();
+    if (!isIdle()) health.checkIfSilent();
     int due = level ? SUMMARIES_BEFORE_REST : SUMMARIES_IN_DOUBT_MAX;
     boolean resting = ++quietSummaries > due && lane.crowd.lastHeard() != null;
     gapMillis = Math.min(2 * gapMillis, resting ? SUMMARY_GAP_MAX_MILLIS : busyGapMillis());

@@ -106,12 +106,13 @@ public final class RandomItems {
 
   private Item pairwise() {
     Item.Mark mark = new Item.Mark(flag() ? 0 : random.nextInt(32), number(), random.nextInt(8));
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(8)) {
       case 0 -> new Item.Serial(mark);
       case 1 -> new Item.Tally(mark);
       case 2 -> new Item.Counted(number());
       case 3 -> new Item.Gaps(some(200, this::number));
       case 4 -> new Item.Origin(hint(), root(), flag());
+      case 6 -> new Item.Storage(flag());
       case 5 ->
           new Item.Stand(
               root(),

@@ -89,6 +89,7 @@ public final class WifiLink extends ConnectivityManager.NetworkCallback implemen
     current = network;
     try {
       network.bindSocket(lan.sender());
+      lan.senderIsTied();
     } catch (IOException e) {
       LOG.warn("cannot tie the local network to {}: {}", name, e.getMessage());
     }

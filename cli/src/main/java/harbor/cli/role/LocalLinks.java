@@ -2,6 +2,7 @@ package harbor.cli.role;
 
 import harbor.cli.bluez.BluezLinks;
 import harbor.node.link.lan.LocalNetwork;
+import harbor.node.link.lan.Subnet;
 import harbor.node.link.radio.EmulatedLinks;
 import harbor.node.link.radio.RadioSpec;
 import harbor.web.assembly.Assembly;
@@ -24,6 +25,15 @@ final class LocalLinks {
       paramLabel = "INTERFACE",
       description = "Use only this network interface for the local network. May be repeated.")
   List<String> interfaces = new ArrayList<>();
+
+  @Option(
+      names = "--lan-allow",
+      paramLabel = "ADDRESS/BITS",
+      converter = Values.Ipv4Subnet.class,
+      description =
+          "Count this subnet as local, though it is routed and not private. Anyone in it can read"
+              + " every room. May be repeated.")
+  List<Subnet> allowed = new ArrayList<>();
 
   @Option(
       names = "--no-lan",
@@ -116,6 +126,7 @@ final class LocalLinks {
     asked.addAll(gateways);
     LocalNetwork lan =
         assembly.joinLocalNetwork(new LocalNetwork.Settings(interfaces, port, asked));
+    lan.allow(allowed);
     mention.accept("local network on UDP port " + lan.port());
   }
 

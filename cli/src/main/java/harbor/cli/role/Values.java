@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import harbor.node.link.lan.Subnet;
 import harbor.node.link.radio.RadioSpec;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.sync.link.Link;
@@ -21,6 +22,7 @@ final class Values {
   private static final Pattern RADIO =
       Pattern.compile("(bluetooth|wifi):(broadcast|unicast|both):(\\d{1,5})@(.+)");
   private static final Pattern SIZE = Pattern.compile("(\\d{1,9})([KMG])");
+  private static final Pattern SUBNET = Pattern.compile("(\\d+(?:\\.\\d+){3})/([12]?\\d|3[012])");
   private static final int PORT_MAX = 65_535;
 
   private Values() {}
@@ -77,6 +79,15 @@ final class Values {
     @Override
     public InetSocketAddress convert(String text) {
       return lookUp(text, Inet4Address.class);
+    }
+  }
+
+  static final class Ipv4Subnet implements ITypeConverter<Subnet> {
+    @Override
+    public Subnet convert(String text) {
+      Matcher parts = match(SUBNET, text, "like 198.51.100.0/24");
+      InetAddress address = lookUp(parts.group(1) + ":0", Inet4Address.class).getAddress();
+      return Subnet.of(address, Integer.parseInt(parts.group(2)));
     }
   }
 

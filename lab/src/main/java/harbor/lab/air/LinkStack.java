@@ -88,7 +88,8 @@ public final class LinkStack implements Receiver, Executor, Clock {
   }
 
   private void startWifi(Link radio) {
-    EmulatedWifi started = new EmulatedWifi(radio, node, device, this, this, random);
+    EmulatedWifi started =
+        new EmulatedWifi(radio, station.address, node, device, this, this, random);
     wifi = started;
     links.addAll(started.links());
     every(Lan.TICK_MILLIS, started::tick);

@@ -168,18 +168,8 @@ final class Layout {
     double channelKbit = channelKbit(figures);
     ObjectNode cell = cell(id, radio, nodes, figures, channelKbit);
     if (!pairs.isEmpty()) Draft.with(cell, "pairs", pairs);
-    // Without pairs its nodes would be told of one node alone, which may be destroyed or hostile.
-    else if (radio.kind.equals("wifi") && radio.mode.equals("unicast") && nodes.size() > 1)
-      Draft.with(cell, "pairs", allPairs(nodes));
     List<List<String>> ranges = pairs.isEmpty() ? List.of(nodes) : pairs;
     return new Area(id, radio.kind, nodes, ranges, figures, channelKbit);
-  }
-
-  private static List<List<String>> allPairs(List<String> nodes) {
-    List<List<String>> pairs = new ArrayList<>();
-    for (int i = 0; i < nodes.size(); i++)
-      for (String other : nodes.subList(0, i)) pairs.add(List.of(nodes.get(i), other));
-    return pairs;
   }
 
   private ObjectNode cell(

@@ -54,6 +54,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void setWorking(long peer, boolean working) {
+    outbox.execute(() -> link.setWorking(peer, working));
+  }
+
+  @Override
   public void hangUp(long peer) {
     outbox.execute(() -> link.hangUp(peer));
   }

@@ -69,6 +69,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public void setWorking(long peer, boolean working) {
+    link.setWorking(peer, working);
+  }
+
+  @Override
   public void hangUp(long peer) {
     link.hangUp(peer);
   }

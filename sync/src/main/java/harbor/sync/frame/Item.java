@@ -344,6 +344,9 @@ public sealed interface Item {
   /** I know of all numbers before this one, and will ask for any that I lack. */
   record Counted(int next) implements Pairwise {}
 
+  /** I cannot store, and so pass nothing on; or I can again. */
+  record Storage(boolean works) implements Pairwise {}
+
   /** These numbers have not come. */
   record Gaps(List<Integer> numbers) implements Pairwise {}
 

@@ -15,6 +15,7 @@ final class PairwiseCodec {
   private static final int COUNTED = 5;
   private static final int NATIVE_ORIGIN = 6;
   private static final int STAND = 7;
+  private static final int STORAGE = 8;
 
   private static final int LIST_MAX = 255;
   private static final int ROOT_BYTES = 3;
@@ -34,6 +35,7 @@ final class PairwiseCodec {
           new Item.Origin(Fields.hint(in), (int) in.fixed(ROOT_BYTES), kind == FOREIGN_ORIGIN);
       case ROUTES -> new Item.Routes(in.list(LIST_MAX, PairwiseCodec::route));
       case STAND -> stand(in);
+      case STORAGE -> new Item.Storage(in.bool());
       default -> throw new Malformed(Flaw.UNKNOWN_KIND);
     };
   }
@@ -45,6 +47,8 @@ final class PairwiseCodec {
       mark(tally.mark(), out.u8(head | TALLY));
     } else if (item instanceof Item.Counted counted) {
       out.u8(head | COUNTED).u8(counted.next());
+    } else if (item instanceof Item.Storage storage) {
+      out.u8(head | STORAGE).bool(storage.works());
     } else if (item instanceof Item.Gaps gaps) {
       out.u8(head | GAPS).list(gaps.numbers(), (number, each) -> each.u8(number));
     } else if (item instanceof Item.Origin origin) {

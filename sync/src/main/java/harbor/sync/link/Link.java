@@ -59,6 +59,12 @@ public interface Link {
    */
   default void dial() {}
 
+  /**
+   * Says that a peer has stopped passing events on, or has begun again. A link that chooses its
+   * peers must not rely on one that is not working. A new peer is taken to be.
+   */
+  default void setWorking(long peer, boolean working) {}
+
   /** Closes a stream that has gone silent. Its peer need not be reported as gone. */
   default void hangUp(long peer) {}
 }

@@ -11,11 +11,19 @@ final class Contact {
   private static final int UNANSWERED_MAX = 10;
   private static final long REST_MILLIS = 15_000;
   private static final long REST_MILLIS_MAX = 480_000;
-  private static final long RETRY_MILLIS = 2_000;
+  private static final long OVERDUE_MILLIS = 2_000;
+
+  /** For so long an ask is repeated at every tick. */
+  private static final long EAGER_MILLIS = 4_000;
+
   private static final long RETRY_MILLIS_MAX = 30_000;
+
+  /** A round trip of 5 s, with a full queue each way. */
+  private static final long ANSWER_MILLIS_MAX = 15_000;
 
   final InetSocketAddress address;
   final boolean configured;
+  private boolean proved;
   private long cookie;
   private int answers;
   private int unanswered;
@@ -31,13 +39,32 @@ final class Contact {
     this.dueMillis = nowMillis;
   }
 
-  boolean isDue(long nowMillis) {
-    return nowMillis >= dueMillis;
+  /** For an address that has just answered a probe. */
+  static Contact proved(InetSocketAddress address, long nowMillis) {
+    Contact contact = new Contact(address, false, nowMillis);
+    contact.proved = true;
+    return contact;
   }
 
   /** A discovered address gets one ask, and more only once it has answered. */
-  boolean isHopeless() {
-    return !configured && unanswered >= (answers == 0 ? 1 : UNANSWERED_MAX);
+  boolean isDue(long nowMillis) {
+    return nowMillis >= dueMillis && (unanswered == 0 || isReal());
+  }
+
+  /** Whether it is more than an address that someone mentioned. */
+  boolean isReal() {
+    return configured || proved;
+  }
+
+  /** Its one ask is probably lost, so another address may be tried. A late answer still counts. */
+  boolean isOverdue(long nowMillis) {
+    return !isReal() && unanswered > 0 && nowMillis - unansweredSinceMillis >= OVERDUE_MILLIS;
+  }
+
+  boolean isHopeless(long nowMillis) {
+    return !configured
+        && unanswered >= (proved ? UNANSWERED_MAX : 1)
+        && nowMillis - unansweredSinceMillis >= ANSWER_MILLIS_MAX;
   }
 
   /** A configured address is spared the trial while there is no sign of multicast at all. */
@@ -58,17 +85,22 @@ final class Contact {
   Greeting ask(long ownCookie, Earshot earshot, long nowMillis) {
     if (unanswered++ == 0) unansweredSinceMillis = nowMillis;
     proposed = !isOnTrial(earshot.hearsAnyone());
-    long retryMillis = answers == 0 ? RETRY_MILLIS : 0;
-    // The longer it has been away, the less it matters whether it is found at once.
-    if (configured) retryMillis = (nowMillis - unansweredSinceMillis) / 8;
+    // Repeats must not fill a slow link while the answer is on its way. And the longer it has been
+    // away, the less it matters whether it is found at once.
+    long waitedMillis = nowMillis - unansweredSinceMillis;
+    long retryMillis =
+        Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
     dueMillis = nowMillis + Math.min(retryMillis, RETRY_MILLIS_MAX);
     return new Greeting(ownCookie, cookie, earshot.hears(address), proposed, configured, null);
   }
 
-  /** Returns false for an answer that was not asked for, such as a duplicate. */
+  /** Returns false for an answer that is not awaited: a duplicate, or one to an earlier ask. */
   boolean answered(Greeting answer, long nowMillis) {
     if (unanswered == 0) return false;
+    if (proposed && !answer.peers() && !answer.declines() && answer.cookie() == cookie)
+      return false;
     unanswered = 0;
+    proved = true;
     // A new cookie means a restart, which knew nothing of the trial or the proposal.
     if (answer.cookie() != cookie) restart(nowMillis);
     cookie = answer.cookie();

@@ -1,6 +1,7 @@
 package harbor.node.link.lan;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /** The three ways to send on a local network, as a platform provides them. None blocks. */
 public interface Datagrams {
@@ -10,4 +11,9 @@ public interface Datagrams {
   void broadcast(byte[] datagram);
 
   void send(InetSocketAddress to, byte[] datagram);
+
+  /** The node's own addresses, as far as they are known, with their subnets. */
+  default List<Subnet> subnets() {
+    return List.of();
+  }
 }

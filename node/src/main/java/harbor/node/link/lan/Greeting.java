@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cookie for the receiver to echo, which proves that it really is at its address
  * @param hearsYou whether the sender has lately heard the receiver's multicast
  * @param peers in an ask, "let us be peers"; in an answer, "we are"
- * @param configured in an ask, "I was given your address"
+ * @param configured in an ask, "I was given your address"; in an answer, see {@link #declines}
  * @param introduction in an answer, one of the sender's other peers
  */
 record Greeting(
@@ -33,6 +33,14 @@ record Greeting(
         new Greeting(in.fixed(8), in.fixed(8), in.bool(), in.bool(), in.bool(), address(in));
     in.expectEnd();
     return greeting;
+  }
+
+  /**
+   * In an answer, "you asked to be peers, and we are not". On a slow link several asks are in
+   * flight, so the lack of {@link #peers} alone may answer one that proposed nothing.
+   */
+  boolean declines() {
+    return configured;
   }
 
   byte[] encode() {

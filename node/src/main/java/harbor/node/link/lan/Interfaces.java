@@ -11,18 +11,22 @@ import java.util.Enumeration;
 import java.util.List;
 
 /**
- * The network interfaces to use at this moment, their addresses, and their subnets' broadcast
- * addresses.
+ * The network interfaces to use at this moment, their addresses, their subnets, and those subnets'
+ * broadcast addresses.
  */
 record Interfaces(
-    List<NetworkInterface> all, List<InetAddress> addresses, List<InetAddress> broadcasts) {
-  static final Interfaces NONE = new Interfaces(List.of(), List.of(), List.of());
+    List<NetworkInterface> all,
+    List<InetAddress> addresses,
+    List<Subnet> subnets,
+    List<InetAddress> broadcasts) {
+  static final Interfaces NONE = new Interfaces(List.of(), List.of(), List.of(), List.of());
 
   /** Those named, or without names all that lead to a local network. They must be up, with IPv4. */
   static Interfaces find(List<String> names) throws SocketException {
     Enumeration<NetworkInterface> present = NetworkInterface.getNetworkInterfaces();
     if (present == null) return NONE;
-    Interfaces found = new Interfaces(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Interfaces found =
+        new Interfaces(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (NetworkInterface each : Collections.list(present)) {
       boolean wanted =
           names.isEmpty()
@@ -38,6 +42,10 @@ record Interfaces(
       if (!(address.getAddress() instanceof Inet4Address)) continue;
       if (!all.contains(each)) all.add(each);
       addresses.add(address.getAddress());
+      int prefixBits = address.getNetworkPrefixLength();
+      // Some versions of Android report lengths that no IPv4 network has.
+      boolean valid = prefixBits > 0 && prefixBits <= Integer.SIZE;
+      subnets.add(Subnet.of(address.getAddress(), valid ? prefixBits : Integer.SIZE));
       InetAddress broadcast = address.getBroadcast();
       if (broadcast != null && !broadcast.isAnyLocalAddress()) broadcasts.add(broadcast);
     }

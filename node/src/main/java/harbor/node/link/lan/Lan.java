@@ -23,6 +23,9 @@ import java.util.concurrent.Executor;
 public final class Lan {
   public static final long TICK_MILLIS = Neighbourhood.TICK_MILLIS;
 
+  /** Where multicast, broadcast and probes arrive. All nodes share it, even on one machine. */
+  static final int COMMON_PORT = 8427;
+
   private final int tag;
   private final int self;
   private final int mtu;
@@ -134,6 +137,11 @@ public final class Lan {
     public void send(long peer, byte[] frame) {
       thread.execute(() -> neighbourhood.send(peer, frame));
     }
+
+    @Override
+    public void setWorking(long peer, boolean working) {
+      thread.execute(() -> neighbourhood.setWorking(peer, working));
+    }
   }
 
   private final class Encoder implements Wire {
@@ -156,6 +164,11 @@ public final class Lan {
     @Override
     public void send(InetSocketAddress to, Kind kind, byte[] body) {
       network.send(to, new Packet(kind, self, body).encode(tag));
+    }
+
+    @Override
+    public List<Subnet> subnets() {
+      return network.subnets();
     }
   }
 

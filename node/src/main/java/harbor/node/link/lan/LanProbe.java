@@ -24,6 +24,7 @@ public final class LanProbe {
   public record Finding(boolean answers, boolean hearsUs, boolean isHeard) {}
 
   private final int tag;
+  private final List<InetSocketAddress> gateways;
   private final Map<InetSocketAddress, Integer> answerers = new ConcurrentHashMap<>();
   private final Set<Integer> hearUs = ConcurrentHashMap.newKeySet();
   private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
@@ -31,20 +32,22 @@ public final class LanProbe {
   /** Asks until the network is closed. Asking also makes a gateway send multicast. */
   public LanProbe(Network network, Venue venue, List<InetSocketAddress> gateways)
       throws IOException {
+    this.gateways = gateways;
     tag = Packet.tagOf(venue);
     int self = new SecureRandom().nextInt();
     byte[] beacon = new Packet(Kind.BEACON, self, new byte[0]).encode(tag);
-    Greeting greeting = new Greeting(0, 0, false, false, false, null);
-    byte[] ask = new Packet(Kind.ASK, self, greeting.encode()).encode(tag);
-    LanSockets sockets =
-        new LanSockets(network, new LocalNetwork.Settings(List.of(), 0, List.of()));
-    sockets.listen(this::received);
+    LanSockets sockets = new LanSockets(network, new LocalNetwork.Settings(List.of(), 0, gateways));
+    sockets.listen((from, datagram, forAll) -> received(datagram, forAll));
     network.every(
         Neighbourhood.TICK_MILLIS,
         () -> {
           sockets.followInterfaces();
           sockets.multicast(beacon);
-          for (InetSocketAddress gateway : gateways) sockets.send(gateway, ask);
+          for (int i = 0; i < gateways.size(); i++) {
+            // The echo tells who was asked, since a gateway may answer from another address.
+            Greeting ask = new Greeting(i, 0, false, false, false, null);
+            sockets.send(gateways.get(i), new Packet(Kind.ASK, self, ask.encode()).encode(tag));
+          }
         });
   }
 
@@ -55,13 +58,15 @@ public final class LanProbe {
     return new Finding(true, hearUs.contains(node), heard.contains(node));
   }
 
-  private void received(InetSocketAddress from, byte[] datagram, boolean forAll) {
+  private void received(byte[] datagram, boolean forAll) {
     try {
       Packet packet = Packet.decode(tag, datagram);
       if (forAll && packet.kind() == Kind.BEACON) heard.add(packet.sender());
       if (packet.kind() != Kind.ANSWER) return;
-      if (Greeting.decode(packet.body()).hearsYou()) hearUs.add(packet.sender());
-      answerers.put(from, packet.sender());
+      Greeting answer = Greeting.decode(packet.body());
+      if (answer.echo() < 0 || answer.echo() >= gateways.size()) return;
+      if (answer.hearsYou()) hearUs.add(packet.sender());
+      answerers.put(gateways.get((int) answer.echo()), packet.sender());
     } catch (Malformed e) {
       // Another venue's, or noise.
     }

@@ -15,16 +15,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Two sockets. Multicast and broadcast arrive on a port that all nodes share, even on one machine.
  * Everything is sent from the node's own port, so any packet tells where its sender can be asked.
+ * Nothing is taken from, or sent to, an address outside the {@link Scope}.
  */
 final class LanSockets implements Datagrams {
   private static final Logger LOG = LoggerFactory.getLogger(LanSockets.class);
-  private static final int COMMON_PORT = 8427;
   private static final InetSocketAddress GROUP =
-      new InetSocketAddress("239.255.72.66", COMMON_PORT);
+      new InetSocketAddress("239.255.72.66", Lan.COMMON_PORT);
 
   interface Receiver {
     void received(InetSocketAddress from, byte[] datagram, boolean forAll);
   }
+
+  final Scope scope = new Scope(Scope::routeTo);
 
   private final UdpSocket common;
   private final UdpSocket own;
@@ -33,7 +35,9 @@ final class LanSockets implements Datagrams {
 
   LanSockets(Network network, LocalNetwork.Settings settings) throws IOException {
     this.interfaceNames = settings.interfaces();
-    common = new UdpSocket(network, anywhere(COMMON_PORT), true, LocalNetwork.DATAGRAM_BYTES_MAX);
+    scope.configure(settings.peers());
+    common =
+        new UdpSocket(network, anywhere(Lan.COMMON_PORT), true, LocalNetwork.DATAGRAM_BYTES_MAX);
     own = new UdpSocket(network, anywhere(settings.port()), false, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
@@ -42,9 +46,12 @@ final class LanSockets implements Datagrams {
         (from, bytes) -> {
           boolean isEcho =
               from.getPort() == own.port() && interfaces.addresses().contains(from.getAddress());
-          if (!isEcho) receiver.received(from, bytes, true);
+          if (!isEcho && scope.includes(from.getAddress())) receiver.received(from, bytes, true);
         });
-    own.listen((from, bytes) -> receiver.received(from, bytes, false));
+    own.listen(
+        (from, bytes) -> {
+          if (scope.includes(from.getAddress())) receiver.received(from, bytes, false);
+        });
   }
 
   int port() {
@@ -70,6 +77,7 @@ final class LanSockets implements Datagrams {
     } catch (SocketException e) {
       LOG.debug("cannot list the network interfaces", e);
     }
+    scope.use(interfaces, !interfaceNames.isEmpty());
     for (NetworkInterface each : before.all()) {
       if (!interfaces.all().contains(each)) common.leave(GROUP, each);
     }
@@ -87,13 +95,18 @@ final class LanSockets implements Datagrams {
   @Override
   public void broadcast(byte[] datagram) {
     for (InetAddress subnet : interfaces.broadcasts()) {
-      send(new InetSocketAddress(subnet, COMMON_PORT), datagram);
+      own.send(new InetSocketAddress(subnet, Lan.COMMON_PORT), datagram);
     }
   }
 
   @Override
   public void send(InetSocketAddress to, byte[] datagram) {
-    own.send(to, datagram);
+    if (scope.includes(to.getAddress())) own.send(to, datagram);
+  }
+
+  @Override
+  public List<Subnet> subnets() {
+    return interfaces.subnets();
   }
 
   private static InetSocketAddress anywhere(int port) {

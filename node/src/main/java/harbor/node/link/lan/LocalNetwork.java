@@ -84,6 +84,22 @@ public final class LocalNetwork {
 
   /** Replaces {@link Settings#peers}. Any thread may call this. */
   public void usePeers(List<InetSocketAddress> peers) {
-    network.loop().execute(() -> lan.configure(peers));
+    network
+        .loop()
+        .execute(
+            () -> {
+              sockets.scope.configure(peers);
+              lan.configure(peers);
+            });
+  }
+
+  /** Lets in routed subnets whose addresses are not private. Any thread may call this. */
+  public void allow(List<Subnet> subnets) {
+    network.loop().execute(() -> sockets.scope.allow(subnets));
+  }
+
+  /** Says that {@link #sender} has been tied to the interface in use. Any thread may call this. */
+  public void senderIsTied() {
+    network.loop().execute(sockets.scope::senderIsTied);
   }
 }

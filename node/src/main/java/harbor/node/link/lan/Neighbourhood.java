@@ -3,8 +3,13 @@ package harbor.node.link.lan;
 import harbor.node.link.lan.Packet.Kind;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local network's protocol, without a socket or a clock. Frames for everyone go by multicast.
@@ -13,6 +18,9 @@ import java.util.Random;
  */
 final class Neighbourhood {
   static final long TICK_MILLIS = 500;
+
+  /** A probe with a forged source may have been broadcast, and then every node would answer it. */
+  private static final long PROBE_ANSWER_GAP_MILLIS = 1_000;
 
   private final int self;
   private final Wire wire;
@@ -24,6 +32,13 @@ final class Neighbourhood {
   private final Candidates candidates;
   private final Peers peers;
   private final Seeker seeker;
+  private final Search search;
+  private final LargeFrames largeFrames;
+
+  /** The address from which a configured one answers, where that is another, and which it is. */
+  private final Map<InetSocketAddress, InetSocketAddress> aliases = new HashMap<>();
+
+  private long answersProbesFromMillis = Long.MIN_VALUE;
   private boolean heardMulticast;
   private boolean sentFrame;
 
@@ -40,12 +55,16 @@ final class Neighbourhood {
     this.random = random;
     cookies = new Cookies(random);
     announcer = new Announcer(wire, random);
+    largeFrames = new LargeFrames(wire);
     candidates = new Candidates(random);
     peers = new Peers(capacity, wire, observer);
-    seeker = new Seeker(candidates, peers, earshot, wire, random, nowMillis);
+    search = new Search(wire, cookies, nowMillis);
+    seeker = new Seeker(candidates, search, peers, earshot, wire, random, nowMillis);
   }
 
   void configure(Collection<InetSocketAddress> addresses, long nowMillis) {
+    aliases.values().retainAll(addresses);
+    aliases.keySet().removeAll(addresses);
     seeker.configure(addresses, nowMillis);
   }
 
@@ -66,7 +85,11 @@ final class Neighbourhood {
     sentFrame = false;
     if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
     heardMulticast = earshot.hearsAnyone();
-    peers.tick(nowMillis);
+    largeFrames.tick(nowMillis);
+    for (InetSocketAddress gone : peers.tick(nowMillis)) {
+      aliases.values().remove(gone);
+      search.miss(gone);
+    }
     announcer.tick(heardMulticast, nowMillis);
     for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
       ask(contact, nowMillis);
@@ -76,16 +99,31 @@ final class Neighbourhood {
     sentFrame |= peer == Link.EVERYONE;
     if (peer != Link.EVERYONE) peers.send(peer, frame);
     // Peers and no sign of multicast mean that it is filtered. Beacons will tell if that ends.
-    else if (earshot.hearsAnyone() || peers.isEmpty()) wire.multicast(Kind.GROUP_FRAME, frame);
+    else if (earshot.hearsAnyone() || peers.isEmpty()) multicast(frame);
   }
 
-  /** What came to the port that all nodes share. Nothing here is answered, or all would answer. */
-  void heardInCommon(InetSocketAddress from, Packet packet, long nowMillis) {
+  private void multicast(byte[] frame) {
+    wire.multicast(Kind.GROUP_FRAME, frame);
+    largeFrames.sent(frame.length);
+  }
+
+  void setWorking(long peer, boolean working) {
+    peers.setWorking(peer, working);
+  }
+
+  /** What came to the port that all nodes share. Only probes are answered, or all would answer. */
+  void heardInCommon(InetSocketAddress source, Packet packet, long nowMillis) {
+    InetSocketAddress from = aliases.getOrDefault(source, source);
     if (!packet.kind().isFrame() && packet.sender() == self) return;
     switch (packet.kind()) {
       case GROUP_FRAME, BEACON -> {
-        earshot.heard(from, nowMillis);
-        candidates.remove(from);
+        largeFrames.heard(packet, nowMillis);
+        if (!largeFrames.areDropped()) {
+          earshot.heard(from, nowMillis);
+          candidates.remove(from);
+        } else if (earshot.hearsAnyone()) {
+          multicastStopped(nowMillis);
+        }
         if (packet.kind() == Kind.BEACON) return;
         announcer.frameWentBy(nowMillis);
         observer.heard(Link.EVERYONE, packet.body());
@@ -96,30 +134,65 @@ final class Neighbourhood {
         if (earshot.isReasonToAsk(from)) candidates.add(from);
         announcer.heardAnother(earshot.hearsAnyone(), nowMillis);
       }
+      case PROBE -> answerProbe(from, packet.body(), nowMillis);
       default -> {}
     }
   }
 
   /** What came to this node's own port. */
-  void heardAlone(InetSocketAddress from, Packet packet, long nowMillis) {
+  void heardAlone(InetSocketAddress source, Packet packet, long nowMillis) {
+    InetSocketAddress from = aliases.getOrDefault(source, source);
     if (!packet.kind().isFrame() && packet.sender() == self) return;
     switch (packet.kind()) {
       case ASK -> answer(from, packet.sender(), Greeting.decode(packet.body()), nowMillis);
       case ANSWER -> {
         Greeting answer = Greeting.decode(packet.body());
-        if (answer.echo() != cookies.of(from)) return;
-        Contact again = seeker.answered(from, packet.sender(), answer, nowMillis);
+        InetSocketAddress asked = whoWasAsked(source, answer);
+        if (asked == null) return;
+        Contact again = seeker.answered(asked, packet.sender(), answer, nowMillis);
         if (again != null) ask(again, nowMillis);
       }
       case PEER_FRAME, PING, PONG -> {
         // An answer to a forged address must be no larger than the forgery.
         boolean isShort = packet.kind().isFrame() && packet.body().length < Packet.HEADER_BYTES;
-        if (!peers.take(from, packet, nowMillis) && !isShort)
+        if (!peers.take(from, packet, nowMillis) && !isShort && !seeker.hasProposedTo(from))
           wire.send(from, Kind.BYE, new byte[0]);
       }
       case BYE -> seeker.saidBye(from, nowMillis);
+      case PROBE -> answerProbe(from, packet.body(), nowMillis);
+      case HERE -> {
+        if (Arrays.equals(packet.body(), cookies.ofHost(from))) seeker.found(from, nowMillis);
+      }
       default -> {}
     }
+  }
+
+  /**
+   * A machine with several addresses sends everything from the first, whichever it was asked at.
+   * The echo proves that the answer comes from whoever receives at the address that was asked.
+   */
+  private @Nullable InetSocketAddress whoWasAsked(InetSocketAddress source, Greeting answer) {
+    InetSocketAddress from = aliases.getOrDefault(source, source);
+    if (answer.echo() == cookies.of(from)) {
+      if (from.equals(source)) aliases.values().remove(source);
+      return from;
+    }
+    List<InetSocketAddress> configured = seeker.configured();
+    if (configured.contains(source) || !from.equals(source)) return null;
+    for (InetSocketAddress asked : configured) {
+      if (answer.echo() != cookies.of(asked)) continue;
+      aliases.values().remove(asked);
+      aliases.put(source, asked);
+      peers.remove(source);
+      return asked;
+    }
+    return null;
+  }
+
+  private void answerProbe(InetSocketAddress from, byte[] cookie, long nowMillis) {
+    if (cookie.length != Cookies.BYTES || nowMillis < answersProbesFromMillis) return;
+    answersProbesFromMillis = nowMillis + PROBE_ANSWER_GAP_MILLIS;
+    wire.send(from, Kind.HERE, cookie);
   }
 
   private void ask(Contact contact, long nowMillis) {
@@ -139,8 +212,9 @@ final class Neighbourhood {
     if (proposed && !accepted && ask.configured() && peers.isBusy()) return;
     if (!ask.hearsYou()) offerMulticast(!ask.peers());
     InetSocketAddress introduction = proven ? peers.anyBut(from, random) : null;
+    boolean declines = ask.peers() && !accepted;
     Greeting answer =
-        new Greeting(cookie, ask.cookie(), earshot.hears(from), accepted, false, introduction);
+        new Greeting(cookie, ask.cookie(), earshot.hears(from), accepted, declines, introduction);
     wire.send(from, Kind.ANSWER, answer.encode());
     if (accepted) peers.greeted(from, sender, false, nowMillis);
     else if (proven && needless) peers.remove(from);

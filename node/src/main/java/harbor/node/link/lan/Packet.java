@@ -25,7 +25,7 @@ record Packet(Kind kind, int sender, byte[] body) {
   enum Kind {
     /** By multicast: a frame for everyone. */
     GROUP_FRAME,
-    /** By multicast: empty, and only there to be heard. */
+    /** By multicast: only there to be heard. Empty, or a size for {@link LargeFrames}. */
     BEACON,
     /** By subnet broadcast: "I am here". Padded to the size of the {@link #ASK} that it invites. */
     ANNOUNCE,
@@ -40,7 +40,11 @@ record Packet(Kind kind, int sender, byte[] body) {
     /** Empty, to a peer that has been silent. */
     PING,
     /** Empty, in return. */
-    PONG;
+    PONG,
+    /** To one address, on either port: a cookie, and "is there a node?" */
+    PROBE,
+    /** In return, from the node's own port: the same cookie. */
+    HERE;
 
     boolean isFrame() {
       return this == GROUP_FRAME || this == PEER_FRAME;

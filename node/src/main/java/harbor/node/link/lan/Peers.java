@@ -43,7 +43,10 @@ final class Peers {
   /** Counted, not timed: a node that was frozen must not conclude that its peers have gone. */
   private static final int PINGS_MAX = 10;
 
-  private static final long PING_EVERY_MILLIS = 1_000;
+  /** Pings are half a round trip apart, within these limits. */
+  private static final long PING_GAP_MILLIS_MIN = 1_000;
+
+  private static final long PING_GAP_MILLIS_MAX = 4_000;
 
   /** Told what the two links must pass on. */
   interface Observer {
@@ -65,6 +68,9 @@ final class Peers {
     int framesUnanswered;
     int pings;
     long pingedMillis;
+    long firstPingMillis;
+    long pingGapMillis = PING_GAP_MILLIS_MIN;
+    boolean working = true;
 
     Peer(InetSocketAddress address, long number, int sender, long nowMillis) {
       this.address = address;
@@ -79,8 +85,14 @@ final class Peers {
       pings = 0;
     }
 
+    void ponged(long nowMillis) {
+      if (pings == 0) return;
+      long gapMillis = (pingGapMillis + (nowMillis - firstPingMillis) / 2) / 2;
+      pingGapMillis = Math.max(PING_GAP_MILLIS_MIN, Math.min(gapMillis, PING_GAP_MILLIS_MAX));
+    }
+
     boolean isPingDue(long nowMillis) {
-      if (pings > 0) return nowMillis - pingedMillis >= PING_EVERY_MILLIS;
+      if (pings > 0) return nowMillis - pingedMillis >= pingGapMillis;
       long quietMax = configured && !knowsOurs ? CONFIGURED_QUIET_MILLIS : QUIET_MILLIS_MAX;
       long quietMillis =
           framesUnanswered >= FRAMES_UNANSWERED_MAX
@@ -138,14 +150,34 @@ final class Peers {
     return true;
   }
 
-  void tick(long nowMillis) {
+  /** Returns those who have gone without a word. */
+  List<InetSocketAddress> tick(long nowMillis) {
     newcomersThisTick = 0;
+    List<InetSocketAddress> gone = new ArrayList<>();
     for (Peer peer : new ArrayList<>(byAddress.values())) {
       if (!peer.isPingDue(nowMillis)) continue;
       peer.pingedMillis = nowMillis;
-      if (peer.pings++ == PINGS_MAX) remove(peer.address);
+      if (peer.pings == 0) peer.firstPingMillis = nowMillis;
+      if (peer.pings++ == PINGS_MAX) gone.add(peer.address);
       else wire.send(peer.address, Kind.PING, new byte[0]);
     }
+    gone.forEach(this::remove);
+    return gone;
+  }
+
+  void setWorking(long number, boolean working) {
+    Peer peer = byNumber.get(number);
+    if (peer != null) peer.working = working;
+  }
+
+  /** Whether it is a peer that passes nothing on, though it answers pings. */
+  boolean isFailing(InetSocketAddress address) {
+    Peer peer = byAddress.get(address);
+    return peer != null && !peer.working;
+  }
+
+  int size() {
+    return byAddress.size();
   }
 
   void send(long number, byte[] frame) {
@@ -159,6 +191,7 @@ final class Peers {
   boolean take(InetSocketAddress from, Packet packet, long nowMillis) {
     Peer peer = packet.kind().isFrame() ? byAddress.get(from) : find(from, packet.sender());
     if (peer == null) return false;
+    if (packet.kind() == Kind.PONG) peer.ponged(nowMillis);
     peer.heard(nowMillis);
     if (packet.kind() == Kind.PEER_FRAME) observer.heard(peer.number, packet.body());
     else if (packet.kind() == Kind.PING) wire.send(from, Kind.PONG, new byte[0]);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * any of them is a peer it needs nobody else: a star is the cheapest and quickest shape for sync.
  * Otherwise it keeps four others, drawn at random, which joins up a crowd of any size. Where
  * announcements are heard, it now and then trades the oldest for a new one, so that two groups that
- * formed apart do not stay apart.
+ * formed apart do not stay apart. Where it hears of nobody, it falls back on a {@link Search}. A
+ * peer that passes nothing on is kept, but counts for none of this.
  */
 final class Seeker {
   static final int CHOSEN_MAX = 4;
@@ -30,10 +31,12 @@ final class Seeker {
 
   private final Map<InetSocketAddress, Contact> contacts = new LinkedHashMap<>();
   private final Candidates candidates;
+  private final Search search;
   private final Peers peers;
   private final Earshot earshot;
   private final Wire wire;
   private final Random random;
+  private boolean wasServed;
   private long soughtMillis;
   private double patience;
   private long introductionDueMillis;
@@ -41,12 +44,14 @@ final class Seeker {
 
   Seeker(
       Candidates candidates,
+      Search search,
       Peers peers,
       Earshot earshot,
       Wire wire,
       Random random,
       long nowMillis) {
     this.candidates = candidates;
+    this.search = search;
     this.peers = peers;
     this.earshot = earshot;
     this.wire = wire;
@@ -65,22 +70,33 @@ final class Seeker {
     }
     for (InetSocketAddress address : addresses) {
       Contact known = contacts.get(address);
-      if (known == null || !known.configured)
-        contacts.put(address, new Contact(address, true, nowMillis));
+      if (known != null && known.configured) continue;
+      contacts.put(address, new Contact(address, true, nowMillis));
+      search.startOver(nowMillis);
     }
+  }
+
+  List<InetSocketAddress> configured() {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (Contact each : contacts.values()) if (each.configured) addresses.add(each.address);
+    return addresses;
   }
 
   /** Ends every back-off: the network is another, or its multicast has stopped. */
   void startOver(long nowMillis) {
-    introductionPauseMillis = Neighbourhood.TICK_MILLIS;
-    introductionDueMillis = nowMillis;
+    wantIntroductions(nowMillis);
+    search.startOver(nowMillis);
     for (Contact contact : contacts.values()) if (contact.configured) contact.restart(nowMillis);
   }
 
   /** The contacts to ask now. A node that hears multicast is in no hurry to find more. */
   List<Contact> due(boolean hearsAnnouncements, long nowMillis) {
     // A hopeless one may be a peer all the same, by its own asking. Pings will see to that.
-    contacts.values().removeIf(contact -> contact.isDue(nowMillis) && contact.isHopeless());
+    contacts.values().removeIf(contact -> contact.isHopeless(nowMillis));
+    boolean served = chosenWanted() == 0;
+    if (served && !wasServed) dropSurplus(nowMillis);
+    if (!served && wasServed) wantIntroductions(nowMillis);
+    wasServed = served;
     List<Contact> due = new ArrayList<>();
     List<Contact> accepted = new ArrayList<>();
     for (Contact contact : new ArrayList<>(contacts.values())) {
@@ -93,19 +109,47 @@ final class Seeker {
     }
     Contact more = seekMore(accepted, hearsAnnouncements, nowMillis);
     if (more != null && !due.contains(more)) due.add(more);
+    if (served || earshot.hearsAnyone()) search.notNeeded(nowMillis);
+    else search(hearsAnnouncements, nowMillis);
     return due;
+  }
+
+  private void search(boolean hearsAnnouncements, long nowMillis) {
+    List<InetSocketAddress> configured = hearsAnnouncements ? List.of() : configured();
+    boolean isShort = !hearsAnnouncements && answering(nowMillis) < CHOSEN_MAX;
+    search.tick(isShort, peers.size(), each -> isInTouch(each, nowMillis), configured, nowMillis);
+  }
+
+  /** A probe has been answered. If this node has enough peers, it trades the oldest. */
+  void found(InetSocketAddress address, long nowMillis) {
+    int wanted = chosenWanted();
+    if (wanted == 0 || chosen(nowMillis).size() > wanted) return;
+    search.found(address);
+    if (!isInTouch(address, nowMillis)) contacts.put(address, Contact.proved(address, nowMillis));
+  }
+
+  /** Whether the address may have taken this node for a peer, in an answer that has yet to come. */
+  boolean hasProposedTo(InetSocketAddress address) {
+    Contact contact = contacts.get(address);
+    return contact != null && contact.hasProposed() && !contact.wasAccepted();
   }
 
   /** Returns the contact if it should be asked again at once. */
   @Nullable Contact answered(InetSocketAddress from, int sender, Greeting answer, long nowMillis) {
     Contact contact = contacts.get(from);
     if (contact == null || !contact.answered(answer, nowMillis)) return null;
-    if (answer.introduction() != null) candidates.add(answer.introduction());
+    search.remember(from);
+    InetSocketAddress introduction = answer.introduction();
+    if (introduction != null) candidates.add(introduction);
+    if (introduction != null && contact.configured) search.remember(introduction);
     if (earshot.hears(from) && answer.hearsYou()) {
       // It may have accepted us just as its multicast got through at last.
       if (answer.peers() && !peers.has(from)) wire.send(from, Kind.BYE, new byte[0]);
       drop(contact, nowMillis);
     } else if (!contact.hasProposed()) {
+      // On a slow link more addresses are tried than are needed, before the first one answers.
+      if (!contact.configured && answering(nowMillis) > chosenWanted() + 1)
+        drop(contact, nowMillis);
       return contact.configured && !contact.isOnTrial(earshot.hearsAnyone()) ? contact : null;
     } else if (answer.peers()) {
       accepted(contact, sender, nowMillis);
@@ -117,11 +161,13 @@ final class Seeker {
 
   void saidBye(InetSocketAddress from, long nowMillis) {
     Contact contact = contacts.get(from);
-    if (peers.remove(from) && contact != null) contact.restart(nowMillis);
+    if (!peers.remove(from)) return;
+    search.remember(from);
+    if (contact != null) contact.restart(nowMillis);
   }
 
   private @Nullable Contact seekMore(List<Contact> accepted, boolean mayTrade, long nowMillis) {
-    int chosen = chosen().size();
+    int chosen = chosen(nowMillis).size();
     int wanted = chosenWanted();
     // It collects a few introductions, for when its configured peers fail.
     if (wanted == 0) return earshot.hearsAnyone() ? null : introducer(accepted, nowMillis);
@@ -132,10 +178,10 @@ final class Seeker {
     if (nowMillis - soughtMillis < pauseMillis * patience) return null;
     // The latest announcer is the likeliest to be of a group that has only just come.
     InetSocketAddress address =
-        candidates.takeAnyBut(
-            each -> peers.has(each) || contacts.containsKey(each), chosen == wanted);
+        candidates.takeAnyBut(each -> isInTouch(each, nowMillis), chosen == wanted);
     if (address == null) return hearsMulticast || mayTrade ? null : introducer(accepted, nowMillis);
     Contact contact = new Contact(address, false, nowMillis);
+    contacts.remove(address);
     contacts.put(address, contact);
     soughtMillis = nowMillis;
     patience = 0.5 + random.nextDouble();
@@ -152,9 +198,19 @@ final class Seeker {
 
   private void accepted(Contact contact, int sender, long nowMillis) {
     peers.greeted(contact.address, sender, contact.configured, nowMillis);
-    List<Contact> chosen = chosen();
-    chosen.removeIf(each -> !peers.has(each.address));
-    for (int i = 0; i < chosen.size() - chosenWanted(); i++) drop(chosen.get(i), nowMillis);
+    search.found(contact.address);
+    dropSurplus(nowMillis);
+  }
+
+  /** The oldest go first. Those that pass nothing on are counted apart. */
+  private void dropSurplus(long nowMillis) {
+    List<Contact> working = new ArrayList<>();
+    List<Contact> failing = new ArrayList<>();
+    for (Contact each : contacts.values())
+      if (!each.configured && peers.has(each.address))
+        (peers.isFailing(each.address) ? failing : working).add(each);
+    for (List<Contact> kind : List.of(working, failing))
+      for (int i = 0; i < kind.size() - chosenWanted(); i++) drop(kind.get(i), nowMillis);
   }
 
   /** A crowded node still gives introductions, and one without peers may have no other source. */
@@ -163,9 +219,13 @@ final class Seeker {
     if (peers.isEmpty()) contact.restart(nowMillis);
   }
 
-  private void lost(Contact contact, long nowMillis) {
+  private void wantIntroductions(long nowMillis) {
     introductionPauseMillis = Neighbourhood.TICK_MILLIS;
     introductionDueMillis = nowMillis;
+  }
+
+  private void lost(Contact contact, long nowMillis) {
+    wantIntroductions(nowMillis);
     if (contact.configured) contact.restart(nowMillis);
     else contacts.remove(contact.address);
   }
@@ -181,14 +241,25 @@ final class Seeker {
   }
 
   private int chosenWanted() {
-    for (Contact each : contacts.values()) if (each.configured && each.wasAccepted()) return 0;
+    for (Contact each : contacts.values())
+      if (each.configured && each.wasAccepted() && !peers.isFailing(each.address)) return 0;
     return CHOSEN_MAX;
   }
 
-  /** The oldest first. */
-  private List<Contact> chosen() {
+  private boolean isInTouch(InetSocketAddress address, long nowMillis) {
+    Contact contact = contacts.get(address);
+    return peers.has(address) || (contact != null && !contact.isOverdue(nowMillis));
+  }
+
+  private long answering(long nowMillis) {
+    return chosen(nowMillis).stream().filter(Contact::isReal).count();
+  }
+
+  /** Those that take up one of the places. */
+  private List<Contact> chosen(long nowMillis) {
     List<Contact> chosen = new ArrayList<>(contacts.values());
-    chosen.removeIf(contact -> contact.configured);
+    chosen.removeIf(
+        each -> each.configured || each.isOverdue(nowMillis) || peers.isFailing(each.address));
     return chosen;
   }
 }

@@ -1,6 +1,7 @@
 package harbor.node.link.lan;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /** The three ways to send on a local network. */
 interface Wire {
@@ -9,4 +10,9 @@ interface Wire {
   void broadcast(Packet.Kind kind, byte[] body);
 
   void send(InetSocketAddress to, Packet.Kind kind, byte[] body);
+
+  /** See {@link Datagrams#subnets}. */
+  default List<Subnet> subnets() {
+    return List.of();
+  }
 }

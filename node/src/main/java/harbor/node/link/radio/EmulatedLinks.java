@@ -51,7 +51,7 @@ public final class EmulatedLinks {
     EmulatedRadio radio = new EmulatedRadio(network, spec, station, screen);
     if (spec.medium() == Link.Medium.WIFI) {
       EmulatedWifi code =
-          new EmulatedWifi(radio, inbox, device, network.loop(), Clock.SYSTEM, random);
+          new EmulatedWifi(radio, station, inbox, device, network.loop(), Clock.SYSTEM, random);
       links = code.links();
       start =
           () -> {

@@ -5,6 +5,7 @@ import harbor.node.link.LinkListener;
 import harbor.node.link.lan.Datagrams;
 import harbor.node.link.lan.Lan;
 import harbor.node.link.lan.LocalNetwork;
+import harbor.node.link.lan.Subnet;
 import harbor.room.event.Device;
 import harbor.sync.link.Link;
 import java.net.InetAddress;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
  */
 public final class EmulatedWifi implements LinkListener {
   private static final int FIRST_ADDRESS = 10 << 24;
+  private static final int PREFIX_BITS = 16;
 
   private final Lan lan;
   private final Set<InetSocketAddress> told = new LinkedHashSet<>();
@@ -31,12 +33,22 @@ public final class EmulatedWifi implements LinkListener {
 
   public EmulatedWifi(
       Link wifi,
+      long station,
       LinkListener listener,
       Device device,
       Executor thread,
       Clock clock,
       Random random) {
-    lan = new Lan(new OverLink(wifi), wifi.mtu(), listener, device, thread, clock, random);
+    Subnet subnet = Subnet.of(addressOf(station).getAddress(), PREFIX_BITS);
+    lan =
+        new Lan(
+            new OverLink(wifi, List.of(subnet)),
+            wifi.mtu(),
+            listener,
+            device,
+            thread,
+            clock,
+            random);
   }
 
   public List<Link> links() {
@@ -74,7 +86,7 @@ public final class EmulatedWifi implements LinkListener {
     }
   }
 
-  private record OverLink(Link wifi) implements Datagrams {
+  private record OverLink(Link wifi, List<Subnet> subnets) implements Datagrams {
     @Override
     public void multicast(byte[] datagram) {
       wifi.send(Link.EVERYONE, datagram);

@@ -13,6 +13,7 @@ import harbor.sync.link.Link;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -35,9 +36,9 @@ class GatewaySocketsTest {
   void aGatewayTalksWithAThousandPhonesThatKnowOnlyItsAddress() throws Exception {
     try (Network gateway = new Network();
         Network phones = new Network()) {
-      var noInterface = new LocalNetwork.Settings(List.of(""), 0, List.of());
+      var loopback = new LocalNetwork.Settings(List.of("lo"), 0, List.of());
       LocalNetwork lan =
-          new LocalNetwork(gateway, new Gateway(), organiser.device(Role.GATEWAY), noInterface);
+          new LocalNetwork(gateway, new Gateway(), organiser.device(Role.GATEWAY), loopback);
       lan.start();
       Link unicast = lan.links().get(1);
       gateway.every(
@@ -52,6 +53,34 @@ class GatewaySocketsTest {
       assertThat(everyoneHasAnswered.await(2, TimeUnit.MINUTES))
           .as("all are peers at once, and have answered")
           .isTrue();
+    }
+  }
+
+  /** Both are asked from loopback, and only the second was told to use that. */
+  @Test
+  void aGatewayIsDeafToWhoeverAsksOnAnInterfaceThatItWasNotToldToUse() throws Exception {
+    try (Network network = new Network()) {
+      Device device = organiser.device(Role.GATEWAY);
+      List<InetSocketAddress> gateways = new ArrayList<>();
+      for (String name : List.of("hall", "lo")) {
+        var settings = new LocalNetwork.Settings(List.of(name), 0, List.of());
+        LocalNetwork lan = new LocalNetwork(network, new Echo(), device, settings);
+        lan.start();
+        gateways.add(new InetSocketAddress(LOOPBACK, lan.port()));
+      }
+      Set<InetSocketAddress> answerers = ConcurrentHashMap.newKeySet();
+      CountDownLatch answers = new CountDownLatch(10);
+      UdpSocket stranger = new UdpSocket(network, new InetSocketAddress(LOOPBACK, 0), false, 100);
+      stranger.listen(
+          (from, datagram) -> {
+            answerers.add(from);
+            answers.countDown();
+          });
+      byte[] junk = new Packet(Packet.Kind.PEER_FRAME, 0, new byte[20]).encode(0);
+      network.every(10, () -> gateways.forEach(each -> stranger.send(each, junk)));
+
+      assertThat(answers.await(2, TimeUnit.MINUTES)).isTrue();
+      assertThat(answerers).containsExactly(gateways.get(1));
     }
   }
 

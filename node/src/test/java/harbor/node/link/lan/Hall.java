@@ -1,9 +1,11 @@
 package harbor.node.link.lan;
 
 import harbor.node.link.lan.Packet.Kind;
+import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,12 @@ final class Hall {
   BiPredicate<Phone, Phone> multicastReaches = (from, to) -> true;
   boolean broadcastWorks = true;
   int gateway = -1;
+  int oneWayMillis;
+  int multicastBytesMax = Integer.MAX_VALUE;
+
+  /** Further addresses at which a phone receives. It sends from its first. */
+  final Map<InetSocketAddress, InetSocketAddress> secondAddresses = new HashMap<>();
+
   long bytesSent;
   int bytesToNobody;
   int peersEverMade;
@@ -29,6 +37,7 @@ final class Hall {
 
   private final Random random = new Random(1);
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
+  private final Deque<Map.Entry<Long, Runnable>> delayed = new ArrayDeque<>();
 
   static InetSocketAddress address(int number) {
     return new InetSocketAddress("10.0." + number / 256 + "." + number % 256, 9000);
@@ -47,6 +56,8 @@ final class Hall {
 
   void pass(int seconds) {
     for (long end = nowMillis + seconds * 1000L; nowMillis < end; nowMillis += STEP_MILLIS) {
+      while (!delayed.isEmpty() && delayed.element().getKey() <= nowMillis)
+        inFlight.add(delayed.remove().getValue());
       for (int due = inFlight.size(); due > 0; due--) inFlight.remove().run();
       for (Phone phone : phones.values()) {
         if (nowMillis % Neighbourhood.TICK_MILLIS == phone.phaseMillis) phone.node.tick(nowMillis);
@@ -67,8 +78,11 @@ final class Hall {
   /** How many get a frame that everyone passes on to its peers, twenty times against loss. */
   int floodByUnicast() {
     for (Phone phone : phones.values()) phone.flooded = false;
+    int oneWayBefore = oneWayMillis;
+    oneWayMillis = 0;
     phones.values().iterator().next().flood();
     while (!inFlight.isEmpty()) inFlight.remove().run();
+    oneWayMillis = oneWayBefore;
     return (int) phones.values().stream().filter(phone -> phone.flooded).count();
   }
 
@@ -92,7 +106,7 @@ final class Hall {
 
     @Override
     public void multicast(Kind kind, byte[] body) {
-      toAll(kind, body, multicastReaches);
+      toAll(kind, body, multicastReaches.and((from, to) -> body.length <= multicastBytesMax));
     }
 
     @Override
@@ -111,9 +125,20 @@ final class Hall {
     @Override
     public void send(InetSocketAddress where, Kind kind, byte[] body) {
       Packet packet = count(kind, body);
-      Phone to = phones.get(where);
+      boolean common = where.getPort() == Lan.COMMON_PORT;
+      Phone to =
+          phones.get(
+              common
+                  ? new InetSocketAddress(where.getAddress(), address.getPort())
+                  : secondAddresses.getOrDefault(where, where));
       if (to == null) bytesToNobody += packet.encode(0).length;
+      else if (common) carry(to, () -> to.node.heardInCommon(address, packet, nowMillis));
       else carry(to, () -> to.node.heardAlone(address, packet, nowMillis));
+    }
+
+    @Override
+    public List<Subnet> subnets() {
+      return List.of(Subnet.of(address.getAddress(), 16));
     }
 
     private Packet count(Kind kind, byte[] body) {
@@ -122,7 +147,9 @@ final class Hall {
     }
 
     private void carry(Phone to, Runnable arrival) {
-      if (reaches.test(this, to) && random.nextInt(10) > 0) inFlight.add(arrival);
+      if (!reaches.test(this, to) || random.nextInt(10) == 0) return;
+      if (oneWayMillis == 0) inFlight.add(arrival);
+      else delayed.add(Map.entry(nowMillis + oneWayMillis, arrival));
     }
 
     @Override
@@ -138,7 +165,7 @@ final class Hall {
 
     @Override
     public void heard(long peer, byte[] frame) {
-      flood();
+      if (peer != Link.EVERYONE) flood();
     }
 
     private void flood() {

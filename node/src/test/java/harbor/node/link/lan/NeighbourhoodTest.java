@@ -10,9 +10,13 @@ import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NeighbourhoodTest {
@@ -188,7 +192,139 @@ class NeighbourhoodTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ANNOUNCE", "ASK", "ANSWER", "PEER_FRAME", "BYE"})
+  @ValueSource(ints = {1_200, 2_000, 5_000, 8_000})
+  void onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart(int roundTripMillis) {
+    hall.oneWayMillis = roundTripMillis / 2;
+    Phone gateway = startGuestWifi(30);
+    hall.pass(60);
+    assertThat(gateway.peers).hasSize(30);
+
+    hall.phones.remove(gateway.address);
+    hall.pass(180);
+    assertThat(hall.floodByUnicast()).isEqualTo(30);
+
+    Phone restarted = hall.start(0);
+    hall.pass(180);
+    assertThat(restarted.peers).hasSize(30);
+  }
+
+  @Test
+  void onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp() {
+    hall.oneWayMillis = 2_500;
+    blockMulticast();
+    hall.startCrowd(30);
+    hall.pass(60);
+
+    assertThat(hall.floodByUnicast()).isEqualTo(30);
+  }
+
+  @Test
+  void aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain() {
+    startWithoutGatewayFarApart(8);
+    hall.reaches = (from, to) -> from.number != 3_000 && to.number != 3_000;
+    hall.pass(1_800);
+    assertThat(hall.floodByUnicast()).isEqualTo(7);
+
+    hall.reaches = (from, to) -> true;
+    hall.pass(60);
+    assertThat(hall.floodByUnicast()).isEqualTo(8);
+  }
+
+  @Test
+  void aPhoneThatWasOffWhileTheGatewayIsDownIsFoundByThoseWhoKnewIt() {
+    startWithoutGatewayFarApart(8);
+    hall.phones.remove(Hall.address(3_000));
+    hall.pass(300);
+
+    hall.start(3_000, Hall.address(0));
+    hall.pass(120);
+    assertThat(hall.floodByUnicast()).isEqualTo(8);
+  }
+
+  @Test
+  void halvesThatEachHaveEnoughPeersJoinUpAfterASplitWithNoGatewayAndNoAnnouncements() {
+    startWithoutGatewayFarApart(40);
+    hall.reaches = (from, to) -> from.number > 20_000 == to.number > 20_000;
+    hall.pass(900);
+    assertThat(hall.floodByUnicast()).isEqualTo(20);
+
+    hall.reaches = (from, to) -> true;
+    hall.pass(30);
+    assertThat(hall.floodByUnicast()).isEqualTo(40);
+  }
+
+  @Test
+  void phonesWhoseGatewayNeverAnsweredFindEachOtherAtNeighbouringAddresses() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    for (int i = 1; i <= 8; i++) hall.start(100 + 7 * i, Hall.address(0));
+    hall.pass(120);
+
+    assertThat(hall.floodByUnicast()).isEqualTo(8);
+    hall.pass(600);
+    assertThat(hall.bytesPerSecondOver(300)).isLessThan(8 * 15);
+  }
+
+  @Test
+  void aNetworkThatHoldsNoneOfTheConfiguredAddressesIsNotScanned() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    for (int i = 1; i <= 2; i++) hall.start(i, new InetSocketAddress("192.0.2.1", 9000));
+    hall.pass(600);
+
+    assertThat(hall.peersEverMade).isZero();
+  }
+
+  @Test
+  void phonesTurnToEachOtherForAsLongAsTheirGatewayPassesNothingOn() {
+    Phone gateway = startGuestWifi(30);
+    hall.pass(60);
+    Map<Phone, Long> toGateway = new HashMap<>();
+    for (Phone each : hall.phones.values()) toGateway.put(each, Collections.max(each.peers));
+    toGateway.remove(gateway);
+
+    toGateway.forEach((phone, peer) -> phone.node.setWorking(peer, false));
+    hall.pass(10);
+    assertThat(toGateway.keySet()).allMatch(phone -> phone.peers.size() > 1);
+
+    toGateway.forEach((phone, peer) -> phone.node.setWorking(peer, true));
+    hall.pass(60);
+    assertThat(toGateway.keySet()).allMatch(phone -> phone.peers.size() == 1);
+  }
+
+  @Test
+  void aGatewayThatIsAskedAtItsSecondAddressAndAnswersFromItsFirstIsAPeer() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    InetSocketAddress second = new InetSocketAddress("192.0.2.1", 9000);
+    hall.secondAddresses.put(second, hall.start(0).address);
+    hall.startCrowd(5, second);
+    hall.pass(10);
+    assertThat(hall.floodByUnicast()).isEqualTo(6);
+
+    int made = hall.peersEverMade;
+    hall.pass(600);
+    assertThat(hall.peersEverMade).isEqualTo(made);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 10", "1280, 10", "1399, 1"})
+  void whereOnlySmallMulticastPassesPhonesTurnToUnicast(int bytesMax, int reachedByUnicast) {
+    hall.multicastBytesMax = bytesMax;
+    hall.startCrowd(9);
+    Phone hub = hall.start(0);
+    hall.pass(60);
+
+    for (int second = 0; second < 60; second++) {
+      for (int bytes : new int[] {100, 900, 1_399}) hub.node.send(Link.EVERYONE, new byte[bytes]);
+      hall.pass(1);
+    }
+
+    assertThat(hall.floodByUnicast()).isEqualTo(reachedByUnicast);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ANNOUNCE", "ASK", "ANSWER", "PEER_FRAME", "BYE", "PROBE", "HERE"})
   void aForgedAddressNeverBecomesAPeerNorGetsMoreThanWasForged(Kind kind) {
     blockMulticast();
     Phone ana = hall.start(1);
@@ -242,6 +378,24 @@ class NeighbourhoodTest {
     } catch (Malformed e) {
       // The socket drops it.
     }
+  }
+
+  private Phone startGuestWifi(int phones) {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    Phone gateway = hall.start(0);
+    hall.startCrowd(phones, gateway.address);
+    return gateway;
+  }
+
+  /** Their addresses are too far apart for a scan to find them. */
+  private void startWithoutGatewayFarApart(int phones) {
+    Phone gateway = startGuestWifi(0);
+    for (int i = 1; i <= phones; i++) hall.start(1_000 * i, gateway.address);
+    hall.pass(60);
+    hall.phones.remove(gateway.address);
+    hall.pass(90);
+    assertThat(hall.floodByUnicast()).isEqualTo(phones);
   }
 
   private void blockMulticast() {

@@ -1,0 +1,83 @@
+package harbor.node.link.lan;
+
+import harbor.node.link.lan.Packet.Kind;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+
+/**
+ * Notices a network that passes small multicast and drops large, as a tunnel between access points
+ * may. A node that has multicast large frames names the largest in a beacon. One that keeps hearing
+ * such beacons, and never the frames, takes multicast to be blocked.
+ */
+final class LargeFrames {
+  /** With its headers, this is the datagram that every IPv4 network must carry. */
+  private static final int SMALL_BYTES_MAX = 547;
+
+  /** A report follows so many bytes, or else waits so long, which keeps its cost near 1%. */
+  private static final int REPORT_AFTER_BYTES = 4_000;
+
+  private static final long REPORT_AFTER_MILLIS = 10_000;
+  private static final long MEMORY_MILLIS = 2 * REPORT_AFTER_MILLIS;
+  private static final int MISSES_MAX = 6;
+
+  /** Once all use unicast, nothing would show that the network has been mended. */
+  private static final long RETRY_MILLIS = 300_000;
+
+  private final Wire wire;
+  private int largestSent;
+  private int bytesSent;
+  private long firstSentMillis;
+  private int largestHeard;
+  private long largestHeardMillis;
+  private int smallestMissed = Integer.MAX_VALUE;
+  private int misses;
+  private long missedMillis;
+
+  LargeFrames(Wire wire) {
+    this.wire = wire;
+  }
+
+  void sent(int bytes) {
+    if (bytes <= SMALL_BYTES_MAX) return;
+    largestSent = Math.max(largestSent, bytes);
+    bytesSent += bytes;
+  }
+
+  void tick(long nowMillis) {
+    if (misses > 0 && nowMillis - missedMillis >= RETRY_MILLIS) forgetMisses();
+    if (bytesSent >= REPORT_AFTER_BYTES
+        || (bytesSent > 0 && nowMillis - firstSentMillis >= REPORT_AFTER_MILLIS)) {
+      wire.multicast(Kind.BEACON, new WireWriter().fixed(2, largestSent).toBytes());
+      largestSent = 0;
+      bytesSent = 0;
+    }
+    if (bytesSent == 0) firstSentMillis = nowMillis;
+  }
+
+  /** Takes a frame or a beacon that came by multicast. */
+  void heard(Packet packet, long nowMillis) {
+    int length = packet.body().length;
+    if (nowMillis - largestHeardMillis > MEMORY_MILLIS) largestHeard = 0;
+    if (packet.kind() == Kind.GROUP_FRAME) {
+      if (length >= smallestMissed) forgetMisses();
+      if (length < largestHeard) return;
+      largestHeard = length;
+      largestHeardMillis = nowMillis;
+    } else if (length == 2) {
+      int reported = (int) new WireReader(packet.body()).fixed(2);
+      if (reported <= largestHeard) return;
+      smallestMissed = Math.min(smallestMissed, reported);
+      misses = Math.min(misses + 1, MISSES_MAX);
+      missedMillis = nowMillis;
+    }
+  }
+
+  boolean areDropped() {
+    return misses == MISSES_MAX;
+  }
+
+  private void forgetMisses() {
+    misses = 0;
+    smallestMissed = Integer.MAX_VALUE;
+  }
+}
