@@ -73,3 +73,6 @@ The library went on from the last event that it knew there, and the reading that
 These were weighed on paper; only the first and the last were built. A mark that is held through a reading can never be taken off, so the token says in which rooms the client holds one (`RoomTag`).
 There the old way stays, and the message is missing until the mark is off. Of the audit's 15 cases, the client held a mark in that room in three.
 A join that only came back to an empty disk was taken for a new one, and got no reading at all. Now only a join that this disk signed counts as new.
+
+That design still waited for things that might never come, and lost late messages for the clients that never read again. The store now numbers its arrivals,
+and a gap is followed by all that arrived since the token: see [the bug](bug-h9-bot-misses-a-late-message.md).

@@ -53,6 +53,26 @@ class AccountTest {
   }
 
   @Test
+  void readMarkersMakeRoomForOneAnotherAndTakeNoneFromSettings() {
+    String event = "$" + "e".repeat(40);
+    String room = "";
+    for (int i = 0; i < 60; i++) {
+      room = "!%040x:harbor".formatted(i + 1);
+      for (int thread = 0; thread < 6; thread++) {
+        String root = "$%040x".formatted(thread);
+        ana.post("/rooms/" + room + "/receipt/m.read/" + root, "{'thread_id': '" + root + "'}");
+      }
+      ana.post("/rooms/" + room + "/read_markers", "{'m.fully_read': '" + event + "'}");
+    }
+
+    ana.put(DATA + "large", "{'a': '" + "a".repeat(30_000) + "'}");
+    String marker = "/user/@u17:harbor/rooms/%s/account_data/m.fully_read";
+    assertThat(ana.get(marker.formatted(room)).path("event_id").asText()).isEqualTo(event);
+    assertThat(ana.call("GET", marker.formatted("!%040x:harbor".formatted(1)), "").status())
+        .isEqualTo(404);
+  }
+
+  @Test
   void writesAtTheSameTimeLoseNothing() {
     IntStream.range(0, 20)
         .mapToObj(i -> ana.begin("PUT", DATA + i, "{}"))

@@ -75,6 +75,24 @@ class NotificationsTest {
   }
 
   @Test
+  void aLateMentionIsUnreadUntilAReceiptIsMadeAfterIt() {
+    cy.hears(phone, room);
+    ben.setClock(System.currentTimeMillis() + 10_000);
+    String last = say(ben, "Last");
+    ana.post("/rooms/" + room + "/receipt/m.read/" + last, "{}");
+    assertThat(unread()).isEqualTo("0/0");
+    String late = cy.says(room, "Ana, where are you?");
+    cy.tells(phone);
+    assertThat(unread()).isEqualTo("1/1");
+    phone.restart();
+    assertThat(unread()).isEqualTo("1/1");
+
+    // It is the last line on the client's screen, so that is where the receipt goes.
+    ana.post("/rooms/" + room + "/receipt/m.read/" + late, "{}");
+    assertThat(unread()).isEqualTo("0/0");
+  }
+
+  @Test
   void theUsersOwnRulesCount() {
     ana.put(RULES + "room/" + room, "{'actions': []}");
     ana.put(

@@ -33,7 +33,11 @@ final class RawHttp implements AutoCloseable {
   }
 
   void write(String text) throws IOException {
-    socket.getOutputStream().write(text.getBytes(UTF_8));
+    write(text.getBytes(UTF_8));
+  }
+
+  void write(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
   }
 
   Response exchange(String request) throws IOException {

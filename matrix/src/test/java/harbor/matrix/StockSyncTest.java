@@ -140,7 +140,7 @@ class StockSyncTest {
     JsonNode news = sync(0);
     assertThat(news.path("limited").asBoolean()).isFalse();
     assertThat(bodies(news.path("events"))).containsExactly("late");
-    assertThat(bodies(sync(0).path("events"))).containsExactly("late", "last");
+    assertReading(sync(300_000));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package harbor.matrix;
 
+import harbor.room.identity.Role;
+import java.util.Map;
+import java.util.TreeMap;
 import static harbor.matrix.Client.bodies;
 import static harbor.matrix.Client.json;
 import static harbor.matrix.Follower.joined;
@@ -43,6 +46,34 @@ class SyncTest {
     ben.does(room, new Action.SetPower(PowerLevels.USUAL.with(member.user(), level)));
     member.hears(ben);
     return member;
+  }
+
+  @Test
+  void aVenueBanOfSomeoneWhoIsOnlyInvitedComesInASync() {
+    Attendee troll = new Attendee(4, "Troll");
+    Attendee organiser = new Attendee(1, Role.ORGANISER, "Olga");
+    ben.does(room, new Action.Invite(troll.user()));
+    troll.tells(phone);
+    ben.tells(phone);
+    app.sync();
+    organiser.bansFromTheVenue(troll.user());
+    organiser.tells(phone);
+    app.sync();
+
+    Map<String, JsonNode> state = new TreeMap<>();
+    ana.get("/rooms/" + room + "/state").forEach(event -> Follower.putState(state, event));
+    assertThat(app.state(room)).isEqualTo(state);
+  }
+
+  @Test
+  void aSyncWithTheFullStateSaysWhereTheHistoryOfAQuietRoomGoesOn() {
+    ana.say(room, "hello");
+    String since = ana.get("/sync").path("next_batch").asText();
+    JsonNode news = Follower.joined(ana.get("/sync?full_state=true&since=" + since), room);
+
+    String back = "/messages?dir=b&limit=1&from=" + news.at("/timeline/prev_batch").asText();
+    assertThat(news.path("timeline").has("prev_batch")).isTrue();
+    assertThat(Client.bodies(ana.get("/rooms/" + room + back).path("chunk"))).containsExactly("hello");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.room.graph.ArrivalOrder;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
@@ -352,6 +353,10 @@ public final class Replica {
   /** For reading only. Do not keep it: it is replaced after a failed write. */
   public History history() {
     return archive.history();
+  }
+
+  public ArrivalOrder arrivals() {
+    return archive.store.events();
   }
 
   /** Null if the event was not made on this node, or its disk has been lost since. */

@@ -25,8 +25,8 @@ export interface Holder {
   owner: boolean;
 }
 
-const invite = (badge: Badge) =>
-  call<Invitation>("POST", `${HARBOR}/badge/challenge`, { body: { badge: badge.publicPart() } });
+const invite = (badge: Badge, address = "") =>
+  call<Invitation>("POST", `${address}${HARBOR}/badge/challenge`, { body: { badge: badge.publicPart() } });
 
 /** Fails if this node would refuse the badge. Nothing is signed yet. */
 export async function holderOf(badge: Badge): Promise<Holder> {
@@ -51,9 +51,9 @@ const canKeepEvents = () =>
     );
 
 /** The node keeps this device's key, so the login holds only there. */
-export function signInToHostedDevice(badge: Badge): Promise<Login> {
+export function signInToHostedDevice(badge: Badge, address = ""): Promise<Login> {
   return patiently(async () => {
-    const { device_key, challenge } = await invite(badge);
+    const { device_key, challenge } = await invite(badge, address);
     const body = {
       enrolment: badge.enrol(device_key),
       challenge,
@@ -62,7 +62,7 @@ export function signInToHostedDevice(badge: Badge): Promise<Login> {
     };
     const grant = await call<{ access_token: string; user_id: string }>(
       "POST",
-      `${HARBOR}/badge/login`,
+      `${address}${HARBOR}/badge/login`,
       { body },
     );
     return { token: grant.access_token, user: grant.user_id };

@@ -9,12 +9,16 @@ import { ActionButton } from "../ui/ActionButton";
 import { Dialog } from "../ui/Dialog";
 import { Icon } from "../ui/Icon";
 
+const PATIENCE_MILLIS = 10_000;
+
 /** Gets what a stock Matrix client asks for. The node keeps only a hash, so it is shown once. */
 export function StockPassword({ session }: { session: Session }) {
   const password = useSignal<string | undefined>(undefined);
+  const homeserver = useSignal(location.origin);
   const scanning = useSignal(false);
-  const draw = async (request: Request) => {
+  const draw = async (request: Request, address = location.origin) => {
     password.value = (await request<{ password: string }>("POST", `${HARBOR}/password`)).password;
+    homeserver.value = address;
     scanning.value = false;
   };
   const begin = async () => (session.hosts ? (scanning.value = true) : draw(session.request));
@@ -25,7 +29,7 @@ export function StockPassword({ session }: { session: Session }) {
         {password.value && (
           <dl>
             <dt>Homeserver</dt>
-            <dd>{location.origin}</dd>
+            <dd>{homeserver.value}</dd>
             <dt>User</dt>
             <dd>{session.user}</dd>
             <dt>Password</dt>
@@ -42,25 +46,40 @@ export function StockPassword({ session }: { session: Session }) {
         <Icon name="key" /> {password.value ? "Get another password" : "Get a password"}
       </ActionButton>
       {scanning.value && (
-        <HostedLogin user={session.user} use={draw} onClose={() => (scanning.value = false)} />
+        <HostedLogin user={session.user} hosts={session.hosts?.current.value?.hosts ?? []} use={draw} onClose={() => (scanning.value = false)} />
       )}
     </fieldset>
   );
 }
 
+/**
+ * A password holds at one host only, and the page's own address may be a name that leads to any of
+ * them. So this is the first host to answer at an address of its own, if there is one.
+ */
+async function addressOfOneHost(hosts: string[]): Promise<string> {
+  if (hosts.includes(location.origin)) return location.origin;
+  const answers = hosts.map((address) =>
+    requestWithin({ address, millis: PATIENCE_MILLIS })("GET", "/login").then(() => address),
+  );
+  return Promise.any(answers).catch(() => location.origin);
+}
+
 interface HostedLoginProps {
   user: string;
-  use(request: Request): Promise<void>;
+  hosts: string[];
+  use(request: Request, address: string): Promise<void>;
   onClose(): void;
 }
 
 /** A stock client cannot sign, so the node must keep a key for it. Only the badge can enrol one. */
-function HostedLogin({ user, use, onClose }: HostedLoginProps) {
+function HostedLogin({ user, hosts, use, onClose }: HostedLoginProps) {
   const problem = useSignal<string | undefined>(undefined);
   const read = async (text: string | Promise<string>) => {
-    const login = await signInToHostedDevice(Badge.parse(await text));
+    const badge = Badge.parse(await text);
+    const address = await addressOfOneHost(hosts);
+    const login = await signInToHostedDevice(badge, address);
     if (login.user !== user) throw new BadBadge("That is someone else’s badge.");
-    await use(requestWithin({ token: login.token }));
+    await use(requestWithin({ address, token: login.token }), address);
   };
   return (
     <Dialog title="Show your badge" onClose={onClose}>

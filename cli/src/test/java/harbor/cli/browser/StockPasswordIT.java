@@ -16,8 +16,19 @@ class StockPasswordIT extends BrowserTest {
   @Test
   void whatTheSettingsShowLogsAGuestIn() throws Exception {
     Host gateway = start(SmallVenue.GATEWAY);
+    assertLogsIn(gateway.publicAddress(), gateway.publicAddress());
+  }
+
+  /** The badges' address may lead to any gateway, and a password holds at only one. */
+  @Test
+  void theSettingsShowAnAddressThatLeadsToOneHostOnly() throws Exception {
+    Host gateway = startRoamingHosts(SmallVenue.GATEWAY).get(0);
+    assertLogsIn(gateway.localAddress(), gateway.publicAddress());
+  }
+
+  private void assertLogsIn(String onTheBadge, String homeserver) throws Exception {
     String code = Files.readString(folder.resolve("v/badges/u3.badge")).strip();
-    Tab tab = browsers.open(gateway.publicAddress() + "/#badge=" + code);
+    Tab tab = browsers.open(onTheBadge + "/#badge=" + code);
     tab.button("Start chatting").click();
     tab.find(LINK, "Settings").click();
     tab.button("Get a password").click();
@@ -31,7 +42,7 @@ class StockPasswordIT extends BrowserTest {
     tab.audit("stock-password");
 
     List<String> facts = shown.allTextContents();
-    assertThat(facts).startsWith(gateway.publicAddress(), "@u3:harbor");
+    assertThat(facts).startsWith(homeserver, "@u3:harbor");
     Object user =
         tab.page()
             .evaluate(

@@ -171,6 +171,32 @@ class StockClientStoriesIT {
   }
 
   @Test
+  void isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked() throws Exception {
+    String phone = SmallVenue.ANA + " --lan lo --home 127.0.0.1:" + internet.port();
+    RunningNode ana = venue.start(venue.shell, phone);
+    int port = URI.create(ana.url()).getPort();
+    try (StallingProxy door = new StallingProxy(port)) {
+      client.does("logIn", "http://127.0.0.1:" + door.port(), ANA, ana.password());
+      join(ana);
+      internet.cut();
+      home.say(room, "Late");
+      for (int i = 1; i <= 60; i++) ana.say(room, "Line " + i);
+      Shell.await("a mark is shown", () -> client.does("shown").contains("Line 60" + UNSENT));
+
+      door.cut();
+      ana.kill();
+      internet.mend();
+      RunningNode again = venue.start(venue.shell, phone + " --api-port " + port);
+      Shell.await("the node has the late message", () -> again.texts(room).contains("Late"));
+      door.mend();
+
+      String look = kind == JS_SDK ? "scrollBack" : "shown";
+      Shell.await("the late message is shown", () -> client.does(look).contains("Late"));
+      Shell.await("the mark is off", () -> client.does(look).contains("Line 60"));
+    }
+  }
+
+  @Test
   void saysWhyAMessageWasWithdrawn() throws Exception {
     RunningNode ana = logInOnAnasPhone();
     String peer = " --lan lo --peer 127.0.0.1:" + ana.said("UDP port (\\d+)");

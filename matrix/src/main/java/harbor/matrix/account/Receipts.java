@@ -1,5 +1,9 @@
 package harbor.matrix.account;
 
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
@@ -18,16 +22,38 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
   public static final String TYPE = "m.receipt";
 
+  public static final String FULLY_READ = "m.fully_read";
+
   /** The thread id of the events that are in no thread. */
   public static final String MAIN = "main";
+
+  private static final String ARRIVAL = "chat.harbor.arrival";
 
   /** Account data is small, so only the threads that were read last are remembered. */
   private static final int THREADS_MAX = 16;
 
   /**
    * @param thread null if it holds for every thread
+   * @param arrival the store's latest arrival when it was made. What came later is unread, wherever
+   *     it is ordered
    */
-  public record Receipt(String type, String event, @Nullable String thread, long millis) {
+  public record Receipt(
+      String type, String event, @Nullable String thread, long millis, long arrival) {
+    /** Null if the node does not hold the event. */
+    public @Nullable OrderKey key(History history) {
+      EventId id = Ids.eventBehind(event);
+      Placed read = id == null ? null : history.placed(id);
+      return read == null ? null : read.key();
+    }
+
+    /** A late message is the last on a client's screen, but a receipt never moves back. */
+    Receipt replacing(Receipt old, History history) {
+      OrderKey from = old.key(history);
+      OrderKey to = key(history);
+      boolean movesBack = from != null && to != null && to.compareTo(from) < 0;
+      return movesBack ? new Receipt(type, old.event, thread, millis, arrival) : this;
+    }
+
     boolean isInThread() {
       return thread != null && !thread.equals(MAIN);
     }
@@ -46,7 +72,8 @@ public final class Receipts {
                   type.getKey(),
                   event.getKey(),
                   data.path("thread_id").textValue(),
-                  data.path("ts").asLong()));
+                  data.path("ts").asLong(),
+ data.path(ARRIVAL).asLong()));
         }
       }
     }
@@ -55,12 +82,17 @@ public final class Receipts {
   }
 
   /** The content, with each new receipt in place of any other of its type and thread. */
-  public static ObjectNode with(JsonNode content, UserId user, List<Receipt> added) {
+  public static ObjectNode with(JsonNode content, UserId user, List<Receipt> added, History history) {
     List<Receipt> receipts = in(content);
     for (Receipt next : added) {
-      receipts.removeIf(
-          old -> old.type().equals(next.type()) && Objects.equals(old.thread(), next.thread()));
-      receipts.add(next);
+      Receipt old =
+          receipts.stream()
+              .filter(each -> each.type().equals(next.type()))
+              .filter(each -> Objects.equals(each.thread(), next.thread()))
+              .findFirst()
+              .orElse(null);
+      receipts.remove(old);
+      receipts.add(old == null ? next : next.replacing(old, history));
     }
     long surplus = receipts.stream().filter(Receipt::isInThread).count() - THREADS_MAX;
     ObjectNode json = Json.object();
@@ -72,6 +104,8 @@ public final class Receipts {
       JsonNode there = ofType.get(Ids.user(user));
       if (there != null && !there.has("thread_id")) continue;
       ObjectNode data = ofType.putObject(Ids.user(user)).put("ts", receipt.millis());
+      // As text, since Matrix's integers have only 53 bits.
+      data.put(ARRIVAL, Long.toString(receipt.arrival()));
       if (receipt.thread() != null) data.put("thread_id", receipt.thread());
     }
     return json;

@@ -1,5 +1,6 @@
 package harbor.matrix.api;
 
+import harbor.node.Replica;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.IgnoreList;
@@ -24,9 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Account data, tags and read markers. Only the user's own clients hear of them. */
 final class AccountApi {
-  private static final String FULLY_READ = "m.fully_read";
+  private static final String FULLY_READ = Receipts.FULLY_READ;
   private static final String TAGS = "m.tag";
   private static final List<String> MARKERS = List.of(FULLY_READ, "m.read", "m.read.private");
+
+  private record Marker(String type, String event, @Nullable String thread) {}
 
   private final AccountData data;
   private final Syncs syncs;
@@ -58,6 +61,10 @@ final class AccountApi {
 
   /** Stores the items that {@code change} gives, and tells the user's clients. */
   CompletableFuture<JsonNode> update(Exchange exchange, UnaryOperator<List<Item>> change) {
+    return update(exchange, (replica, items) -> change.apply(items));
+  }
+
+  private CompletableFuture<JsonNode> update(Exchange exchange, AccountData.Change change) {
     UserId user = exchange.session().user();
     return data.update(user, change)
         .thenCompose(items -> syncs.announce(user, items))
@@ -127,7 +134,7 @@ final class AccountApi {
 
   private CompletableFuture<JsonNode> markers(Exchange exchange) {
     Fields body = exchange.call().body();
-    List<Receipt> markers = new ArrayList<>();
+    List<Marker> markers = new ArrayList<>();
     for (String type : MARKERS)
       if (body.has(type)) markers.add(marker(type, body.text(type), null));
     return mark(exchange, markers);
@@ -136,32 +143,34 @@ final class AccountApi {
   /**
    * The event is not looked up, since it may be synthetic, or known only to another host so far.
    */
-  private static Receipt marker(String type, String event, @Nullable String thread) {
+  private static Marker marker(String type, String event, @Nullable String thread) {
     if (!event.matches("\\$[!-~]{1,254}")) throw MatrixError.invalid("That is not an event id.");
-    return new Receipt(type, event, thread, Clock.SYSTEM.wallMillis());
+    return new Marker(type, event, thread);
   }
 
-  private CompletableFuture<JsonNode> mark(Exchange exchange, List<Receipt> markers) {
+  private CompletableFuture<JsonNode> mark(Exchange exchange, List<Marker> markers) {
     String room = Ids.room(exchange.roomId());
     UserId user = exchange.session().user();
-    return update(exchange, items -> withMarkers(items, room, user, markers));
+    return update(exchange, (replica, items) -> withMarkers(replica, items, room, user, markers));
   }
 
   private static List<Item> withMarkers(
-      List<Item> items, String room, UserId user, List<Receipt> markers) {
+      Replica replica, List<Item> items, String room, UserId user, List<Marker> markers) {
     List<Item> changed = new ArrayList<>();
     List<Receipt> receipts = new ArrayList<>();
-    for (Receipt marker : markers) {
+    long now = Clock.SYSTEM.wallMillis();
+    long arrival = replica.arrivals().latestArrival();
+    for (Marker marker : markers) {
       if (marker.type().equals(FULLY_READ))
         changed.add(new Item(room, FULLY_READ, Json.object().put("event_id", marker.event())));
-      else receipts.add(marker);
+      else receipts.add(new Receipt(marker.type(), marker.event(), marker.thread(), now, arrival));
     }
     if (!receipts.isEmpty()) {
       changed.add(
           new Item(
               room,
               Receipts.TYPE,
-              Receipts.with(AccountData.find(items, room, Receipts.TYPE), user, receipts)));
+              Receipts.with(AccountData.find(items, room, Receipts.TYPE), user, receipts, replica.history())));
     }
     return changed;
   }

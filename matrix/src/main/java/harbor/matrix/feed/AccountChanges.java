@@ -19,21 +19,26 @@ import org.jspecify.annotations.Nullable;
  * guest's would push out everyone's news. Here they are bounded by what the user may store.
  */
 final class AccountChanges {
-  private record Key(UserId user, String room, String type) {}
+  private record Key(String room, String type) {}
 
   private final Feed feed;
-  private final Map<Key, Long> byItem = new HashMap<>();
+  private final Map<UserId, Map<Key, Long>> byItem = new HashMap<>();
   private final Map<UserId, Long> byUser = new HashMap<>();
 
   AccountChanges(Feed feed) {
     this.feed = feed;
   }
 
-  void note(UserId user, List<AccountData.Item> items) {
+  void note(Replica replica, UserId user, List<AccountData.Item> items) {
     long position = feed.mark();
     byUser.put(user, position);
-    for (AccountData.Item item : items)
-      byItem.put(new Key(user, item.room(), item.type()), position);
+    Map<Key, Long> positions = byItem.computeIfAbsent(user, same -> new HashMap<>());
+    for (AccountData.Item item : items) positions.put(new Key(item.room(), item.type()), position);
+    // The read markers of some rooms may have been dropped to make room.
+    Set<Key> stored = new HashSet<>();
+    for (AccountData.Item item : AccountData.of(replica, user))
+      stored.add(new Key(item.room(), item.type()));
+    positions.keySet().retainAll(stored);
   }
 
   /** What has changed, or all if there is no position; of rooms, only those that the user is in. */
@@ -50,7 +55,7 @@ final class AccountChanges {
         });
     List<AccountData.Item> items = new ArrayList<>();
     for (AccountData.Item item : AccountData.of(replica, user)) {
-      long changedAt = byItem.getOrDefault(new Key(user, item.room(), item.type()), -1L);
+      long changedAt = byItem.getOrDefault(user, Map.of()).getOrDefault(new Key(item.room(), item.type()), -1L);
       if (scopes.contains(item.room()) && (position == null || changedAt >= position))
         items.add(item);
     }

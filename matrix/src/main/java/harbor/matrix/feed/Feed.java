@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest news, numbered. A sync token is a position here, with a random name for this run of
  * the node, so that a token from before a restart is never taken for one of ours. A {@link
- * ReloadSchedule}, {@link OwedMarks} and {@link RoomTag}s may follow it.
+ * ReloadSchedule}, {@link OwedMarks}, {@link RoomTag}s and an {@link ArrivalCursor} may follow it.
  */
 final class Feed {
   private static final Pattern TOKEN =
-      Pattern.compile("s([0-9a-f]{1,16})_([0-9]{1,18})([-.][-.0-9a-f]*)?");
+      Pattern.compile("s([0-9a-f]{1,16})_([0-9]{1,18})([-.][-.0-9a-z]*)?");
 
   private record Numbered(long position, FeedItem news) {}
 

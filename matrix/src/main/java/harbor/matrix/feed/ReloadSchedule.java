@@ -68,9 +68,13 @@ record ReloadSchedule(
     return new ReloadSchedule(more, due, deadline, notBeforeMillis);
   }
 
-  /** The client may lack a message until then, so the reading waits for no quiet. */
+  /** The client may show what was withdrawn until then, so the reading waits for no quiet. */
   ReloadSchedule withGapIn(EventId room, long nowMillis) {
-    return new ReloadSchedule(with(room, nowMillis).rooms, nowMillis, nowMillis, 0);
+    return new ReloadSchedule(with(room, nowMillis).rooms, nowMillis, nowMillis + PERIOD_MILLIS, 0);
+  }
+
+  boolean isOverdue(long nowMillis) {
+    return nowMillis >= deadlineMillis;
   }
 
   ReloadSchedule postponed(long nowMillis) {

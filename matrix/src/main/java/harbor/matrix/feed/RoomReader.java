@@ -1,5 +1,7 @@
 package harbor.matrix.feed;
 
+import java.util.TreeMap;
+import harbor.room.graph.OrderKey;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.view.ClientEvent;
@@ -21,7 +23,6 @@ import harbor.room.state.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -114,17 +115,44 @@ final class RoomReader {
       bytes += line.weightBytes();
       if (line.slot() != null) slots.add(line.slot());
     }
-    String earlier =
-        inOrder.isEmpty() ? null : PageTokens.tokenBefore(inOrder.get(0).placed().key());
-    return batch(lines, false, earlier);
+    return batch(lines, false, placeBefore(lines));
+  }
+
+  /** A client that asks for the full state may be new to the room, even if nothing has changed. */
+  private @Nullable String placeBefore(List<ClientEvent> lines) {
+    if (!lines.isEmpty()) return PageTokens.tokenBefore(lines.get(0).placed().key());
+    if (!query.fullState()) return null;
+    return PageTokens.tokenAfter(view.page(true, null, 1).get(0).placed().key());
+  }
+
+  /** The whole state, and just these events. */
+  RoomBatch only(Collection<EventId> ids) {
+    wholeState = true;
+    List<ClientEvent> lines = inOrder(ids, List.of());
+    return batch(lines, false, placeBefore(lines));
+  }
+
+  private List<ClientEvent> inOrder(Collection<EventId> ids, List<ClientEvent> others) {
+    Map<OrderKey, ClientEvent> lines = new TreeMap<>();
+    for (ClientEvent line : others) lines.put(line.placed().key(), line);
+    for (EventId id : ids) {
+      Entry entry = view.entry(id);
+      if (entry.verdict().isAccepted() && view.shows(entry.placed()))
+        lines.computeIfAbsent(entry.placed().key(), key -> view.line(entry));
+    }
+    return new ArrayList<>(lines.values());
   }
 
   RoomBatch afresh() {
+    return endWith(List.of());
+  }
+
+  /** The whole state and the end of the history, and these events too, wherever they belong. */
+  RoomBatch endWith(Collection<EventId> ids) {
     wholeState = true;
     int limit = query.filter().timelineLimit();
     Page page = Page.read(view, new Page.Query(true, null, null, limit, bytesMax));
-    List<ClientEvent> lines = new ArrayList<>(page.lines());
-    Collections.reverse(lines);
+    List<ClientEvent> lines = inOrder(ids, page.lines());
     String start = PageTokens.tokenBefore(view.room().creation().key());
     return batch(lines, true, page.next() != null ? page.next() : start);
   }

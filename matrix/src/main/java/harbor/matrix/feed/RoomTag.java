@@ -10,12 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** What a stock client's token remembers of a room, and so what outlasts a restart of the node. */
 enum RoomTag {
   /** The client holds the mark of an unsent message there. */
-  MARKED('a'),
+  MARKED('a');
 
-  /** After a gap it has been told to read the room again, and has yet to be given the end of it. */
-  END_OWED('b');
-
-  private static final int ROOM_DIGITS = 8;
+  static final int ROOM_DIGITS = 8;
 
   private final String prefix;
   private final Pattern pattern;

@@ -1,5 +1,10 @@
 package harbor.matrix.feed;
 
+import harbor.room.graph.ArrivalOrder;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.view.ClientEvent;
@@ -27,7 +32,12 @@ import java.util.function.Predicate;
  *
  * <p>Matrix cannot move an event. So a late one is given at once, at the bottom, since some clients
  * would never fetch it otherwise. When things have settled, a sync of its own has the client read
- * the room again. See journal/stock-clients.md for what else was tried.
+ * the room again.
+ *
+ * <p>A <em>gap</em> is where the feed cannot list a room's changes, as after a restart. The client
+ * is then told to read the room again, and is <em>behind</em> there until it has been given all that
+ * the store gained since its token. Neither step waits for anything. See journal/stock-clients.md
+ * for what else was tried.
  */
 final class StockClientAdapter {
   /** How far back own messages are looked for, and how much nheko is given afresh. */
@@ -40,7 +50,11 @@ final class StockClientAdapter {
   private final List<SyntheticEvent> synthetics = new ArrayList<>();
   private final List<EventId> owedMarks = new ArrayList<>();
   private final Set<String> marked;
-  private final Set<String> endsOwed;
+  private final Set<EventId> unmarkedIn = new HashSet<>();
+  private final ArrivalOrder arrivals;
+  private final ArrivalCursor cursor;
+  private final Map<String, Long> behind = new TreeMap<>();
+  private ReloadSchedule reloads = ReloadSchedule.NONE;
 
   StockClientAdapter(Replica replica, ReadCache cache, SyncQuery query, long nowMillis) {
     this.replica = replica;
@@ -48,40 +62,68 @@ final class StockClientAdapter {
     this.query = query;
     this.nowMillis = nowMillis;
     this.marked = RoomTag.MARKED.in(query.since());
-    this.endsOwed = RoomTag.END_OWED.in(query.since());
+    this.arrivals = replica.arrivals();
+    this.cursor = cursorIn(query.since(), arrivals);
+  }
+
+  /** Of a disk that the client has not followed, it may lack anything. */
+  private static ArrivalCursor cursorIn(@Nullable String token, ArrivalOrder arrivals) {
+    ArrivalCursor cursor = ArrivalCursor.in(token);
+    if (cursor == null) return new ArrivalCursor(arrivals.latestArrival(), false, Map.of());
+    return arrivals.hasArrival(cursor.number())
+        ? cursor
+        : new ArrivalCursor(ArrivalOrder.START, true, Map.of());
   }
 
   Batch adapt(Batch batch) {
-    ReloadSchedule reloads =
-        batch.afresh() ? ReloadSchedule.NONE : ReloadSchedule.in(query.since());
+    if (!batch.afresh()) reloads = ReloadSchedule.in(query.since());
     if (reloads.waitMillis(nowMillis) == 0) {
       List<Room> rooms = joinedRooms(reloads::covers);
       // matrix-js-sdk keeps a reaction through a reading, but can no longer redact it afterwards.
-      if (batch.deliveries().isEmpty() && rooms.stream().noneMatch(this::hasUnsent)) {
+      if (!batch.deliveries().isEmpty() || rooms.stream().anyMatch(this::hasUnsent)) {
+        reloads = reloads.postponed(nowMillis);
+      } else if (!holdsUpOtherRooms(batch) || reloads.isOverdue(nowMillis)) {
         return reread(rooms, batch);
       }
-      reloads = reloads.postponed(nowMillis);
     }
     if (!batch.afresh()) addOwedMarks();
-    List<RoomBatch> given = new ArrayList<>(owedEnds(batch));
-    given.forEach(this::markOwnMessages);
+    Map<EventId, Long> owed = new TreeMap<>();
+    if (!cursor.behind().isEmpty()) {
+      for (Room room : joinedRooms(id -> cursor.behind().containsKey(RoomTag.nameOf(id))))
+        owed.put(room.id(), cursor.behind().get(RoomTag.nameOf(room.id())));
+    }
+    Map<EventId, RoomBatch> newsOfOwed = new HashMap<>();
+    List<EventId> toReadSoon = new ArrayList<>();
+    List<RoomBatch> given = new ArrayList<>();
     for (RoomBatch news : batch.rooms()) {
+      EventId id = news.id();
       if (news.membership() != Membership.JOINED) {
         given.add(news);
         continue;
       }
-      boolean gap = hasGap(news, batch.afresh());
-      if (gap && mayReadAtOnce(news.id())) {
-        addReload(room(news.id()));
-        endsOwed.add(RoomTag.nameOf(news.id()));
-        continue;
-      }
-      given.add(gap ? news : withinLimit(news));
-      markOwnMessages(news);
       addWithdrawals(news);
-      if (gap) reloads = reloads.withGapIn(news.id(), nowMillis);
-      else if (needsReload(news)) reloads = reloads.with(news.id(), nowMillis);
+      boolean gap = hasGap(news);
+      // nheko takes any limited timeline for a reading.
+      if (gap && query.clientKind() != ClientKind.NHEKO) {
+        owed.merge(id, lastArrivalGiven(id), Math::min);
+        if (isMarked(id)) {
+          toReadSoon.add(id);
+        } else {
+          addReload(room(id));
+          behind.put(RoomTag.nameOf(id), owed.remove(id));
+        }
+      } else if (owed.containsKey(id)) {
+        newsOfOwed.put(id, news);
+      } else {
+        given.add(gap ? news : withinLimit(news));
+        markOwnMessages(news, news.limited());
+        if (gap) toReadSoon.add(id);
+      }
+      if (needsReload(news)) reloads = reloads.with(id, nowMillis);
     }
+    int bytesMax = Page.BYTES_MAX / Math.max(1, owed.size());
+    owed.forEach((id, from) -> given.add(catchUp(room(id), from, newsOfOwed.get(id), bytesMax)));
+    for (EventId id : toReadSoon) reloads = reloads.withGapIn(id, nowMillis);
     for (EventId id : batch.deliveries().keySet()) {
       Placed placed = placed(id);
       if (placed.kind() == Kind.MESSAGE && isJoined(room(placed.room()))) {
@@ -91,8 +133,14 @@ final class StockClientAdapter {
     synthetics.removeIf(synthetic -> !isWanted(synthetic));
     noteMarks();
     String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
-    next = RoomTag.END_OWED.onto(RoomTag.MARKED.onto(next, marked), endsOwed);
+    next = RoomTag.MARKED.onto(next, marked);
+    next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk(), behind).onto(next);
     return batch.withRooms(given).withSynthetics(next, synthetics);
+  }
+
+  /** A reading holds back all news for one sync, and makes up for that only in its own rooms. */
+  private boolean holdsUpOtherRooms(Batch batch) {
+    return batch.rooms().stream().anyMatch(news -> !reloads.covers(news.id()));
   }
 
   /**
@@ -106,7 +154,7 @@ final class StockClientAdapter {
     boolean mayCut =
         news.timeline().size() > limit
             && news.withdrawn().isEmpty()
-            && !marked.contains(RoomTag.nameOf(news.id()))
+            && !isMarked(news.id())
             && !needsReload(news);
     return mayCut ? news.limitedTo(limit) : news;
   }
@@ -120,38 +168,49 @@ final class StockClientAdapter {
   }
 
   /**
-   * matrix-js-sdk goes on from the last event that it knows in a limited timeline, and drops those
-   * before it. So the end of a room comes after a reading, in a sync with no other news of it.
+   * The room's state, and the next page of what has arrived there since a number.
+   *
+   * <p>Straight after a reading the timeline is limited, and has the room's end, so that
+   * matrix-js-sdk keeps the order that it has just read. It drops whatever comes before an event
+   * that it knows in such a timeline. So if it has not just read all of them, they are appended.
    */
-  private List<RoomBatch> owedEnds(Batch batch) {
-    if (endsOwed.isEmpty()) return List.of();
-    Set<String> owed = new HashSet<>(endsOwed);
-    endsOwed.clear();
-    List<Room> rooms = joinedRooms(id -> owed.contains(RoomTag.nameOf(id)));
-    List<RoomBatch> ends = new ArrayList<>();
-    for (Room room : rooms) {
-      if (batch.rooms().stream().anyMatch(news -> news.id().equals(room.id()))) {
-        endsOwed.add(RoomTag.nameOf(room.id()));
-      } else {
-        ends.add(endOf(room, query, Page.BYTES_MAX / rooms.size()));
-      }
-    }
-    return ends;
+  private RoomBatch catchUp(Room room, long from, @Nullable RoomBatch news, int bytesMax) {
+    RoomView view = view(room);
+    List<EventId> arrived = arrivals.arrivedAfter(room.id(), from, Page.LINES_MAX + 1);
+    int count = 0;
+    for (int bytes = 0; count < Math.min(arrived.size(), Page.LINES_MAX) && bytes <= bytesMax; )
+      bytes += ClientEvent.weightBytes(view.entry(arrived.get(count++)));
+    boolean isLast = count == arrived.size();
+    if (!isLast) behind.put(RoomTag.nameOf(room.id()), arrivals.arrivalOf(arrived.get(count - 1)));
+
+    List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
+    if (news != null) for (ClientEvent line : news.timeline()) ids.add(line.id());
+    RoomReader reader = new RoomReader(view, query, bytesMax);
+    boolean withEnd = isLast && news == null && !isMarked(room.id());
+    RoomBatch page = withEnd ? reader.endWith(ids) : reader.only(ids);
+    if (page.timeline().size() > (withEnd ? query.filter().timelineLimit() : 0))
+      reloads = reloads.with(room.id(), nowMillis);
+    markOwnMessages(page, true);
+    if (isLast) addRecentWithdrawals(room);
+    return page;
   }
 
-  /** nheko takes any limited timeline for a reading. A mark would outlast one for good. */
-  private boolean mayReadAtOnce(EventId room) {
-    return query.clientKind() != ClientKind.NHEKO && !marked.contains(RoomTag.nameOf(room));
+  /** A disk can have gained most of a room before the user's join comes back to it. */
+  private long lastArrivalGiven(EventId room) {
+    return cursor.followedOtherDisk() && isNew(ownMembership(room))
+        ? ArrivalOrder.START
+        : cursor.number();
+  }
+
+  private boolean isMarked(EventId room) {
+    return marked.contains(RoomTag.nameOf(room));
   }
 
   private void noteMarks() {
-    Set<EventId> unmarkedIn = new HashSet<>();
     for (SyntheticEvent synthetic : synthetics)
       if (synthetic instanceof SyntheticEvent.Sent) unmarkedIn.add(synthetic.about().room());
-    for (EventId id : unmarkedIn) {
-      String name = RoomTag.nameOf(id);
-      if (marked.contains(name) && !hasUnsent(room(id))) marked.remove(name);
-    }
+    for (EventId id : unmarkedIn)
+      if (isMarked(id) && !hasUnsent(room(id))) marked.remove(RoomTag.nameOf(id));
     for (SyntheticEvent synthetic : synthetics)
       if (synthetic instanceof SyntheticEvent.Unsent)
         marked.add(RoomTag.nameOf(synthetic.about().room()));
@@ -189,19 +248,33 @@ final class StockClientAdapter {
     }
   }
 
-  private void markOwnMessages(RoomBatch news) {
-    if (news.limited()) {
-      for (Placed message : recentOwnMessages(room(news.id()))) {
-        if (isUnsent(message)) synthetics.add(new SyntheticEvent.Unsent(message));
-        // The client may have missed the change, as when the node was restarted.
-        else if (query.since() != null) synthetics.add(new SyntheticEvent.Sent(message));
-      }
-      return;
-    }
-    for (ClientEvent line : news.timeline()) {
+  /**
+   * @param afterGap the client may have missed the mark of any recent message, or its removal
+   */
+  private void markOwnMessages(RoomBatch news, boolean afterGap) {
+    Set<EventId> appended = new HashSet<>();
+    for (ClientEvent line : news.limited() ? List.<ClientEvent>of() : news.timeline()) {
       if (!isOwnMessage(line.placed()) || !isUnsent(line.placed())) continue;
+      appended.add(line.id());
       if (owedMarks.size() < OwedMarks.COUNT_MAX) owedMarks.add(line.id());
       else synthetics.add(new SyntheticEvent.Unsent(line.placed()));
+    }
+    if (!afterGap) return;
+    // Even if no removal is given: the marked message may have been lost with a disk.
+    unmarkedIn.add(news.id());
+    for (Placed message : recentOwnMessages(room(news.id()))) {
+      if (appended.contains(message.id())) continue;
+      if (isUnsent(message)) synthetics.add(new SyntheticEvent.Unsent(message));
+      else if (query.since() != null) synthetics.add(new SyntheticEvent.Sent(message));
+    }
+  }
+
+  /** For the clients that never read a room again. What was withdrawn in the gap is not known. */
+  private void addRecentWithdrawals(Room room) {
+    for (Entry entry : room.pageBefore(null, RECENT)) {
+      if (entry.verdict().isAccepted() || !isRedactable(entry.placed().id())) continue;
+      SyntheticEvent withdrawal = new SyntheticEvent.Withdrawn(entry.placed(), entry.verdict());
+      if (!synthetics.contains(withdrawal)) synthetics.add(withdrawal);
     }
   }
 
@@ -215,8 +288,8 @@ final class StockClientAdapter {
   }
 
   /** Whether the client may hold some of the room, and cannot be given all that has changed. */
-  private boolean hasGap(RoomBatch news, boolean afresh) {
-    return query.since() != null && news.limited() && (afresh || !isJoining(news));
+  private boolean hasGap(RoomBatch news) {
+    return query.since() != null && news.limited() && !isNewToClient(news.id());
   }
 
   private boolean needsReload(RoomBatch news) {
@@ -226,15 +299,23 @@ final class StockClientAdapter {
         || comesLate(news);
   }
 
-  /** A join that has only come back to an empty disk is old, and the client has the room. */
-  private boolean isJoining(RoomBatch news) {
-    return news.timeline().stream()
-        .map(ClientEvent::placed)
-        .anyMatch(
-            placed ->
-                (placed.kind() == Kind.JOIN || placed.kind() == Kind.CREATE)
-                    && placed.roomEvent().sender().equals(query.user())
-                    && replica.own(placed.id()) != null);
+  /** Whether the user has joined for the first time, on this disk and since the client's token. */
+  private boolean isNewToClient(EventId room) {
+    Placed join = ownMembership(room);
+    if (cursor.followedOtherDisk() || !isNew(join) || replica.own(join.id()) == null) return false;
+    RoomView view = view(room(room));
+    ClientEvent before = view.line(view.entry(join.id())).previous();
+    if (before != null && before.placed().kind() == Kind.INVITE)
+      before = view.line(before.entry()).previous();
+    return before == null;
+  }
+
+  private Placed ownMembership(EventId room) {
+    return requireNonNull(room(room).member(query.user())).since();
+  }
+
+  private boolean isNew(Placed placed) {
+    return arrivals.arrivalOf(placed.id()) > cursor.number();
   }
 
   /** Whether the client already has a line that belongs after one of these. */

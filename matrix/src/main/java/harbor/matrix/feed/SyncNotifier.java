@@ -47,6 +47,7 @@ final class SyncNotifier implements Listener {
   private final Set<UserId> usersChanged = new HashSet<>();
   private final Set<UserId> sendersDelivered = new HashSet<>();
   private boolean membershipsUnsure;
+  private Set<UserId> banned;
   private final StatusWatch statusWatch;
   private long statusPosition = -1;
 
@@ -58,6 +59,7 @@ final class SyncNotifier implements Listener {
     this.accounts = new AccountChanges(feed);
     this.unread = new UnreadCounter(replica, cache, feed);
     this.statusWatch = new StatusWatch(replica.status());
+    this.banned = replica.history().bannedUsers();
     cache.names().watch(this::notePersonal);
   }
 
@@ -139,7 +141,7 @@ final class SyncNotifier implements Listener {
   }
 
   void announce(UserId user, List<AccountData.Item> items) {
-    accounts.note(user, items);
+    accounts.note(replica, user, items);
     cache.forgetAccount(user);
     unread.note(user, items);
     wake(waiter -> waiter.user().equals(user));
@@ -204,11 +206,20 @@ final class SyncNotifier implements Listener {
 
   @Override
   public void settled() {
+    noteVenueBans();
     wake(this::concerns);
     membershipsUnsure = false;
     roomsTouched.clear();
     usersChanged.clear();
     sendersDelivered.clear();
+  }
+
+  /** A ban from the venue also ends invitations, and that changes no event's verdict. */
+  private void noteVenueBans() {
+    Set<UserId> before = banned;
+    banned = replica.history().bannedUsers();
+    for (UserId user : banned) if (!before.contains(user)) notePersonal(user);
+    for (UserId user : before) if (!banned.contains(user)) notePersonal(user);
   }
 
   /** Returns when to look again: a change may have been held back, or come of time alone. */

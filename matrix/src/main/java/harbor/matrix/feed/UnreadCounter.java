@@ -1,5 +1,8 @@
 package harbor.matrix.feed;
 
+import harbor.room.graph.ArrivalOrder;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -47,6 +50,14 @@ final class UnreadCounter {
 
     Counts plus(Counts more) {
       return new Counts(notifications + more.notifications, highlights + more.highlights);
+    }
+  }
+
+  /** An event is read if it is ordered no later than the key, and arrived no later than the number. */
+  private record ReadUpTo(OrderKey key, long arrival) {
+    ReadUpTo or(ReadUpTo other) {
+      return new ReadUpTo(
+          key.compareTo(other.key) > 0 ? key : other.key, Math.max(arrival, other.arrival));
     }
   }
 
@@ -109,26 +120,51 @@ final class UnreadCounter {
     private final UserId user;
     private final PushEvaluator rules;
     private final Map<String, Counts> counts = new HashMap<>();
-    private final Map<String, OrderKey> readInThread = new HashMap<>();
-    private OrderKey readEverywhere;
+    private final Map<String, ReadUpTo> readInThread = new HashMap<>();
+    private final EventId room;
+    private final OrderKey joined;
+    private ReadUpTo readEverywhere;
+
+    /** What has arrived after each number that was asked for. Only while counting anew. */
+    private final Map<Long, Set<EventId>> arrivedAfter = new HashMap<>();
+
     private String token = feed.token();
 
     Tally(UserId user, PushEvaluator rules, RoomView view) {
       this.user = user;
       this.rules = rules;
-      readEverywhere = requireNonNull(view.room().member(user)).since().key();
+      room = view.room().id();
+      joined = requireNonNull(view.room().member(user)).since().key();
+      readEverywhere = new ReadUpTo(joined, ArrivalOrder.START);
       JsonNode receipts =
           AccountData.find(
               AccountData.of(replica, user), Ids.room(view.room().id()), Receipts.TYPE);
       for (Receipt receipt : Receipts.in(receipts)) {
-        EventId id = Ids.eventBehind(receipt.event());
-        Placed read = id == null ? null : replica.history().placed(id);
-        if (read == null) continue;
-        if (receipt.thread() == null) readEverywhere = later(readEverywhere, read.key());
-        else readInThread.merge(receipt.thread(), read.key(), UnreadCounter::later);
+        OrderKey key = receipt.key(replica.history());
+        if (key == null) continue;
+        ReadUpTo read = new ReadUpTo(key, receipt.arrival());
+        if (receipt.thread() == null) readEverywhere = readEverywhere.or(read);
+        else readInThread.merge(receipt.thread(), read, ReadUpTo::or);
       }
       recountMain(view);
+      recountLate(view);
       recountThreads(view);
+      arrivedAfter.clear();
+    }
+
+    /** Outside threads: what is ordered before the place that was read, but came after the reading. */
+    private void recountLate(RoomView view) {
+      ReadUpTo read = readUpTo(Receipts.MAIN);
+      if (read.key().equals(joined)) return;
+      int bytes = 0;
+      for (EventId id : arrivedAfter(read.arrival())) {
+        Entry entry = view.entry(id);
+        Placed placed = entry.placed();
+        bytes += placed.event().bytes().length;
+        if (bytes > BYTES_MAX) return;
+        boolean late = placed.key().compareTo(read.key()) <= 0;
+        if (late && placed.threadRoot() == null && !isOwn(placed)) add(entry, view);
+      }
     }
 
     private void recountThreads(RoomView view) {
@@ -145,7 +181,7 @@ final class UnreadCounter {
         Entry entry = view.entry(reply.id());
         bytes += entry.placed().event().bytes().length;
         if (bytes > BYTES_MAX) return;
-        add(entry, view);
+        if (!isRead(reply, threadOf(entry.placed()))) add(entry, view);
       }
     }
 
@@ -157,7 +193,7 @@ final class UnreadCounter {
         for (Entry entry : page) {
           at = entry.placed().key();
           bytes += entry.placed().event().bytes().length;
-          if (bytes > BYTES_MAX || isRead(at, Receipts.MAIN)) return;
+          if (bytes > BYTES_MAX || at.compareTo(readUpTo(Receipts.MAIN).key()) <= 0) return;
           if (entry.placed().threadRoot() == null) add(entry, view);
         }
         if (page.size() < STEP) return;
@@ -170,6 +206,7 @@ final class UnreadCounter {
       if (position == null) return false;
       int bytes = 0;
       for (FeedItem item : feed.from(position)) {
+        if (item instanceof FeedItem.Reset reset && reset.room().equals(room)) return false;
         if (!(item instanceof FeedItem.Touched news) || !news.room().equals(view.room().id()))
           continue;
         Entry entry = view.entry(news.id());
@@ -185,14 +222,16 @@ final class UnreadCounter {
       return true;
     }
 
+    /** Takes in an event that no receipt covers. */
     private void add(Entry entry, RoomView view) {
       Placed placed = entry.placed();
-      EventId root = placed.threadRoot();
-      String thread = root == null ? Receipts.MAIN : Ids.event(root);
-      if (!entry.verdict().isAccepted() || isRead(placed.key(), thread)) return;
+      String thread = threadOf(placed);
+      if (!entry.verdict().isAccepted() || placed.key().compareTo(joined) <= 0) return;
       if (isOwn(placed)) {
         // Whoever speaks has read what came before.
-        if (placed.kind() == Kind.MESSAGE) readInThread.put(thread, placed.key());
+        if (placed.kind() != Kind.MESSAGE) return;
+        ReadUpTo read = new ReadUpTo(placed.key(), replica.arrivals().arrivalOf(placed.id()));
+        readInThread.merge(thread, read, ReadUpTo::or);
       } else if (entry.redaction() == null && view.shows(placed)) {
         workDone += (long) rules.size() * placed.event().bytes().length;
         Outcome outcome = rules.evaluate(factsOf(entry, view));
@@ -215,8 +254,19 @@ final class UnreadCounter {
     }
 
     private boolean isRead(OrderKey key, String thread) {
-      return key.compareTo(later(readEverywhere, readInThread.getOrDefault(thread, readEverywhere)))
-          <= 0;
+      if (key.compareTo(joined) <= 0) return true;
+      ReadUpTo read = readUpTo(thread);
+      return key.compareTo(read.key()) <= 0 && !arrivedAfter(read.arrival()).contains(key.id());
+    }
+
+    private ReadUpTo readUpTo(String thread) {
+      return readEverywhere.or(readInThread.getOrDefault(thread, readEverywhere));
+    }
+
+    private Set<EventId> arrivedAfter(long arrival) {
+      return arrivedAfter.computeIfAbsent(
+          arrival,
+          same -> new LinkedHashSet<>(replica.arrivals().arrivedAfter(room, arrival, EVENTS_MAX)));
     }
 
     private boolean isOwn(Placed placed) {
@@ -224,7 +274,8 @@ final class UnreadCounter {
     }
   }
 
-  private static OrderKey later(OrderKey one, OrderKey other) {
-    return one.compareTo(other) > 0 ? one : other;
+  private static String threadOf(Placed placed) {
+    EventId root = placed.threadRoot();
+    return root == null ? Receipts.MAIN : Ids.event(root);
   }
 }

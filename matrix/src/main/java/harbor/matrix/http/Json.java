@@ -1,5 +1,7 @@
 package harbor.matrix.http;
 
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -40,6 +42,8 @@ public final class Json {
   /** Reads one object from a client. */
   public static Fields parse(byte[] bytes) {
     try (JsonParser in = STREAMS.createParser(bytes)) {
+      // The parser would put U+FFFD in place of bytes that are not UTF-8.
+      var unused = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
       JsonNode value = read(in, in.nextToken());
       if (in.nextToken() != null) throw new IOException("more than one value");
       return Fields.of(value, "The body");

@@ -1,5 +1,9 @@
 package harbor.matrix.http;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -101,7 +105,17 @@ public final class Routes {
 
   private static List<String> parts(String rawPath) {
     List<String> parts = new ArrayList<>();
-    for (String part : rawPath.split("/", 0)) parts.add(new QueryStringDecoder(part).path());
+    for (String part : rawPath.split("/", 0)) parts.add(decode(part));
     return parts;
+  }
+
+  /** Strictly, or two transaction ids that differ only in bytes that are not UTF-8 would be one. */
+  private static String decode(String part) {
+    byte[] bytes = new QueryStringDecoder(part, ISO_8859_1).path().getBytes(ISO_8859_1);
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw MatrixError.invalid("The path is not UTF-8.");
+    }
   }
 }

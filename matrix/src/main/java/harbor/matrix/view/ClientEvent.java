@@ -99,7 +99,7 @@ public record ClientEvent(
         + (thread == null ? 0 : thread.latest().weightBytes());
   }
 
-  static int weightBytes(Entry entry) {
+  public static int weightBytes(Entry entry) {
     Placed edit = entry.edit();
     int editBytes = edit == null ? 0 : ENVELOPE_BYTES + 2 * edit.event().bytes().length;
     return ENVELOPE_BYTES + entry.placed().event().bytes().length + editBytes;

@@ -22,6 +22,7 @@ final class CommitGroup {
 
   private final Database database;
   private Phase phase = Phase.EMPTY;
+  private long rollbacks;
 
   CommitGroup(Database database) {
     this.database = database;
@@ -72,7 +73,13 @@ final class CommitGroup {
         });
   }
 
+  /** Whoever remembers what it has written must forget that when this number changes. */
+  long rollbacks() {
+    return rollbacks;
+  }
+
   void rollback() {
+    rollbacks++;
     phase = Phase.ABANDONED;
     database.rollback();
     phase = Phase.EMPTY;

@@ -20,7 +20,7 @@ final class Migrations {
   static final int OLDEST = 4;
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
-  static final List<Consumer<Database>> STEPS = List.of(Migrations::reweigh);
+  static final List<Consumer<Database>> STEPS = List.of(Migrations::reweigh, Migrations::numberArrivals);
 
   private Migrations() {}
 
@@ -40,5 +40,13 @@ final class Migrations {
         (author, weight) ->
             database.update(
                 "INSERT INTO weights VALUES (?, ?, ?)", author, weight, author - weight));
+  }
+
+  /** Events that are there already get no number: their order of arrival is not known. */
+  private static void numberArrivals(Database database) {
+    database.update("ALTER TABLE events ADD COLUMN arrival BIGINT");
+    database.update("CREATE INDEX events_by_arrival ON events (arrival) WHERE arrival IS NOT NULL");
+    database.update(
+        "CREATE INDEX events_by_room_arrival ON events (room, arrival) WHERE arrival IS NOT NULL");
   }
 }

@@ -25,7 +25,8 @@ final class Schema {
             id BYTEA NOT NULL, clock BIGINT NOT NULL, bytes BYTEA NOT NULL,
             room BYTEA, time BIGINT, links BYTEA,
             sender INTEGER, device_tag INTEGER,
-            state_room_hint INTEGER, subject INTEGER, annotated_hint INTEGER, listing INTEGER)
+            state_room_hint INTEGER, subject INTEGER, annotated_hint INTEGER, listing INTEGER,
+            arrival BIGINT)
           """,
           // With the clock, a start can list all that is held from this index alone.
           "CREATE UNIQUE INDEX events_by_id ON events (id, clock)",
@@ -35,6 +36,8 @@ final class Schema {
           sparseIndex("subject"),
           sparseIndex("annotated_hint"),
           sparseIndex("listing"),
+          "CREATE INDEX events_by_arrival ON events (arrival) WHERE arrival IS NOT NULL",
+          "CREATE INDEX events_by_room_arrival ON events (room, arrival) WHERE arrival IS NOT NULL",
           """
           CREATE TABLE weights (
             author INTEGER PRIMARY KEY, weight BIGINT NOT NULL, balance BIGINT NOT NULL)

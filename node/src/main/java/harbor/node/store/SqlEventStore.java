@@ -1,5 +1,6 @@
 package harbor.node.store;
 
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The events of a {@link SqlStore}. It keeps nothing in memory, so a rollback leaves it right. */
+/** The events of a {@link SqlStore}. It remembers only the latest arrival, until a rollback. */
 final class SqlEventStore implements EventStore {
   private static final String EVENTS = "SELECT " + EventRows.EVENT_COLUMNS + " FROM events WHERE ";
   private static final String PLACED = "SELECT " + EventRows.PLACED_COLUMNS + " FROM events WHERE ";
@@ -32,6 +33,8 @@ final class SqlEventStore implements EventStore {
 
   private final CommitGroup group;
   private final Weights weights;
+  private long latestArrival;
+  private long latestReadAtRollback = -1;
 
   SqlEventStore(CommitGroup group) {
     this.group = group;
@@ -70,14 +73,15 @@ final class SqlEventStore implements EventStore {
     } else {
       weights.add(event);
     }
+    long arrival = latestArrival() + ArrivalOrder.step(event.id());
     Kind kind = event.kind();
     DeviceId device = event instanceof RoomEvent signed ? signed.device() : null;
     UserId subject = placed.subject();
     group.update(
         """
         INSERT INTO events (id, clock, bytes, room, time, links, sender, device_tag,
-          state_room_hint, subject, annotated_hint, listing)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
+          state_room_hint, subject, annotated_hint, listing, arrival)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
         """,
         id,
         event.clock(),
@@ -90,7 +94,9 @@ final class SqlEventStore implements EventStore {
         kind.isState() ? placed.room().hint() : null,
         subject == null ? null : subject.number(),
         annotatedHint(placed),
-        kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null);
+        kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null,
+        arrival);
+    latestArrival = arrival;
   }
 
   /** An event is in one relation at most, so one index serves them all. */
@@ -256,6 +262,41 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<Placed> revocations() {
     return select(PLACED + "listing = ?" + FORWARD, Kind.REVOCATION.ordinal());
+  }
+
+  @Override
+  public long latestArrival() {
+    if (latestReadAtRollback != group.rollbacks()) {
+      latestArrival =
+          arrival("SELECT COALESCE(MAX(arrival), 0) FROM events WHERE arrival IS NOT NULL");
+      latestReadAtRollback = group.rollbacks();
+    }
+    return latestArrival;
+  }
+
+  @Override
+  public boolean hasArrival(long number) {
+    return number == latestArrival() || arrival("SELECT arrival FROM events WHERE arrival = ?", number) == number;
+  }
+
+  @Override
+  public long arrivalOf(EventId id) {
+    return arrival("SELECT COALESCE(arrival, 0) FROM events WHERE id = ?", id.toBytes());
+  }
+
+  private long arrival(String sql, Object... arguments) {
+    Long number = group.first(sql, row -> row.number(0), arguments);
+    return number == null ? ArrivalOrder.START : number;
+  }
+
+  @Override
+  public List<EventId> arrivedAfter(EventId room, long number, int limit) {
+    return group.list(
+        "SELECT id FROM events WHERE room = ? AND arrival > ? ORDER BY arrival LIMIT ?",
+        row -> EventRows.id(row, 0),
+        room.toBytes(),
+        number,
+        limit);
   }
 
   private List<Placed> select(String sql, Object... arguments) {

@@ -89,6 +89,9 @@ class PostgresStoreTest extends StoreContract {
     events.pageOfRelated(Relation.AMENDMENT, middle.id(), null, 1);
     events.enrolmentsOf(ANA.user());
     events.creations();
+    events.hasArrival(1);
+    events.arrivalOf(middle.id());
+    events.arrivedAfter(HALL, 1, 3);
     store.own(middle.id());
     store.ownByTransaction("transaction 1000");
     store.ownUnderway();

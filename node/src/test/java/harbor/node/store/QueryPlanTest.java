@@ -43,6 +43,9 @@ class QueryPlanTest {
           () -> events.pageOfRelated(Relation.AMENDMENT, HALL, null, 1));
       assertPlan("(subject=? AND time=?)", () -> events.enrolmentsOf(ANA.user()));
       assertPlan("(listing=?)", events::creations);
+      assertPlan("events_by_arrival", events::latestArrival);
+      assertPlan("events_by_arrival (arrival=?)", () -> events.hasArrival(1));
+      assertPlan("(room=? AND arrival>?)", () -> events.arrivedAfter(HALL, 1, 1));
       assertPlan("own_underway", store::ownUnderway);
       assertPlan("(request=?)", () -> store.ownByTransaction("t1"));
     }

@@ -1,5 +1,6 @@
 package harbor.node.store;
 
+import harbor.room.graph.ArrivalOrder;
 import static harbor.node.store.Delivery.LEFT_THIS_DEVICE;
 import static harbor.node.store.Delivery.ONLY_ON_THIS_DEVICE;
 import static harbor.node.store.Delivery.REACHED_HOME;
@@ -64,6 +65,29 @@ public abstract class StoreContract {
     store.rollback();
 
     assertThat(Ledger.weightIn(store)).isEqualTo(note.event().weight());
+  }
+
+  @Test
+  void theOrderOfArrivalOutlastsARestartAndKnowsNoNumberOfOtherEvents() {
+    assertThat(events.latestArrival()).isEqualTo(ArrivalOrder.START);
+    events.putPlaced(message(3));
+    store.commit();
+    long first = events.latestArrival();
+    events.putPlaced(message(4));
+    long rolledBack = events.latestArrival();
+    store.rollback();
+    events.putPlaced(message(1));
+    events.putPlaced(message(2));
+    store.commit();
+    stop();
+    start();
+
+    assertThat(events.hasArrival(first)).isTrue();
+    assertThat(events.hasArrival(rolledBack)).isFalse();
+    assertThat(events.arrivalOf(message(3).id())).isEqualTo(first);
+    assertThat(events.arrivalOf(message(4).id())).isEqualTo(ArrivalOrder.START);
+    assertThat(events.arrivedAfter(HALL, first, 9)).containsExactly(message(1).id(), message(2).id());
+    assertThat(events.arrivedAfter(HALL, ArrivalOrder.START, 1)).containsExactly(message(3).id());
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads see earlier writes at once. When writes become durable is the owner's business. Lists
  * are in no particular order unless one is named, but equal histories of calls give equal lists.
  */
-public interface EventStore {
+public interface EventStore extends ArrivalOrder {
   interface Scale {
     void add(UserId author, long weight);
   }

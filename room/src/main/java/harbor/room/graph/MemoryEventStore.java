@@ -30,6 +30,7 @@ public final class MemoryEventStore implements EventStore {
   private final SortedEvents<UserId> bySubject;
   private final List<SortedEvents<EventId>> related = new ArrayList<>();
   private final SortedEvents<Kind> landmarks;
+  private final MemoryArrivals arrivals;
   private long heldBytes;
   private @Nullable Map<EventId, Placed> placedByKin;
 
@@ -39,6 +40,7 @@ public final class MemoryEventStore implements EventStore {
   public MemoryEventStore() {
     placed = new HintTable();
     waiting = new WaitingEvents();
+    arrivals = new MemoryArrivals();
     bySubject = new SortedEvents<>(Placed::subject);
     for (Relation each : Relation.values()) related.add(new SortedEvents<>(each::parentOf));
     landmarks =
@@ -54,6 +56,7 @@ public final class MemoryEventStore implements EventStore {
     bySubject = new SortedEvents<>(original.bySubject);
     for (SortedEvents<EventId> index : original.related) related.add(new SortedEvents<>(index));
     landmarks = new SortedEvents<>(original.landmarks);
+    arrivals = new MemoryArrivals(original.arrivals);
     heldBytes = original.heldBytes;
     placedByKin = original.placedByKin;
     undoLog.addAll(original.undoLog);
@@ -79,6 +82,7 @@ public final class MemoryEventStore implements EventStore {
     bySubject.freeze();
     for (SortedEvents<EventId> index : related) index.freeze();
     landmarks.freeze();
+    arrivals.freeze();
     this.placedByKin = placedByKin;
   }
 
@@ -145,6 +149,7 @@ public final class MemoryEventStore implements EventStore {
     bySubject.add(event);
     for (SortedEvents<EventId> index : related) index.add(event);
     landmarks.add(event);
+    arrivals.add(event);
     undoLog.add(store -> store.unplace(event));
   }
 
@@ -154,6 +159,7 @@ public final class MemoryEventStore implements EventStore {
     bySubject.remove(event);
     for (SortedEvents<EventId> index : related) index.remove(event);
     landmarks.remove(event);
+    arrivals.removeLatest();
   }
 
   private void count(Event event) {
@@ -275,6 +281,26 @@ public final class MemoryEventStore implements EventStore {
   @Override
   public List<Placed> revocations() {
     return landmarks.all(Kind.REVOCATION);
+  }
+
+  @Override
+  public long latestArrival() {
+    return arrivals.latest();
+  }
+
+  @Override
+  public boolean hasArrival(long number) {
+    return arrivals.has(number);
+  }
+
+  @Override
+  public long arrivalOf(EventId id) {
+    return arrivals.of(id);
+  }
+
+  @Override
+  public List<EventId> arrivedAfter(EventId room, long number, int limit) {
+    return arrivals.after(room, number, limit);
   }
 
   private RoomIndex index(EventId room) {

@@ -1,0 +1,11 @@
+# H7. Under one name for the gateways, a stock client's password and token fail half the time
+
+- **Status:** fixed
+- **Test:** `StockPasswordIT.theSettingsShowAnAddressThatLeadsToOneHostOnly`
+- **Cost:** none measured
+
+**How it showed.** With the guide's shared name and two gateways, 3 of 6 logins and 10 of 20 syncs were refused.
+
+**Cause.** Settings showed the page's own address as the homeserver, but a password holds at one host only.
+
+**Fix.** The app makes the password at the first host that answers at an address of its own, and shows that address. The reproduction passes.

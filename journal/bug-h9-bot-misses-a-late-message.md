@@ -1,0 +1,13 @@
+# H9. A bot misses a late message for good across a restart
+
+- **Status:** fixed
+- **Test:** `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked`
+- **Cost:** store schema 6: one column and two indexes, so each commit writes at least two more pages. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
+
+**How it showed.** A matrix-nio bot was away while its gateway restarted and a split healed. It heard 41 of 42 messages, although it filled gaps as Matrix says.
+
+**Cause.** The list of changes was kept only in memory. After a restart the node gave the end of each room, and a client looks no further back than the first event that it knows.
+
+**Fix.** The store gives each event an arrival number (`ArrivalOrder`), and a stock client's token carries the latest one (`ArrivalCursor`). After any gap the client is given all that arrived since, a page in each sync.
+Each number is a running sum over the events' ids, so a number from a lost or restored disk is not found, and the client is then given its rooms from the start.
+The larger commits overran a small quota in `FullDiskTest`, so SQLite's log is now copied back when it has used half of its share of a quota. The reproduction passes.

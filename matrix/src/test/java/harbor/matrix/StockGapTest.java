@@ -1,0 +1,204 @@
+package harbor.matrix;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.room.Action;
+import harbor.room.event.JoinRule;
+import harbor.room.identity.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A stock client is given every change, also where its node cannot list them: after a restart, a
+ * lost disk, or a change that is too large. Cy is on the far side of a split.
+ */
+class StockGapTest {
+  private final Phone phone = new Phone(17, "Ana");
+  private final Client ana = phone.owner();
+  private final Attendee ben = new Attendee(2, "Ben");
+  private final Attendee cy = new Attendee(3, "Cy");
+  private final String room = ben.creates(JoinRule.PUBLIC);
+  private final StockScreen screen = new StockScreen(ana, room);
+
+  @BeforeEach
+  void allAreInBensRoom() {
+    cy.hears(ben);
+    cy.does(room, new Action.Join());
+    cy.tells(phone);
+    ana.post("/join/" + room, "");
+    ben.hears(phone, room);
+    cy.hears(ben);
+    ben.setClock(System.currentTimeMillis() + 10_000);
+    screen.sync();
+  }
+
+  @AfterEach
+  void stop() {
+    phone.close();
+  }
+
+  @Test
+  void aVenueBanTakesSpamOutOfASmallRoomOnABusyNode() {
+    // These weigh as much as 8,300 short messages.
+    for (int i = 0; i < 520; i++) ben.says(room, "x".repeat(8_000));
+    String small = ben.creates(JoinRule.PUBLIC);
+    cy.hears(ben);
+    cy.does(small, new Action.Join());
+    cy.says(small, "spam");
+    cy.tells(phone);
+    ana.post("/join/" + small, "");
+    StockScreen other = new StockScreen(ana, small);
+    other.sync();
+    assertThat(other.shown()).contains("spam");
+    Attendee organiser = new Attendee(1, Role.ORGANISER, "Olga");
+    organiser.bansFromTheVenue(cy.user());
+    organiser.tells(phone);
+
+    other.sync();
+    assertThat(other.shown()).isEmpty();
+    other.sync();
+    assertThat(other.heardByABot()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("After a gap, withdrawals are given only among a room's last 256 events")
+  void aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap() {
+    cy.says(room, "spam");
+    cy.tells(phone);
+    for (int i = 0; i < 300; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.tells(phone);
+    phone.restart();
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).doesNotContain("spam");
+  }
+
+  @Test
+  void aJoinSignedAfterAWipeHidesNoMessage() {
+    wipeWithALateMessageOwed().tells(phone);
+    ana.post("/join/" + room, "");
+    ben.tells(phone);
+    cy.tells(phone);
+
+    screen.sync();
+    assertThat(screen.shown()).containsExactly("late", "last");
+  }
+
+  @Test
+  void aMarkFromBeforeAWipeHidesNoMessage() {
+    ana.say(room, "lost with the disk");
+    screen.sync();
+    wipeWithALateMessageOwed();
+    ben.tells(phone);
+    cy.tells(phone);
+
+    screen.sync();
+    assertThat(screen.shown()).contains("late", "last");
+    screen.syncUntilSilent();
+    assertThat(screen.shown()).containsExactly("late", "last");
+  }
+
+  @Test
+  void aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid() {
+    for (int i = 0; i < 40; i++) ben.says(room, "talk");
+    wipeWithALateMessageOwed().tells(phone);
+    cy.tells(phone);
+    screen.syncUntilSilent();
+    ben.tells(phone);
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).contains("late");
+  }
+
+  /** Returns someone who holds the room's creation, and nothing else. */
+  private Attendee wipeWithALateMessageOwed() {
+    ben.says(room, "last");
+    ben.tells(phone);
+    screen.sync();
+    cy.says(room, "late");
+    Attendee neighbour = new Attendee(2, "Ben");
+    JsonNode creation = ana.event(room, "$" + room.substring(1, 41));
+    neighbour.setClock(creation.path("origin_server_ts").asLong());
+    assertThat(neighbour.creates(JoinRule.PUBLIC)).isEqualTo(room);
+    phone.wipe();
+    screen.sync();
+    return neighbour;
+  }
+
+  @Test
+  void anUnsentMessageHidesNoLateOneAfterARestart() {
+    String unsent = ana.say(room, "unsent");
+    ben.says(room, "last");
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    cy.says(room, "late");
+    cy.tells(phone);
+    phone.restart();
+
+    screen.sync();
+    assertThat(screen.shown()).containsExactly("unsent", "last", "late");
+    assertThat(screen.marks(unsent)).isTrue();
+  }
+
+  @Test
+  void aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack() {
+    for (int i = 0; i < 40; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    List<String> late = new ArrayList<>();
+    for (int i = 0; i < 1_100; i++) late.add("late " + i);
+    for (String text : late) cy.says(room, text);
+    cy.tells(phone);
+    phone.restart();
+    screen.sync();
+    screen.sync();
+    phone.restart();
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).containsAll(late);
+    assertThat(screen.shown()).isEqualTo(ana.texts(room));
+  }
+
+  @Test
+  void aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading() {
+    phone.restart();
+    ben.does(room, new Action.Configure("name", "Moved to hall B"));
+    String unsent = ana.say(room, "unsent");
+    for (int i = 0; i < 3; i++) {
+      ben.says(room, "talk");
+      ben.tells(phone);
+      screen.sync();
+    }
+
+    assertThat(screen.state).containsKey("m.room.name/");
+    assertThat(screen.marks(unsent)).isTrue();
+  }
+
+  @Test
+  void aReadingOfOneRoomHoldsBackNoNewsOfAnother() {
+    String other = ben.creates(JoinRule.PUBLIC);
+    ben.tells(phone);
+    ana.post("/join/" + other, "");
+    ben.hears(phone, other);
+    ana.say(room, "lost with the disk");
+    StockScreen second = new StockScreen(ana, other);
+    second.syncUntilSilent();
+    phone.wipe();
+    ben.tells(phone);
+    // The first room had a mark, so its reading is due in the sync after this one.
+    second.sync();
+    ben.says(other, "news");
+    ben.tells(phone);
+
+    second.sync();
+    assertThat(second.shown()).containsExactly("news");
+  }
+}

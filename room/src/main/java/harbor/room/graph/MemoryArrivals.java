@@ -1,0 +1,75 @@
+package harbor.room.graph;
+
+import harbor.room.event.EventId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Keeps no number but the latest, to save memory, and finds the others by counting back. */
+final class MemoryArrivals {
+  /** The earlier events, which copies share. */
+  private List<Placed> frozen = List.of();
+
+  private final List<Placed> recent = new ArrayList<>();
+  private long latest = ArrivalOrder.START;
+
+  MemoryArrivals() {}
+
+  MemoryArrivals(MemoryArrivals original) {
+    frozen = original.frozen;
+    recent.addAll(original.recent);
+    latest = original.latest;
+  }
+
+  void freeze() {
+    List<Placed> all = new ArrayList<>(frozen);
+    all.addAll(recent);
+    frozen = all;
+    recent.clear();
+  }
+
+  void add(Placed event) {
+    recent.add(event);
+    latest += ArrivalOrder.step(event.id());
+  }
+
+  void removeLatest() {
+    latest -= ArrivalOrder.step(recent.remove(recent.size() - 1).id());
+  }
+
+  long latest() {
+    return latest;
+  }
+
+  boolean has(long number) {
+    long at = latest;
+    for (int i = size() - 1; i >= 0 && at > number; i--) at -= ArrivalOrder.step(get(i).id());
+    return at == number;
+  }
+
+  long of(EventId id) {
+    long at = latest;
+    for (int i = size() - 1; i >= 0 && !get(i).id().equals(id); i--)
+      at -= ArrivalOrder.step(get(i).id());
+    return at;
+  }
+
+  List<EventId> after(EventId room, long number, int limit) {
+    List<EventId> ids = new ArrayList<>();
+    long at = latest;
+    for (int i = size() - 1; i >= 0 && at > number; i--) {
+      if (get(i).room().equals(room)) ids.add(get(i).id());
+      at -= ArrivalOrder.step(get(i).id());
+    }
+    Collections.reverse(ids);
+    return ids.subList(0, Math.min(limit, ids.size()));
+  }
+
+  private int size() {
+    return frozen.size() + recent.size();
+  }
+
+  private Placed get(int index) {
+    return index < frozen.size() ? frozen.get(index) : recent.get(index - frozen.size());
+  }
+}
