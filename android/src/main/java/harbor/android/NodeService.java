@@ -1,5 +1,8 @@
 package harbor.android;
 
+import harbor.android.power.WakeLocks;
+import harbor.android.power.ElapsedTimer;
+import static java.util.Objects.requireNonNull;
 import android.annotation.TargetApi;
 import android.app.Notification;
 import android.app.NotificationManager;
@@ -30,6 +33,9 @@ public final class NodeService extends Service {
   private final Handler main = new Handler(Looper.getMainLooper());
   private @Nullable Surroundings surroundings;
   private @Nullable Shift shift;
+
+  /** The service's and not the node's, since a node that has failed must be woken to try again. */
+  private @Nullable WakeLocks wakeLocks;
 
   /** Also tells a running service to look at its permissions again. */
   public static void start(Context context) {
@@ -62,6 +68,7 @@ public final class NodeService extends Service {
 
   @Override
   public void onCreate() {
+    wakeLocks = new WakeLocks(this);
     surroundings = new Surroundings(this, () -> publish(app().state()));
   }
 
@@ -128,15 +135,17 @@ public final class NodeService extends Service {
   }
 
   private void open(RunningNode.Preparation preparation) {
-    shift = new Shift(this, app().worker, preparation, this::reported);
+    shift = new Shift(this, app().worker, requireNonNull(wakeLocks), preparation, this::reported);
   }
 
   private void reported(NodeState state) {
     if (state instanceof NodeState.Failed failed) {
       end(state);
       // The failure stays on the screen meanwhile, since its owner may be mending it.
-      if (failed.failure().mayPass() && Vault.isEnrolled(this))
-        main.postDelayed(() -> open(vault -> {}), RETRY_MILLIS);
+      if (failed.failure().mayPass() && Vault.isEnrolled(this)) {
+        requireNonNull(wakeLocks).stayAwakeToRetry(RETRY_MILLIS);
+        ElapsedTimer.after(RETRY_MILLIS, main, () -> open(vault -> {}));
+      }
     } else {
       publish(state);
     }
@@ -153,6 +162,7 @@ public final class NodeService extends Service {
   private void publish(NodeState state) {
     app().publish(state);
     if (state instanceof NodeState.Stopped) return;
+    requireNonNull(wakeLocks).setScreenOn(Surroundings.isScreenOn(this));
     getSystemService(NotificationManager.class)
         .notify(StatusNotice.ID, StatusNotice.of(this, state));
     if (shift != null && surroundings != null) shift.review(surroundings.power());
@@ -162,6 +172,7 @@ public final class NodeService extends Service {
   public void onDestroy() {
     if (surroundings != null) surroundings.close();
     end(new NodeState.Stopped());
+    if (wakeLocks != null) wakeLocks.close();
     stopForeground(STOP_FOREGROUND_REMOVE);
     getSystemService(NotificationManager.class).cancel(StatusNotice.ID);
     if (app().isForegroundRefused() && !new Preferences(this).isSwitchedOff())

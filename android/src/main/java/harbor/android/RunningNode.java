@@ -46,6 +46,7 @@ final class RunningNode implements AutoCloseable {
   /** Both consumers are called on the node's thread. */
   static RunningNode open(
       Context context,
+      WakeLocks wakeLocks,
       Preparation preparation,
       Consumer<NodeState> reports,
       Consumer<Throwable> died)
@@ -54,7 +55,7 @@ final class RunningNode implements AutoCloseable {
     try {
       Vault vault = node.keep(new Vault(context));
       preparation.prepare(vault);
-      node.start(context, node.keep(vault.assemble()), died);
+      node.start(context, wakeLocks, node.keep(vault.assemble()), died);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -62,27 +63,25 @@ final class RunningNode implements AutoCloseable {
     }
   }
 
-  private void start(Context context, Assembly assembly, Consumer<Throwable> died)
+  private void start(Context context, WakeLocks wakeLocks, Assembly assembly, Consumer<Throwable> died)
       throws IOException {
     Preferences preferences = new Preferences(context);
     Door door = Door.at(preferences.port());
     assembly.serve(door.address(), null, door.token(), routes -> {});
     Node node = assembly.node();
-    WakeLocks wakeLocks = keep(new WakeLocks(context));
     node.onInput(wakeLocks::inputArrived);
     WifiLink wifi = WifiLink.join(context, assembly, preferences.gateways());
     if (wifi != null) keep(wifi);
-    BluetoothLinks bluetooth = keep(new BluetoothLinks(context, assembly, wakeLocks::inputArrived));
+    BluetoothLinks bluetooth = keep(new BluetoothLinks(context, assembly, wakeLocks));
     HomeLink home = keep(new HomeLink(context, assembly, preferences.home()));
     onPower =
         power -> {
-          wakeLocks.setScreenOn(Surroundings.isScreenOn(context));
           if (wifi != null) wifi.setListening(power.listens());
           bluetooth.review(power);
           node.tell(replica -> replica.setPower(power));
         };
 
-    MessageNotices notices = new MessageNotices(context);
+    MessageNotices notices = new MessageNotices(context, wakeLocks);
     node.tell(replica -> replica.listen(new Mailbox(replica, preferences, notices)));
     var unused =
         node.stopped()

@@ -1,5 +1,6 @@
 package harbor.android;
 
+import harbor.android.power.WakeLocks;
 import android.content.Context;
 import android.os.Handler;
 import android.os.Looper;
@@ -20,6 +21,7 @@ final class Shift {
 
   private final Handler main = new Handler(Looper.getMainLooper());
   private final Executor worker;
+  private final WakeLocks wakeLocks;
   private final Consumer<NodeState> reports;
   private volatile @Nullable RunningNode node;
   private boolean ended;
@@ -27,14 +29,16 @@ final class Shift {
   Shift(
       Context context,
       Executor worker,
+      WakeLocks wakeLocks,
       RunningNode.Preparation preparation,
       Consumer<NodeState> reports) {
     this.worker = worker;
+    this.wakeLocks = wakeLocks;
     this.reports = reports;
     worker.execute(
         () -> {
           try {
-            node = RunningNode.open(context, preparation, this::report, this::fail);
+            node = RunningNode.open(context, wakeLocks, preparation, this::report, this::fail);
           } catch (IOException | RuntimeException e) {
             fail(e);
           }
@@ -43,6 +47,7 @@ final class Shift {
 
   private void fail(Throwable cause) {
     LOG.error("the node cannot run", cause);
+    wakeLocks.inputArrived();
     report(new NodeState.Failed(Failure.of(cause)));
   }
 

@@ -95,6 +95,20 @@ public class MessageNoticesTest {
   }
 
   @Test
+  public void tellsOfNothingThatABlockedUserSays() {
+    String list = "{\"ignored_users\":{\"@u8:harbor\":{}}}";
+    ana.must("PUT", "user/@u7:harbor/account_data/m.ignored_user_list", list);
+    ben.say(room, "@Ana abuse");
+    // A change of state is shown even from a blocked user, and comes after what he said before.
+    ben.set(room, "later", "yes");
+    String later = "v3/rooms/" + room + "/state/chat.harbor.setting/later";
+    phone.await(() -> ana.call("GET", later, "").status() == 200);
+    phone.pass(MessageNotices.GATHER_MILLIS);
+
+    assertThat(told()).isEmpty();
+  }
+
+  @Test
   public void followsTheSettingAndIsQuietWhileTheAppIsOnScreen() {
     Preferences preferences = new Preferences(phone.app);
     preferences.setInterest("nothing");

@@ -1,5 +1,7 @@
 package harbor.android.bluetooth;
 
+import java.util.function.LongConsumer;
+import harbor.android.power.ElapsedTimer;
 import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothManager;
 import android.content.BroadcastReceiver;
@@ -27,12 +29,14 @@ final class AndroidRadio implements Radio {
   private final Context context;
   private final Handler thread;
   private final Runnable stayAwake;
+  private final LongConsumer stayAwakeToRetry;
   private final BroadcastReceiver adapterChanges = new AdapterChanges();
   private @Nullable Listener listener;
   private @Nullable On on;
   private boolean hasJustFailed;
 
-  AndroidRadio(Context context, Handler thread, Runnable stayAwake) {
+  AndroidRadio(Context context, Handler thread, Runnable stayAwake, LongConsumer stayAwakeToRetry) {
+    this.stayAwakeToRetry = stayAwakeToRetry;
     this.stayAwake = stayAwake;
     this.context = context;
     this.thread = thread;
@@ -99,13 +103,14 @@ final class AndroidRadio implements Radio {
   /** It waits for the next regular look, or a lasting failure would use up the scans' quota. */
   private void failed() {
     hasJustFailed = true;
+    stayAwakeToRetry.accept(LOOK_EVERY_MILLIS);
     switchOff();
   }
 
   private void keepLooking() {
     hasJustFailed = false;
     look();
-    if (listener != null) thread.postDelayed(this::keepLooking, LOOK_EVERY_MILLIS);
+    if (listener != null) ElapsedTimer.after(LOOK_EVERY_MILLIS, thread, this::keepLooking);
   }
 
   private void switchOn(Listener listener) {

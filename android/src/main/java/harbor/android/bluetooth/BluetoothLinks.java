@@ -1,5 +1,6 @@
 package harbor.android.bluetooth;
 
+import harbor.android.power.WakeLocks;
 import android.content.Context;
 import android.os.Handler;
 import android.os.HandlerThread;
@@ -20,10 +21,10 @@ public final class BluetoothLinks implements AutoCloseable {
   private final Bluetooth bluetooth;
 
   /** They start when the assembly does. */
-  public BluetoothLinks(Context context, Assembly assembly, Runnable stayAwake) {
+  public BluetoothLinks(Context context, Assembly assembly, WakeLocks wakeLocks) {
     thread.start();
     handler = new Handler(thread.getLooper());
-    radio = new AndroidRadio(context, handler, stayAwake);
+    radio = new AndroidRadio(context, handler, wakeLocks::inputArrived, wakeLocks::stayAwakeToRetry);
     bluetooth =
         new Bluetooth(
             radio,

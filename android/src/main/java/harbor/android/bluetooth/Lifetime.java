@@ -1,5 +1,6 @@
 package harbor.android.bluetooth;
 
+import harbor.android.power.ElapsedTimer;
 import android.os.Handler;
 import android.util.Log;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class Lifetime {
   }
 
   void after(long delayMillis, Runnable work) {
-    thread.postDelayed(() -> run(work), delayMillis);
+    ElapsedTimer.after(delayMillis, thread, () -> run(work));
   }
 
   /** From any thread. False once the lifetime is over: the thing has then been closed. */

@@ -1,5 +1,6 @@
 package harbor.android.notice;
 
+import harbor.matrix.account.IgnoreList;
 import harbor.android.Preferences;
 import harbor.android.notice.MessageNotices.Importance;
 import harbor.matrix.view.Ids;
@@ -55,19 +56,21 @@ public final class Mailbox implements harbor.node.Listener {
     if (!change.shows() || change.before() != null) return;
     if (placed.kind() == Kind.REDACTION && placed.target() != null)
       notices.retract(placed.target());
-    if (placed.kind() == Kind.MESSAGE) consider(placed);
-    if (placed.kind() == Kind.SETTING) considerPin(placed);
+    // Another organiser's pin can arrive before the message that it names.
+    if (placed.kind() == Kind.MESSAGE && !considerPin(placed.room(), "pin." + placed.id()))
+      consider(placed);
+    if (placed.kind() == Kind.SETTING)
+      considerPin(placed.room(), ((Body.Setting) placed.roomEvent().body()).key());
   }
 
-  /** An urgent announcement is told whatever the owner's choice of notifications. */
-  private void considerPin(Placed setting) {
-    String key = ((Body.Setting) setting.roomEvent().body()).key();
+  /** An urgent announcement is told whatever the owner's choice of notifications. Returns whether one was. */
+  private boolean considerPin(EventId roomId, String key) {
     Matcher pin = PIN.matcher(key);
-    Room room = replica.room(setting.room());
-    if (!pin.matches() || room == null || !RoomView.isAnnouncements(room, replica)) return;
+    Room room = replica.room(roomId);
+    if (!pin.matches() || room == null || !RoomView.isAnnouncements(room, replica)) return false;
     Placed message = replica.history().placed(EventId.parse(pin.group(1)));
     if (message == null || message.kind() != Kind.MESSAGE || !message.room().equals(room.id())) {
-      return;
+      return false;
     }
     notices.retract(message.id());
     Entry entry = room.entry(message);
@@ -76,7 +79,9 @@ public final class Mailbox implements harbor.node.Listener {
         && "urgent".equals(room.setting(key))
         && !message.roomEvent().sender().equals(owner)) {
       tell(message, room, Importance.URGENT);
+      return true;
     }
+    return false;
   }
 
   private void consider(Placed placed) {
@@ -85,6 +90,7 @@ public final class Mailbox implements harbor.node.Listener {
     Room room = replica.room(placed.room());
     if (room == null || sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room))
       return;
+    if (IgnoreList.of(replica, owner).contains(Ids.user(sender))) return;
     String text = ((Body.Message) placed.roomEvent().body()).text();
     if (isAnswer(placed) || mentionsOwner(text) || RoomView.isAnnouncements(room, replica)) {
       tell(placed, room, Importance.MENTION);

@@ -1,5 +1,6 @@
 package harbor.android.notice;
 
+import harbor.android.power.WakeLocks;
 import android.app.Notification;
 import android.app.NotificationChannel;
 import android.app.NotificationManager;
@@ -44,13 +45,15 @@ public final class MessageNotices {
   }
 
   private final Context context;
+  private final WakeLocks wakeLocks;
   private final NotificationManager manager;
   private final Handler main = new Handler(Looper.getMainLooper());
   private final Map<String, Message> gathered = new HashMap<>();
   private final Map<String, Message> shown = new HashMap<>();
 
-  public MessageNotices(Context context) {
+  public MessageNotices(Context context, WakeLocks wakeLocks) {
     this.context = context;
+    this.wakeLocks = wakeLocks;
     manager = context.getSystemService(NotificationManager.class);
     manager.createNotificationChannel(
         new NotificationChannel(
@@ -78,7 +81,10 @@ public final class MessageNotices {
   }
 
   synchronized void tell(Message message) {
-    if (gathered.isEmpty()) main.postDelayed(this::flush, GATHER_MILLIS);
+    if (gathered.isEmpty()) {
+      wakeLocks.stayAwakeFor(GATHER_MILLIS);
+      main.postDelayed(this::flush, GATHER_MILLIS);
+    }
     gathered.put(message.room() + message.noticeId(), message);
   }
 

@@ -25,6 +25,10 @@ public final class WakeLocks extends BroadcastReceiver implements AutoCloseable 
   static final long ALARM_EVERY_MILLIS = 120_000;
 
   private static final long AFTER_ALARM_MILLIS = 2_000;
+  /** A failure that lasts must not empty the battery, so further tries wait for the alarm. */
+  private static final int RETRIES_AWAKE_MAX = 3;
+
+  private static final long FAILURES_FORGOTTEN_MILLIS = 1_800_000;
   private static final String ALARM = "chat.harbor.WAKE";
 
   private final Context context;
@@ -33,7 +37,10 @@ public final class WakeLocks extends BroadcastReceiver implements AutoCloseable 
   private boolean screenOn = true;
   private boolean closed;
   private long heldUntilMillis;
+  private int failures;
+  private long failedAtMillis;
 
+  /** Make it before any node, whose clock would otherwise leap by all the sleep since the boot. */
   public WakeLocks(Context context) {
     this.context = context;
     SuspendedTime.readFrom(() -> SystemClock.elapsedRealtime() - SystemClock.uptimeMillis());
@@ -65,6 +72,19 @@ public final class WakeLocks extends BroadcastReceiver implements AutoCloseable 
     hold(AFTER_INPUT_MILLIS);
   }
 
+  /** For a task that must run after this delay, even if nothing else arrives. From any thread. */
+  public void stayAwakeFor(long delayMillis) {
+    hold(delayMillis + AFTER_INPUT_MILLIS);
+  }
+
+  /** As {@link #stayAwakeFor}, for another try at something that has failed. */
+  public synchronized void stayAwakeToRetry(long delayMillis) {
+    long now = SystemClock.elapsedRealtime();
+    if (now - failedAtMillis > FAILURES_FORGOTTEN_MILLIS) failures = 0;
+    failedAtMillis = now;
+    if (failures++ < RETRIES_AWAKE_MAX) stayAwakeFor(delayMillis + AFTER_ALARM_MILLIS);
+  }
+
   @Override
   public synchronized void onReceive(Context unused, Intent intent) {
     if (screenOn || closed) return;
@@ -82,7 +102,7 @@ public final class WakeLocks extends BroadcastReceiver implements AutoCloseable 
   /** Each acquisition is a call to another process, so a burst of frames makes only a few. */
   private synchronized void hold(long millis) {
     long now = SystemClock.elapsedRealtime();
-    if (screenOn || closed || heldUntilMillis >= now + millis / 2) return;
+    if (screenOn || closed || heldUntilMillis >= now + millis - AFTER_INPUT_MILLIS / 2) return;
     heldUntilMillis = now + millis;
     lock.acquire(millis);
   }

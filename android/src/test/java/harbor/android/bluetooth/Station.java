@@ -31,7 +31,7 @@ final class Station implements Radio.Listener {
   Station(Chip chip) {
     this.chip = chip;
     this.context = chip.around(RuntimeEnvironment.getApplication());
-    this.radio = new AndroidRadio(context, new Handler(Looper.getMainLooper()), () -> {});
+    this.radio = new AndroidRadio(context, new Handler(Looper.getMainLooper()), () -> {}, millis -> {});
   }
 
   Radio.Connection dial() {

@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -51,6 +52,31 @@ class LocalNetworkIT {
     try (Namespaces hall = new Namespaces(folder)) {
       converge(hall, " --peer 192.0.2.1:8429", MULTICAST, BROADCAST);
       assertThat(counted("group frames")).isZero();
+    }
+  }
+
+  @Test
+  void aNodeListensAgainAfterItsInterfaceIsMadeAnewWhileItSleeps() throws Exception {
+    // With the same hardware address, it has the same IPv6 address too.
+    String plugIn =
+        """
+        ip link add name wlan1 address 02:00:00:00:00:01 type veth peer name air &&
+        ip address add 198.51.100.2/24 broadcast + dev wlan1 &&
+        ip link set air up && ip link set wlan1 up
+        """;
+    try (Namespaces hall = new Namespaces(folder)) {
+      Shell host = hall.host(1);
+      Namespaces.sh(host, plugIn);
+      long pid = venue.start(host, SmallVenue.ANA + " --lan wlan1").pid();
+      Callable<Boolean> listens =
+          () -> Namespaces.sh(host, "ip maddress show dev wlan1").contains("239.255.72.66");
+      Shell.await("it listens", listens);
+
+      Namespaces.sh(host, "kill -STOP " + pid + " && ip link delete wlan1 && " + plugIn);
+      assertThat(listens.call()).isFalse();
+      Namespaces.sh(host, "kill -CONT " + pid);
+
+      Shell.await("it listens again", listens);
     }
   }
 

@@ -74,7 +74,7 @@ final class Namespaces implements AutoCloseable {
         List.of("nsenter", "--preserve-credentials", "-U", "-n", "-t", "" + holder.pid()));
   }
 
-  private static String sh(Shell where, String script) throws Exception {
+  static String sh(Shell where, String script) throws Exception {
     return where.run(script(script).toArray(String[]::new));
   }
 

@@ -57,8 +57,9 @@ public final class Network implements AutoCloseable {
         () -> {
           try {
             task.run();
-          } catch (RuntimeException e) {
-            // Left to the loop, it would end the repeats, and nobody would be told.
+          } catch (RuntimeException | AssertionError e) {
+            // Left to the loop, it would end the repeats, and nobody would be told. The JDK reports
+            // some failures of sockets as an AssertionError.
             LOG.error("a link's timer failed", e);
           }
         };

@@ -1,5 +1,6 @@
 package harbor.node.link;
 
+import java.net.StandardSocketOptions;
 import harbor.room.wire.Malformed;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -46,7 +47,6 @@ public final class UdpSocket {
             .group(network.loop())
             .channelFactory(ipv4)
             .option(ChannelOption.AUTO_READ, false)
-            .option(ChannelOption.SO_REUSEADDR, shared)
             .option(ChannelOption.SO_BROADCAST, true)
             .option(ChannelOption.SO_RCVBUF, BUFFER_BYTES)
             .option(
@@ -55,7 +55,15 @@ public final class UdpSocket {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(datagramBytesMax))
             .handler(new Failures());
-    channel = (DatagramChannel) Network.bound(bootstrap.bind(address), address);
+    // Not through Netty, whose bind cannot be waited for on the network's own thread.
+    try {
+      platform.setOption(StandardSocketOptions.SO_REUSEADDR, shared);
+      platform.bind(address);
+    } catch (IOException e) {
+      platform.close();
+      throw Network.cannotListen(address, e);
+    }
+    channel = (DatagramChannel) Network.bound(bootstrap.register(), address);
     channel.pipeline().addFirst(network.muzzle());
   }
 
@@ -102,10 +110,6 @@ public final class UdpSocket {
   /** Where this fails, multicast is simply not heard. */
   public void join(InetSocketAddress group, NetworkInterface on) {
     var unused = channel.joinGroup(group, on);
-  }
-
-  public void leave(InetSocketAddress group, NetworkInterface on) {
-    var unused = channel.leaveGroup(group, on);
   }
 
   /** Only for a socket that must go before its network does. */

@@ -37,7 +37,8 @@ final class Lookup {
     try {
       List<InetAddress> addresses = List.of(InetAddress.getAllByName(host));
       finish(() -> found.accept(addresses));
-    } catch (UnknownHostException e) {
+    } catch (UnknownHostException | SecurityException e) {
+      // Android throws the second where the app may not use the network.
       finish(() -> failed.accept(new UnknownHostException("its name is not found")));
     }
   }

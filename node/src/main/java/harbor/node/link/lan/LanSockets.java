@@ -1,5 +1,7 @@
 package harbor.node.link.lan;
 
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
 import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
 import java.io.IOException;
@@ -28,26 +30,30 @@ final class LanSockets implements Datagrams {
 
   final Scope scope = new Scope(Scope::routeTo);
 
-  private final UdpSocket common;
+  private final Network network;
   private final UdpSocket own;
   private volatile List<String> interfaceNames;
   private Interfaces interfaces = Interfaces.NONE;
+  private UdpSocket common;
+  private BiConsumer<InetSocketAddress, byte[]> commonReceiver = (from, bytes) -> {};
+  private final List<NetworkInterface> joined = new ArrayList<>();
 
   LanSockets(Network network, LocalNetwork.Settings settings) throws IOException {
     this.interfaceNames = settings.interfaces();
     scope.configure(settings.peers());
-    common =
-        new UdpSocket(network, anywhere(Lan.COMMON_PORT), true, LocalNetwork.DATAGRAM_BYTES_MAX);
+    this.network = network;
+    common = openCommon(network);
     own = new UdpSocket(network, anywhere(settings.port()), false, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
   void listen(Receiver receiver) {
-    common.listen(
+    commonReceiver =
         (from, bytes) -> {
           boolean isEcho =
               from.getPort() == own.port() && interfaces.addresses().contains(from.getAddress());
           if (!isEcho && scope.includes(from.getAddress())) receiver.received(from, bytes, true);
-        });
+        };
+    common.listen(commonReceiver);
     own.listen(
         (from, bytes) -> {
           if (scope.includes(from.getAddress())) receiver.received(from, bytes, false);
@@ -71,20 +77,40 @@ final class LanSockets implements Datagrams {
    * whether there is a new one.
    */
   boolean followInterfaces() {
-    Interfaces before = interfaces;
     try {
       interfaces = Interfaces.find(interfaceNames);
     } catch (SocketException e) {
       LOG.debug("cannot list the network interfaces", e);
     }
     scope.use(interfaces, !interfaceNames.isEmpty());
-    for (NetworkInterface each : before.all()) {
-      if (!interfaces.all().contains(each)) common.leave(GROUP, each);
+    if (!joined.stream().allMatch(each -> isAmong(interfaces.all(), each))) reopenCommon();
+    List<NetworkInterface> added = new ArrayList<>(interfaces.all());
+    added.removeIf(each -> isAmong(joined, each));
+    for (NetworkInterface each : added) common.join(GROUP, each);
+    joined.addAll(added);
+    return !added.isEmpty();
+  }
+
+  /** One that was deleted and made again may equal the old one in all but its index. */
+  private static boolean isAmong(List<NetworkInterface> all, NetworkInterface one) {
+    return all.stream().anyMatch(each -> each.equals(one) && each.getIndex() == one.getIndex());
+  }
+
+  /** A socket cannot leave a group on an interface that is gone, nor join it there again. */
+  private void reopenCommon() {
+    try {
+      UdpSocket old = common;
+      common = openCommon(network);
+      old.close();
+      common.listen(commonReceiver);
+      joined.clear();
+    } catch (IOException e) {
+      LOG.warn("cannot listen for multicast anew, and will try again", e);
     }
-    for (NetworkInterface each : interfaces.all()) {
-      if (!before.all().contains(each)) common.join(GROUP, each);
-    }
-    return !before.all().containsAll(interfaces.all());
+  }
+
+  private static UdpSocket openCommon(Network network) throws IOException {
+    return new UdpSocket(network, anywhere(Lan.COMMON_PORT), true, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
   @Override

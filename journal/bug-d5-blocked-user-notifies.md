@@ -1,0 +1,11 @@
+# D5. A blocked user's words still pop up on the phone
+
+- **Status:** fixed
+- **Test:** `MessageNoticesTest.tellsOfNothingThatABlockedUserSays`
+- **Cost:** none measured
+
+**How it showed.** A blocked user's mention was shown as a notification.
+
+**Cause.** `Mailbox` never read the ignore list.
+
+**Fix.** It does. The reproduction passes. An urgent pin that arrives before its message now notifies too.
