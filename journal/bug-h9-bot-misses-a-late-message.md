@@ -10,4 +10,4 @@
 
 **Fix.** The store gives each event an arrival number (`ArrivalOrder`), and a stock client's token carries the latest one (`ArrivalCursor`). After any gap the client is given all that arrived since, a page in each sync.
 Each number is a running sum over the events' ids, so a number from a lost or restored disk is not found, and the client is then given its rooms from the start.
-The larger commits overran a small quota in `FullDiskTest`, so SQLite's log is now copied back when it has used half of its share of a quota. The reproduction passes.
+The larger commits overran a small quota in `FullDiskTest`, so the database now leaves its log three sixteenths of a quota, where it left two. The reproduction passes.

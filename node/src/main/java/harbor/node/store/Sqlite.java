@@ -107,10 +107,10 @@ public final class Sqlite {
 
   private static void limit(SqliteDatabase database, long quotaBytes) {
     long pages = Math.min(quotaBytes / PAGE_BYTES, Integer.MAX_VALUE);
-    long logPages = Math.max(1, Math.min(pages / LOG_SHARES_OF_QUOTA, 2 * LOG_PAGES_MAX));
-    // The commit that crosses this mark is written whole, so half of the log's share is left for it.
-    database.pragma("wal_autocheckpoint = " + (logPages + 1) / 2);
-    database.pragma("max_page_count = " + Math.max(1, pages - logPages));
+    long logPages = Math.max(1, Math.min(pages / LOG_SHARES_OF_QUOTA, LOG_PAGES_MAX));
+    database.pragma("wal_autocheckpoint = " + logPages);
+    // The commit that crosses that mark is written whole, so the log needs more than its share.
+    database.pragma("max_page_count = " + Math.max(1, pages - logPages - logPages / 2));
   }
 
   /**
