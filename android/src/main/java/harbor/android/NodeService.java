@@ -1,8 +1,7 @@
 package harbor.android;
 
-import harbor.android.power.WakeLocks;
-import harbor.android.power.ElapsedTimer;
 import static java.util.Objects.requireNonNull;
+
 import android.annotation.TargetApi;
 import android.app.Notification;
 import android.app.NotificationManager;
@@ -15,6 +14,8 @@ import android.os.Handler;
 import android.os.IBinder;
 import android.os.Looper;
 import harbor.android.notice.StatusNotice;
+import harbor.android.power.ElapsedTimer;
+import harbor.android.power.WakeLocks;
 import harbor.android.store.Vault;
 import harbor.node.link.badge.BadgeLink;
 import org.jspecify.annotations.Nullable;

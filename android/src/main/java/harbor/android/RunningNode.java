@@ -63,7 +63,8 @@ final class RunningNode implements AutoCloseable {
     }
   }
 
-  private void start(Context context, WakeLocks wakeLocks, Assembly assembly, Consumer<Throwable> died)
+  private void start(
+      Context context, WakeLocks wakeLocks, Assembly assembly, Consumer<Throwable> died)
       throws IOException {
     Preferences preferences = new Preferences(context);
     Door door = Door.at(preferences.port());

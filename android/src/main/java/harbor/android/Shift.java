@@ -1,9 +1,9 @@
 package harbor.android;
 
-import harbor.android.power.WakeLocks;
 import android.content.Context;
 import android.os.Handler;
 import android.os.Looper;
+import harbor.android.power.WakeLocks;
 import harbor.sync.link.Power;
 import java.io.IOException;
 import java.util.concurrent.Executor;

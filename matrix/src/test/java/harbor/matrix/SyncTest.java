@@ -1,8 +1,5 @@
 package harbor.matrix;
 
-import harbor.room.identity.Role;
-import java.util.Map;
-import java.util.TreeMap;
 import static harbor.matrix.Client.bodies;
 import static harbor.matrix.Client.json;
 import static harbor.matrix.Follower.joined;
@@ -13,6 +10,9 @@ import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
+import harbor.room.identity.Role;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,7 +73,8 @@ class SyncTest {
 
     String back = "/messages?dir=b&limit=1&from=" + news.at("/timeline/prev_batch").asText();
     assertThat(news.path("timeline").has("prev_batch")).isTrue();
-    assertThat(Client.bodies(ana.get("/rooms/" + room + back).path("chunk"))).containsExactly("hello");
+    assertThat(Client.bodies(ana.get("/rooms/" + room + back).path("chunk")))
+        .containsExactly("hello");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package harbor.node;
 
-import harbor.room.graph.ArrivalOrder;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
@@ -14,6 +13,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.sync.Sync;

@@ -26,7 +26,9 @@ export interface Holder {
 }
 
 const invite = (badge: Badge, address = "") =>
-  call<Invitation>("POST", `${address}${HARBOR}/badge/challenge`, { body: { badge: badge.publicPart() } });
+  call<Invitation>("POST", `${address}${HARBOR}/badge/challenge`, {
+    body: { badge: badge.publicPart() },
+  });
 
 /** Fails if this node would refuse the badge. Nothing is signed yet. */
 export async function holderOf(badge: Badge): Promise<Holder> {

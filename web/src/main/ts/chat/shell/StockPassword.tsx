@@ -46,7 +46,12 @@ export function StockPassword({ session }: { session: Session }) {
         <Icon name="key" /> {password.value ? "Get another password" : "Get a password"}
       </ActionButton>
       {scanning.value && (
-        <HostedLogin user={session.user} hosts={session.hosts?.current.value?.hosts ?? []} use={draw} onClose={() => (scanning.value = false)} />
+        <HostedLogin
+          user={session.user}
+          hosts={session.hosts?.current.value?.hosts ?? []}
+          use={draw}
+          onClose={() => (scanning.value = false)}
+        />
       )}
     </fieldset>
   );

@@ -1,7 +1,5 @@
 package harbor.android.bluetooth;
 
-import java.util.function.LongConsumer;
-import harbor.android.power.ElapsedTimer;
 import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothManager;
 import android.content.BroadcastReceiver;
@@ -10,10 +8,12 @@ import android.content.Intent;
 import android.content.IntentFilter;
 import android.os.Handler;
 import harbor.android.Permissions;
+import harbor.android.power.ElapsedTimer;
 import harbor.node.link.bluetooth.Radio;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package harbor.android.bluetooth;
 
-import harbor.android.power.WakeLocks;
 import android.content.Context;
 import android.os.Handler;
 import android.os.HandlerThread;
+import harbor.android.power.WakeLocks;
 import harbor.node.Clock;
 import harbor.node.link.bluetooth.Bluetooth;
 import harbor.sync.link.Power;
@@ -24,7 +24,8 @@ public final class BluetoothLinks implements AutoCloseable {
   public BluetoothLinks(Context context, Assembly assembly, WakeLocks wakeLocks) {
     thread.start();
     handler = new Handler(thread.getLooper());
-    radio = new AndroidRadio(context, handler, wakeLocks::inputArrived, wakeLocks::stayAwakeToRetry);
+    radio =
+        new AndroidRadio(context, handler, wakeLocks::inputArrived, wakeLocks::stayAwakeToRetry);
     bluetooth =
         new Bluetooth(
             radio,

@@ -1,8 +1,8 @@
 package harbor.android.bluetooth;
 
-import harbor.android.power.ElapsedTimer;
 import android.os.Handler;
 import android.util.Log;
+import harbor.android.power.ElapsedTimer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,8 +1,8 @@
 package harbor.android.notice;
 
-import harbor.matrix.account.IgnoreList;
 import harbor.android.Preferences;
 import harbor.android.notice.MessageNotices.Importance;
+import harbor.matrix.account.IgnoreList;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;
@@ -63,7 +63,10 @@ public final class Mailbox implements harbor.node.Listener {
       considerPin(placed.room(), ((Body.Setting) placed.roomEvent().body()).key());
   }
 
-  /** An urgent announcement is told whatever the owner's choice of notifications. Returns whether one was. */
+  /**
+   * An urgent announcement is told whatever the owner's choice of notifications. Returns whether
+   * one was.
+   */
   private boolean considerPin(EventId roomId, String key) {
     Matcher pin = PIN.matcher(key);
     Room room = replica.room(roomId);

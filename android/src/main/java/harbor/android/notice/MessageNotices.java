@@ -1,6 +1,5 @@
 package harbor.android.notice;
 
-import harbor.android.power.WakeLocks;
 import android.app.Notification;
 import android.app.NotificationChannel;
 import android.app.NotificationManager;
@@ -9,6 +8,7 @@ import android.os.Handler;
 import android.os.Looper;
 import harbor.android.HarborApp;
 import harbor.android.R;
+import harbor.android.power.WakeLocks;
 import harbor.android.screen.MainActivity;
 import harbor.room.event.EventId;
 import java.util.HashMap;

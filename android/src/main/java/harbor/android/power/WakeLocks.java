@@ -25,6 +25,7 @@ public final class WakeLocks extends BroadcastReceiver implements AutoCloseable 
   static final long ALARM_EVERY_MILLIS = 120_000;
 
   private static final long AFTER_ALARM_MILLIS = 2_000;
+
   /** A failure that lasts must not empty the battery, so further tries wait for the alarm. */
   private static final int RETRIES_AWAKE_MAX = 3;
 

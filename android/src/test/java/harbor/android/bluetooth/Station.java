@@ -31,7 +31,8 @@ final class Station implements Radio.Listener {
   Station(Chip chip) {
     this.chip = chip;
     this.context = chip.around(RuntimeEnvironment.getApplication());
-    this.radio = new AndroidRadio(context, new Handler(Looper.getMainLooper()), () -> {}, millis -> {});
+    this.radio =
+        new AndroidRadio(context, new Handler(Looper.getMainLooper()), () -> {}, millis -> {});
   }
 
   Radio.Connection dial() {

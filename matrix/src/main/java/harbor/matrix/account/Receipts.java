@@ -1,13 +1,13 @@
 package harbor.matrix.account;
 
-import harbor.room.History;
-import harbor.room.event.EventId;
-import harbor.room.graph.OrderKey;
-import harbor.room.graph.Placed;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.view.Ids;
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,7 +73,7 @@ public final class Receipts {
                   event.getKey(),
                   data.path("thread_id").textValue(),
                   data.path("ts").asLong(),
- data.path(ARRIVAL).asLong()));
+                  data.path(ARRIVAL).asLong()));
         }
       }
     }
@@ -82,7 +82,8 @@ public final class Receipts {
   }
 
   /** The content, with each new receipt in place of any other of its type and thread. */
-  public static ObjectNode with(JsonNode content, UserId user, List<Receipt> added, History history) {
+  public static ObjectNode with(
+      JsonNode content, UserId user, List<Receipt> added, History history) {
     List<Receipt> receipts = in(content);
     for (Receipt next : added) {
       Receipt old =

@@ -1,6 +1,5 @@
 package harbor.matrix.api;
 
-import harbor.node.Replica;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.account.IgnoreList;
@@ -15,6 +14,7 @@ import harbor.matrix.session.AccountData;
 import harbor.matrix.session.AccountData.Item;
 import harbor.matrix.view.Ids;
 import harbor.node.Clock;
+import harbor.node.Replica;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,7 +170,11 @@ final class AccountApi {
           new Item(
               room,
               Receipts.TYPE,
-              Receipts.with(AccountData.find(items, room, Receipts.TYPE), user, receipts, replica.history())));
+              Receipts.with(
+                  AccountData.find(items, room, Receipts.TYPE),
+                  user,
+                  receipts,
+                  replica.history())));
     }
     return changed;
   }

@@ -55,7 +55,8 @@ final class AccountChanges {
         });
     List<AccountData.Item> items = new ArrayList<>();
     for (AccountData.Item item : AccountData.of(replica, user)) {
-      long changedAt = byItem.getOrDefault(user, Map.of()).getOrDefault(new Key(item.room(), item.type()), -1L);
+      long changedAt =
+          byItem.getOrDefault(user, Map.of()).getOrDefault(new Key(item.room(), item.type()), -1L);
       if (scopes.contains(item.room()) && (position == null || changedAt >= position))
         items.add(item);
     }

@@ -1,7 +1,5 @@
 package harbor.matrix.feed;
 
-import java.util.TreeMap;
-import harbor.room.graph.OrderKey;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.view.ClientEvent;
@@ -15,6 +13,7 @@ import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
@@ -32,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Works out one room's part of one sync. */

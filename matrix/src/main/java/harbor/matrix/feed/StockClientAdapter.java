@@ -1,10 +1,5 @@
 package harbor.matrix.feed;
 
-import harbor.room.graph.ArrivalOrder;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import harbor.matrix.view.ClientEvent;
@@ -19,13 +14,18 @@ import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds {@link SyntheticEvent}s to one sync of a client that knows nothing of Harbor.
@@ -35,9 +35,9 @@ import java.util.function.Predicate;
  * the room again.
  *
  * <p>A <em>gap</em> is where the feed cannot list a room's changes, as after a restart. The client
- * is then told to read the room again, and is <em>behind</em> there until it has been given all that
- * the store gained since its token. Neither step waits for anything. See journal/stock-clients.md
- * for what else was tried.
+ * is then told to read the room again, and is <em>behind</em> there until it has been given all
+ * that the store gained since its token. Neither step waits for anything. See
+ * journal/stock-clients.md for what else was tried.
  */
 final class StockClientAdapter {
   /** How far back own messages are looked for, and how much nheko is given afresh. */
@@ -134,7 +134,8 @@ final class StockClientAdapter {
     noteMarks();
     String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
     next = RoomTag.MARKED.onto(next, marked);
-    next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk(), behind).onto(next);
+    next =
+        new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk(), behind).onto(next);
     return batch.withRooms(given).withSynthetics(next, synthetics);
   }
 

@@ -1,8 +1,5 @@
 package harbor.matrix.feed;
 
-import harbor.room.graph.ArrivalOrder;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,15 +21,18 @@ import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Counts each user's unread notifications. A count goes up with the feed, and is made anew from the
@@ -53,7 +53,9 @@ final class UnreadCounter {
     }
   }
 
-  /** An event is read if it is ordered no later than the key, and arrived no later than the number. */
+  /**
+   * An event is read if it is ordered no later than the key, and arrived no later than the number.
+   */
   private record ReadUpTo(OrderKey key, long arrival) {
     ReadUpTo or(ReadUpTo other) {
       return new ReadUpTo(
@@ -152,7 +154,9 @@ final class UnreadCounter {
       arrivedAfter.clear();
     }
 
-    /** Outside threads: what is ordered before the place that was read, but came after the reading. */
+    /**
+     * Outside threads: what is ordered before the place that was read, but came after the reading.
+     */
     private void recountLate(RoomView view) {
       ReadUpTo read = readUpTo(Receipts.MAIN);
       if (read.key().equals(joined)) return;

@@ -1,11 +1,11 @@
 package harbor.matrix.session;
 
-import harbor.matrix.account.Receipts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Node;
@@ -26,7 +26,9 @@ public final class AccountData {
   /** For all but read markers. More is refused. */
   public static final int BYTES_MAX = 32 * 1024;
 
-  /** No call deletes a read marker, so beyond this the rooms that were read longest ago lose theirs. */
+  /**
+   * No call deletes a read marker, so beyond this the rooms that were read longest ago lose theirs.
+   */
   private static final int MARKER_BYTES_MAX = 64 * 1024;
 
   private static final List<String> MARKERS = List.of(Receipts.TYPE, Receipts.FULLY_READ);
@@ -74,8 +76,7 @@ public final class AccountData {
    *
    * @return those items, once they are durable
    */
-  public synchronized CompletableFuture<List<Item>> update(
-      UserId user, Change change) {
+  public synchronized CompletableFuture<List<Item>> update(UserId user, Change change) {
     CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
     CompletableFuture<List<Item>> written =
         lastWrites
@@ -84,7 +85,8 @@ public final class AccountData {
             .thenCompose(
                 next ->
                     node.ask(
-                        replica -> write(replica, user, next.apply(replica, of(replica, user)), durable)))
+                        replica ->
+                            write(replica, user, next.apply(replica, of(replica, user)), durable)))
             .thenCompose(items -> durable.thenApply(done -> items));
     lastWrites.put(user, written);
     return written;

@@ -20,7 +20,8 @@ final class Migrations {
   static final int OLDEST = 4;
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
-  static final List<Consumer<Database>> STEPS = List.of(Migrations::reweigh, Migrations::numberArrivals);
+  static final List<Consumer<Database>> STEPS =
+      List.of(Migrations::reweigh, Migrations::numberArrivals);
 
   private Migrations() {}
 

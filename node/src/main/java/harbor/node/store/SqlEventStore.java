@@ -1,11 +1,11 @@
 package harbor.node.store;
 
-import harbor.room.graph.ArrivalOrder;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
@@ -276,7 +276,8 @@ final class SqlEventStore implements EventStore {
 
   @Override
   public boolean hasArrival(long number) {
-    return number == latestArrival() || arrival("SELECT arrival FROM events WHERE arrival = ?", number) == number;
+    return number == latestArrival()
+        || arrival("SELECT arrival FROM events WHERE arrival = ?", number) == number;
   }
 
   @Override

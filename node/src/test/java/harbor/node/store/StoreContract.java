@@ -1,6 +1,5 @@
 package harbor.node.store;
 
-import harbor.room.graph.ArrivalOrder;
 import static harbor.node.store.Delivery.LEFT_THIS_DEVICE;
 import static harbor.node.store.Delivery.ONLY_ON_THIS_DEVICE;
 import static harbor.node.store.Delivery.REACHED_HOME;
@@ -20,6 +19,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
@@ -86,7 +86,8 @@ public abstract class StoreContract {
     assertThat(events.hasArrival(rolledBack)).isFalse();
     assertThat(events.arrivalOf(message(3).id())).isEqualTo(first);
     assertThat(events.arrivalOf(message(4).id())).isEqualTo(ArrivalOrder.START);
-    assertThat(events.arrivedAfter(HALL, first, 9)).containsExactly(message(1).id(), message(2).id());
+    assertThat(events.arrivedAfter(HALL, first, 9))
+        .containsExactly(message(1).id(), message(2).id());
     assertThat(events.arrivedAfter(HALL, ArrivalOrder.START, 1)).containsExactly(message(3).id());
   }
 

@@ -1,7 +1,5 @@
 package harbor.node.link.lan;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
 import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
 import java.io.IOException;
@@ -10,7 +8,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
