@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.room.event.Event;
 import harbor.sync.custody.Custodian;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
@@ -49,6 +50,17 @@ final class BroadcastStation extends Station implements Cell.Freight {
     if (item instanceof Item.Share
         || (item instanceof Item.Want want && want.bulk() && lane.isGivingCatchUp()))
       aftermath.expect();
+  }
+
+  /** It is only named, so that one answer serves all who lack it. */
+  @Override
+  void repair(Event event, boolean many, boolean carried) {
+    lane.mentionWithin(0, Item.Tone.LIVE, event.id().hint());
+  }
+
+  @Override
+  @Nullable Neighbour anotherHub() {
+    return cell.anotherHub();
   }
 
   @Override

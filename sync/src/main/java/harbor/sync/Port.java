@@ -7,7 +7,6 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Budgets;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
-import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
 import harbor.sync.relay.Cell;
@@ -28,6 +27,9 @@ final class Port {
   final Mesh mesh;
   final SharedChannel channel;
 
+  /** Null unless the link has connections on a radio. */
+  final @Nullable RoomRounds rounds;
+
   private final Local local;
   private final Fetcher fetcher;
   private final Custodian custodian;
@@ -41,7 +43,7 @@ final class Port {
       Local local,
       Fetcher fetcher,
       Custodian custodian,
-      Attachments attachments,
+      Ports attachments,
       QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
     this.link = link;
@@ -50,6 +52,8 @@ final class Port {
     this.custodian = custodian;
     this.channel = new SharedChannel(link.medium(), local.timers);
     this.mesh = new Mesh(link, local, attachments, channel);
+    boolean isMesh = link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
+    this.rounds = isMesh ? new RoomRounds(local, this, attachments) : null;
     this.budgets = new Budgets(local, link.mode());
     this.watch = local.timers.alarm(this::watchStreams);
     if (link.mode() == Link.Mode.BROADCAST) {
@@ -101,6 +105,7 @@ final class Port {
 
   void spread(Arrival arrival) {
     mesh.spread(arrival);
+    if (rounds != null) rounds.stir();
     for (Station station : stations.values()) {
       if (station instanceof BroadcastStation broadcast) broadcast.cell.spread(arrival);
       else if (station instanceof UnicastStation unicast) unicast.stir();

@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** This node's links, and what each needs to know of the others. */
 final class Ports implements Attachments {
@@ -38,6 +39,19 @@ final class Ports implements Attachments {
 
   Collection<Port> all() {
     return ports.values();
+  }
+
+  /** The port of a medium's connections, if it has one. */
+  @Nullable Port connectionsOn(Link.Medium medium) {
+    for (Port port : all()) if (port.link.medium() == medium && port.rounds != null) return port;
+    return null;
+  }
+
+  @Nullable Station broadcastOn(Link.Medium medium) {
+    for (Port port : all())
+      if (port.link.medium() == medium && port.cell() != null)
+        return port.stations.get(Link.EVERYONE);
+    return null;
   }
 
   Set<Link> links() {
@@ -90,6 +104,12 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean broadcastsSlowly() {
+    Station air = broadcastOn(Link.Medium.BLUETOOTH);
+    return air != null && air.lane.isSlow();
+  }
+
+  @Override
   public boolean isKnownCalm(Link.Medium medium) {
     return any(medium, port -> port.channel.isKnownCalm());
   }
@@ -113,7 +133,8 @@ final class Ports implements Attachments {
   private OptionalInt wifiNetwork() {
     OptionalInt name = partitionOn(Link.Medium.WIFI);
     for (Port port : all())
-      if (!name.isPresent() && port.link.medium() == Link.Medium.WIFI) name = port.mesh.basinName();
+      if (!name.isPresent() && port.link.medium() == Link.Medium.WIFI)
+        name = port.mesh.networkName();
     if (name.isPresent()) return OptionalInt.of(Landmarks.ofNetwork(name.getAsInt()));
     return any(Link.Medium.WIFI, Port::hasWorkingPeers)
         ? OptionalInt.of(Landmarks.UNNAMED_NETWORK)

@@ -11,6 +11,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.reconcile.Describer;
+import harbor.sync.reconcile.RoomReconciler;
 import harbor.sync.time.Timers;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ abstract class Station {
   final Lane lane;
   final Server server;
   final Describer describer;
+  final RoomReconciler rooms;
   final Listener listener;
   private final Custodian custodian;
   private final Fetcher fetcher;
@@ -34,6 +36,7 @@ abstract class Station {
     this.lane = lane;
     this.server = new Server(lane, local);
     this.describer = new Describer(lane, local);
+    this.rooms = new RoomReconciler(lane, local, this::repair);
     this.listener = fetcher.listenTo(lane);
     this.custodian = custodian;
     this.fetcher = fetcher;
@@ -51,6 +54,24 @@ abstract class Station {
   abstract long patienceMillis();
 
   abstract @Nullable Neighbour hub();
+
+  /** Has an event sent that a comparison of its room has shown the other end to lack. */
+  abstract void repair(Event event, boolean many, boolean carried);
+
+  /** Whether so much of a room has yet to be sent that a comparison would only find it again. */
+  boolean isSending(int room, boolean carried) {
+    return false;
+  }
+
+  /** Whether the lane is the way between this node's basin and another. */
+  boolean isCrossing() {
+    return false;
+  }
+
+  /** Any hub in reach, other than this node. */
+  @Nullable Neighbour anotherHub() {
+    return null;
+  }
 
   /** Whether this node neither listens nor speaks on the lane for now. */
   boolean isIgnored() {

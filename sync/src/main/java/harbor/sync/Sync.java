@@ -20,6 +20,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.sync.reconcile.Reconciler;
 import harbor.sync.time.Timers;
 import harbor.sync.tour.Guide;
 import harbor.sync.tour.Visitor;
@@ -58,7 +59,7 @@ public final class Sync {
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
-    gatherer = new Gatherer(local, notary, this::stationOf);
+    gatherer = new Gatherer(local, notary, this::stationOf, new Scope());
     ports = new Ports(local, gatherer.reconciler::isLevel);
     custodian = new Custodian(local);
     claimant = new Claimant(local, this::custodians);
@@ -130,7 +131,10 @@ public final class Sync {
     Neighbour from = station.lane.heard(frame, bytes.length);
     census.heard(from.device);
     if (station.isIgnored()) {
-      for (Item item : frame.items()) gatherer.reconciler.noteGaps(item, from);
+      for (Item item : frame.items()) {
+        if (compares(item) && isByRoom(from.lane)) leaveToRooms(item, from);
+        else gatherer.reconciler.noteGaps(item, from);
+      }
       return;
     }
     if (wasAlone) claimant.restart();
@@ -157,9 +161,15 @@ public final class Sync {
       else overhear(addressed, from, station);
     }
     if (station.isResponsible() || fromHub) visitor.met(from);
+    RoomRounds rounds = port(station.lane.link).rounds;
+    if (rounds != null) rounds.stir();
   }
 
   private void take(Item item, Neighbour from, Station station) {
+    if (compares(item) && isByRoom(from.lane)) {
+      leaveToRooms(item, from);
+      return;
+    }
     if (item instanceof Item.Summary summary && station.leavesCatchUpToConnections())
       diversion.heard(summary, from.lane, from == station.hub());
     if (isLeftToOthers(item, from, station)) {
@@ -217,6 +227,37 @@ public final class Sync {
     return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
   }
 
+  /**
+   * In a flood, a comparison of everything would fetch all that the feeds have left out, at no set
+   * pace. A node that has just started must still prove that it has lost nothing.
+   */
+  private boolean isByRoom(Lane lane) {
+    Port connections = ports.connectionsOn(lane.link.medium());
+    if (connections == null || !connections.mesh.isFlooded()) return false;
+    if (lane.isBroadcast() && !(lane.isSlow() && connections.hasPeers())) return false;
+    return !isTakingStock() && !(local.startedEmpty && !isLevel());
+  }
+
+  private void leaveToRooms(Item item, Neighbour from) {
+    // What it lacks on purpose is no reason to tell its user that it is catching up.
+    if (!isLevel()) gatherer.reconciler.noteGaps(item, from);
+    Port connections = ports.connectionsOn(from.lane.link.medium());
+    if (connections == null || !(item instanceof Item.Summary summary)) return;
+    long more = 0;
+    for (Item.Digest digest : summary.digests())
+      more += (long) digest.count() - local.held.count(digest.range());
+    connections.mesh.heardCount(from.lane, more);
+  }
+
+  private void compareRoom(Item.RoomSketch sketch, Neighbour from, Station station) {
+    Port connections = ports.connectionsOn(from.lane.link.medium());
+    RoomRounds rounds = connections == null ? null : connections.rounds;
+    if (rounds == null || !rounds.accepts(sketch, station)) return;
+    List<Integer> lacking = station.rooms.heard(sketch, from);
+    if (!sketch.carried() && lacking.size() >= BACKLOG_FROM)
+      gatherer.reconciler.offered(lacking, from);
+  }
+
   private static boolean compares(Item item) {
     return item instanceof Item.Summary
         || item instanceof Item.Sketch
@@ -227,6 +268,10 @@ public final class Sync {
     if (item.to() == null && !station.isResponsible()) return;
     if (item instanceof Item.Want want) {
       station.server.take(want, from);
+    } else if (item instanceof Item.RoomSketch sketch) {
+      compareRoom(sketch, from, station);
+    } else if (item instanceof Item.RoomWant want) {
+      station.rooms.heard(want);
     } else if (item instanceof Item.Shortage shortage) {
       station.server.take(shortage);
     } else if (item instanceof Item.WhoIs question) {
@@ -296,6 +341,7 @@ public final class Sync {
     for (Arrival arrival : arrivals) {
       if (local.holdings.isOverdrawn(arrival.event())) local.proofs.add(arrival.event().id());
       else local.held.add(arrival.event(), !arrival.bulk());
+      local.rooms.add(arrival.event());
       gatherer.fetcher.got(arrival.event().id().hint());
       if (arrival.event() instanceof Enrolment enrolment)
         gatherer.intake.enrolled(enrolment.device());
@@ -337,6 +383,7 @@ public final class Sync {
   /** A badge has gone over its allowance. */
   public void overdrawn() {
     local.proofs.reload();
+    local.rooms.clear();
     local.proofs.markers().forEach(gatherer.fetcher::got);
   }
 
@@ -500,5 +547,17 @@ public final class Sync {
 
   private Port port(Link link) {
     return ports.of(link);
+  }
+
+  private final class Scope implements Reconciler.Scope {
+    @Override
+    public boolean isFed(Lane lane) {
+      return port(lane.link).mesh.isFed();
+    }
+
+    @Override
+    public boolean isByRoom(Lane lane) {
+      return Sync.this.isByRoom(lane);
+    }
   }
 }

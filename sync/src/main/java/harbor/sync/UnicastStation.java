@@ -77,6 +77,21 @@ final class UnicastStation extends Station {
   }
 
   @Override
+  void repair(Event event, boolean many, boolean carried) {
+    partner.repair(event, many, carried);
+  }
+
+  @Override
+  boolean isSending(int room, boolean carried) {
+    return partner.isOwedBacklog(room, carried);
+  }
+
+  @Override
+  boolean isCrossing() {
+    return partner.isCrossing();
+  }
+
+  @Override
   boolean isFeeder() {
     return partner.isFeeder();
   }

@@ -6,6 +6,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -13,6 +14,7 @@ import harbor.sync.held.Highlights;
 import harbor.sync.held.Holdings;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shelf implements Holdings {
   public final Set<EventId> unplaced = new HashSet<>();
   public final Set<DeviceId> revoked = new HashSet<>();
+  public final List<EventId> rooms = new ArrayList<>();
 
   /** Each counts as a read of all events. */
   public int highlightings;
@@ -86,6 +89,27 @@ public final class Shelf implements Holdings {
     Event event = events.get(id);
     if (event == null || unplaced.contains(id)) return null;
     return new Placed(event, EventId.VENUE, event.clock(), null, null, EventId.VENUE, null);
+  }
+
+  @Override
+  public List<EventId> rooms() {
+    return List.copyOf(rooms);
+  }
+
+  @Override
+  public List<Placed> pageAfter(EventId room, @Nullable OrderKey after, int limit) {
+    return events.values().stream()
+        .filter(event -> (event instanceof RoomEvent signed ? signed.roomHint() : 0) == room.hint())
+        .map(event -> placed(event.id()))
+        .filter(placed -> placed != null && (after == null || placed.key().compareTo(after) > 0))
+        .sorted(Comparator.comparing(Placed::key))
+        .limit(limit)
+        .toList();
+  }
+
+  @Override
+  public void forEachWaiting(Consumer<Event> action) {
+    events.values().stream().filter(event -> unplaced.contains(event.id())).forEach(action);
   }
 
   @Override

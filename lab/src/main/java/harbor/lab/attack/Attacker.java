@@ -92,6 +92,8 @@ public final class Attacker implements Receiver {
       case SUMMARY -> liar::summary;
       case LISTING -> liar::listing;
       case SKETCH -> number -> liar.sketch();
+      case ROOM_SKETCH -> liar::roomSketch;
+      case ROOM_WANT -> number -> liar.roomWant();
       case HIDE -> liar::hide;
       case USURP -> liar::usurp;
       case TAINT -> smuggler::taint;

@@ -10,6 +10,7 @@ import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.sketch.Drawers;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
@@ -68,6 +69,41 @@ final class Liar {
     List<Integer> hints = new ArrayList<>(means.hearsay().hints);
     hints.addAll(madeUpHints().subList(0, SKETCHED));
     say(sketchOf(hints));
+  }
+
+  /**
+   * As a child that wants some room, in turn: it holds nothing of it; far too much; all of it and
+   * many events more; or as much as anyone, but other events.
+   */
+  void roomSketch(int number) {
+    int room = HeldRooms.roomOf(means.oneOf(means.hearsay().events));
+    List<Integer> hints = new ArrayList<>(number % 4 < 2 ? List.of() : hintsOf(room));
+    if (number % 4 == 2) hints.addAll(madeUpHints().subList(0, SKETCHED));
+    if (number % 4 == 3) hints.replaceAll(hint -> random.nextInt());
+    PowerSums sums = new PowerSums();
+    hints.forEach(sums::toggle);
+    int count = number % 4 == 1 ? 100_000 : hints.size();
+    List<Integer> said = sums.first(number % 4 < 2 ? 1 : Item.RoomSketch.SUMS_MAX);
+    boolean carried = random.nextBoolean();
+    int heldInAll = carried ? count : 0;
+    say(new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room), true));
+    say(new Item.Behind());
+    say(new Item.RoomSketch(addressee(), room, carried, heldInAll, Item.Part.WHOLE, count, said));
+  }
+
+  /** Any of one room's history. */
+  void roomWant() {
+    int room = HeldRooms.roomOf(means.oneOf(means.hearsay().events));
+    List<Integer> all = hintsOf(room);
+    List<Integer> hints = Stream.generate(() -> means.oneOf(all)).limit(SKETCHED).toList();
+    askFor(new Item.RoomWant(addressee(), room, false, hints));
+  }
+
+  private List<Integer> hintsOf(int room) {
+    return means.hearsay().events.stream()
+        .filter(event -> HeldRooms.roomOf(event) == room)
+        .map(event -> event.id().hint())
+        .toList();
   }
 
   /**

@@ -133,7 +133,9 @@ public sealed interface Step {
       PONG,
       BACKLOG,
       CROWD,
-      RECEIPT;
+      RECEIPT,
+      ROOM_SKETCH,
+      ROOM_WANT;
 
       boolean needsTarget() {
         return this == FORGE || this == BACKDATE_BAN;

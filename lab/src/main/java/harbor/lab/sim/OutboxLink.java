@@ -39,6 +39,16 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public int radiosInRange() {
+    return link.radiosInRange();
+  }
+
+  @Override
+  public void setReliance(Reliance reliance) {
+    outbox.execute(() -> link.setReliance(reliance));
+  }
+
+  @Override
   public void dial() {
     outbox.execute(link::dial);
   }

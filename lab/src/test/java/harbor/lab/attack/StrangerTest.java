@@ -3,6 +3,7 @@ package harbor.lab.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.mesh.Plan;
 import harbor.lab.record.Line;
 import java.util.HashMap;
 import java.util.List;
@@ -111,6 +112,51 @@ class StrangerTest {
 
     assertThat(siege.complaints()).isEmpty();
     assertThat(shareInTime(siege, 60, TALK_SECONDS)).isGreaterThanOrEqualTo(0.9);
+  }
+
+  /** Single rooms are compared only where there are connections, and much is said in others. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"room_sketch", "room_want"})
+  void roomsAreRepairedUnderHeavyTalkAndLittleIsSentInReturn(String kind) {
+    Plan peace = busyFloor(kind, 1);
+    Plan siege = busyFloor(kind, FRAMES_PER_SECOND * SECONDS);
+
+    long evesBytes =
+        siege
+            .lines(Line.Attacked.class)
+            .filter(line -> line.t() > 200)
+            .mapToLong(Line.Attacked::bytes)
+            .sum();
+    long extraBytes =
+        siege.airBytes("floor", 200, 300) - evesBytes - peace.airBytes("floor", 200, 300);
+    assertThat(evesBytes).isGreaterThan(20_000);
+    assertThat((double) extraBytes / evesBytes).as(kind).isLessThanOrEqualTo(6);
+  }
+
+  private static Plan busyFloor(String kind, int strikes) {
+    Plan plan = new Plan(Siege.END_SECONDS);
+    List<String> gateway = plan.nodes("g", "gateway", 1, 0, 0);
+    List<String> online = plan.nodes("o", "phone", 4);
+    List<String> seated = plan.nodes("a", "phone", 4, 5, 4);
+    List<String> walker = plan.nodes("b", "phone", 1, 5, 4);
+    List<String> eve = plan.nodes("eve", "phone", 1, 5, 4);
+    plan.nodes("home", "home", 1);
+    plan.cell("floor", Plan.ANDROID, Plan.all(gateway, seated, walker, eve));
+    plan.cell("net", Plan.INTERNET, Plan.all(gateway, online));
+    plan.otherRooms(online, 5, 270, 5);
+    plan.room("talk", Plan.all(seated, walker, eve));
+    plan.talk("talk", Plan.all(seated, walker), 5, 130, 0.5);
+    plan.walk(40, walker, 60);
+    plan.walk(130, walker, 5);
+    plan.step(
+        5,
+        "'do': 'attack', 'node': 'eve0', 'room': 'talk', 'id': 'x', 'kind': '%s', 'count': %d,"
+                .formatted(kind, strikes)
+            + " 'for_s': "
+            + SECONDS);
+    plan.expectCaughtUp(140, 60);
+    plan.assertHolds();
+    return plan;
   }
 
   @Test

@@ -54,6 +54,16 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public int radiosInRange() {
+    return link.radiosInRange();
+  }
+
+  @Override
+  public void setReliance(Reliance reliance) {
+    link.setReliance(reliance);
+  }
+
+  @Override
   public void dial() {
     link.dial();
   }

@@ -400,7 +400,7 @@ public sealed interface Item {
    * @param depth how many connections lie between me and that network
    * @param role what I have chosen you for
    * @param rooms my own, and if you are my feeder also those of all who are behind me
-   * @param flooded so much is being said that I pass on only what is wanted
+   * @param flooded so much is being said that broadcasts cannot carry it
    */
   record Stand(
       int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms, boolean flooded)
@@ -430,9 +430,63 @@ public sealed interface Item {
 
   /**
    * The form of every item that a later version adds. It states its length, so a node that does not
-   * know its kind can skip it. This version knows no kinds.
+   * know its kind can skip it. The kinds that this version knows are read as items of their own.
    */
   record Extension(int kind, byte[] body) implements Item {}
+
+  /** The hints that end in so many given bits. */
+  record Part(int bits, int suffix) {
+    public static final int BITS_MAX = 20;
+    public static final Part WHOLE = new Part(0, 0);
+
+    public Part {
+      Malformed.unless(0 <= bits && bits <= BITS_MAX && suffix >>> bits == 0, Flaw.OUT_OF_RANGE);
+    }
+
+    public boolean contains(int hint) {
+      return (hint & ((1 << bits) - 1)) == suffix;
+    }
+
+    public List<Part> split(int moreBits) {
+      List<Part> parts = new ArrayList<>();
+      for (int i = 0; i < 1 << moreBits; i++)
+        parts.add(new Part(bits + moreBits, suffix | i << bits));
+      return parts;
+    }
+  }
+
+  /**
+   * How many events I hold in a part of one room, and the first power sums of their hints.
+   *
+   * @param carried whoever opened the comparison only carries the room, so its events can wait
+   * @param heldInAll how many events I hold in all rooms; 0 unless {@code carried}
+   */
+  record RoomSketch(
+      @Nullable DeviceId to,
+      int room,
+      boolean carried,
+      int heldInAll,
+      Part part,
+      int count,
+      List<Integer> sums)
+      implements Addressed {
+    public static final int SUMS_MAX = 44;
+
+    public RoomSketch {
+      Malformed.unless(!sums.isEmpty() && sums.size() <= SUMS_MAX, Flaw.OUT_OF_RANGE);
+    }
+  }
+
+  /** Your sketch shows that I lack these events of a room. Send them at your own pace. */
+  record RoomWant(@Nullable DeviceId to, int room, boolean carried, List<Integer> hints)
+      implements Addressed {
+    public RoomWant {
+      Malformed.unless(hints.size() <= RoomSketch.SUMS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
+  /** You lack so much that fetching it all would jam the air here. Compare single rooms. */
+  record Behind() implements Item {}
 
   /** Send me the enrolments of these devices. */
   record WhoIs(@Nullable DeviceId to, List<DeviceId> devices) implements Addressed {}

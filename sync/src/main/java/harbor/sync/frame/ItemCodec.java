@@ -77,7 +77,8 @@ final class ItemCodec {
 
   static Item read(WireReader in) {
     int head = in.u8();
-    if (head == EXTENSION) return new Item.Extension(in.varint(), in.bytes(in.varint()));
+    if (head == EXTENSION)
+      return ExtensionCodec.unwrap(new Item.Extension(in.varint(), in.bytes(in.varint())));
     boolean bulk = has(head, BULK);
     return switch (Type.of(head)) {
       case EVENT -> slice(null, head, in);
@@ -212,6 +213,12 @@ final class ItemCodec {
     } else if (item instanceof Item.Recalled recalled) {
       Fields.hints(recalled.hints(), head(Type.RECALL, ANSWER, recalled.to(), out));
       out.fixed(CHECKSUM_BYTES, checksum(recalled));
+    } else if (item instanceof Item.RoomSketch sketch) {
+      return write(ExtensionCodec.wrap(sketch));
+    } else if (item instanceof Item.RoomWant want) {
+      return write(ExtensionCodec.wrap(want));
+    } else if (item instanceof Item.Behind) {
+      return write(ExtensionCodec.behind());
     } else if (item instanceof Item.Extension extension) {
       out.u8(EXTENSION).varint(extension.kind());
       out.varint(extension.body().length).bytes(extension.body());

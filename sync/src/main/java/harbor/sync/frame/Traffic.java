@@ -24,7 +24,9 @@ public enum Traffic {
       bytesByOrdinal[HEADER.ordinal()] += left - in.remaining();
       for (left = in.remaining(); left > 0; left = in.remaining()) {
         Traffic traffic = ItemCodec.Type.of(frame[frame.length - left] & 0xff).traffic;
-        ItemCodec.read(in);
+        Item item = ItemCodec.read(in);
+        if (item instanceof Item.RoomSketch || item instanceof Item.RoomWant)
+          traffic = RECONCILIATION;
         bytesByOrdinal[traffic.ordinal()] += left - in.remaining();
       }
     } catch (Malformed e) {

@@ -16,6 +16,7 @@ public final class Local {
   public final int venueTag;
   public final Holdings holdings;
   public final HeldSet held;
+  public final HeldRooms rooms;
   public final InDemand inDemand;
   public final Proofs proofs;
   public final Spurned spurned;
@@ -38,6 +39,7 @@ public final class Local {
     this.venueTag = Frame.tagOf(device.venue());
     this.holdings = holdings;
     this.held = new HeldSet(holdings, timers);
+    this.rooms = new HeldRooms(holdings, timers);
     this.inDemand = new InDemand(holdings, held);
     this.spurned = new Spurned(timers);
     this.proofs = new Proofs(holdings, held, spurned);

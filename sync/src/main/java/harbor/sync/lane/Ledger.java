@@ -46,6 +46,12 @@ public final class Ledger {
     if (by.isSpeaker()) entry.spokenAt = timers.now();
   }
 
+  /** A comparison has shown that the other end lacks the event, whatever was said before. */
+  public void lacked(int hint) {
+    Entry entry = entries.get(hint);
+    if (entry != null) entry.mentionedAt = Timers.LONG_AGO;
+  }
+
   /** Whether a hub or a bridge is known to hold it. */
   public boolean wasSpokenOf(int hint) {
     Entry entry = entries.get(hint);

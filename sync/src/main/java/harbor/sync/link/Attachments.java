@@ -27,6 +27,11 @@ public interface Attachments {
   /** Whether this node takes events from a Bluetooth connection instead of the broadcasts. */
   boolean ignoresBroadcasts();
 
+  /** Whether this node's Bluetooth radio broadcasts far more slowly than its connections send. */
+  default boolean broadcastsSlowly() {
+    return false;
+  }
+
   /** Whether connections on the given medium have just shown that its channel has room. */
   boolean isKnownCalm(Link.Medium medium);
 

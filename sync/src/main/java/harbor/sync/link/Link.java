@@ -24,6 +24,16 @@ public interface Link {
     UNICAST
   }
 
+  /** How far sync depends on a radio's connections rather than on its broadcasts. */
+  enum Reliance {
+    /** The broadcasts serve, if the radio hears them. */
+    USUAL,
+    /** Sync ignores the broadcasts, so other nodes must not count on this one as a listener. */
+    CONNECTIONS_ONLY,
+    /** The broadcasts cannot carry the talk, and no peer is near a better source: find more. */
+    MORE_CONNECTIONS
+  }
+
   /** The smallest MTU that sync works with. */
   int MTU_MIN = 100;
 
@@ -49,6 +59,14 @@ public interface Link {
   default int bytesPerSecondMax() {
     return Integer.MAX_VALUE;
   }
+
+  /** How many other radios have lately been in range, and so share the air. 0 if unknown. */
+  default int radiosInRange() {
+    return 0;
+  }
+
+  /** Only for the unicast link of a radio that chooses its own peers. */
+  default void setReliance(Reliance reliance) {}
 
   void send(long peer, byte[] frame);
 

@@ -1,5 +1,6 @@
 package harbor.sync.mesh;
 
+import harbor.sync.held.HeldRooms;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,8 +22,11 @@ final class Arrears {
   /** The rank of live talk that the peer wants. Its catch-up comes next. */
   static final int TALK = 0;
 
+  /** The rank of the home server's receipts, when they are not wanted at once. */
+  static final int RECEIPTS = 2;
+
   /** The rank of rooms that the peer only carries. */
-  static final int UNWANTED = 2;
+  static final int UNWANTED = 3;
 
   private static final int BACKLOG_FROM = 12;
 
@@ -31,7 +35,14 @@ final class Arrears {
    */
   record Debt(int hint, boolean late) {}
 
-  private record Line(int room, boolean bulk) {}
+  private enum Sort {
+    TALK,
+    CATCH_UP,
+    /** Catch-up that nobody has asked for by its room, though the peer wants every room's talk. */
+    CARRIED
+  }
+
+  private record Line(int room, Sort sort) {}
 
   private final Map<Line, Set<Integer>> lines = new LinkedHashMap<>();
   private final IntPredicate isWanted;
@@ -50,11 +61,32 @@ final class Arrears {
   }
 
   boolean hasTalkOf(int room) {
-    return lines.containsKey(new Line(room, false));
+    return lines.containsKey(new Line(room, Sort.TALK));
+  }
+
+  boolean hasBacklogOf(int room) {
+    return lines.containsKey(new Line(room, Sort.CATCH_UP)) || isBacklog(new Line(room, Sort.TALK));
+  }
+
+  int unwantedCount() {
+    int unwanted = 0;
+    for (Map.Entry<Line, Set<Integer>> each : lines.entrySet())
+      if (rankOf(each.getKey()) == UNWANTED) unwanted += each.getValue().size();
+    return unwanted;
   }
 
   void add(int hint, int room, boolean bulk) {
-    Line line = new Line(room, bulk);
+    add(hint, new Line(room, bulk ? Sort.CATCH_UP : Sort.TALK));
+  }
+
+  /** Adds catch-up that goes last, even if the peer wants its room's talk. */
+  void addCarried(int hint, int room) {
+    add(hint, new Line(room, isWanted.test(room) ? Sort.CARRIED : Sort.CATCH_UP));
+  }
+
+  private void add(int hint, Line line) {
+    Sort other = line.sort() == Sort.TALK ? Sort.CATCH_UP : Sort.TALK;
+    if (lines.getOrDefault(new Line(line.room(), other), Set.of()).contains(hint)) return;
     if (count == COUNT_MAX) {
       Line last = last();
       if (last == null || rankOf(last) <= rankOf(line)) return;
@@ -90,7 +122,7 @@ final class Arrears {
     oldest.remove();
     count--;
     if (!hints.isEmpty()) lines.put(line, hints);
-    return new Debt(hint, line.bulk() || hints.size() >= BACKLOG_FROM);
+    return new Debt(hint, line.sort() != Sort.TALK || hints.size() >= BACKLOG_FROM);
   }
 
   /** A rush is catch-up to all who cannot keep up with it. */
@@ -99,7 +131,8 @@ final class Arrears {
   }
 
   private int rankOf(Line line) {
-    if (!isWanted.test(line.room())) return UNWANTED;
-    return line.bulk() || isBacklog(line) ? TALK + 1 : TALK;
+    if (line.sort() == Sort.CARRIED || !isWanted.test(line.room()))
+      return line.room() == HeldRooms.RECEIPTS ? RECEIPTS : UNWANTED;
+    return line.sort() == Sort.CATCH_UP || isBacklog(line) ? TALK + 1 : TALK;
   }
 }

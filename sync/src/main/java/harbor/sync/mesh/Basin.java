@@ -4,17 +4,22 @@ import harbor.room.event.Event;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Scramble;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.relay.Landmarks;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
@@ -53,18 +58,31 @@ final class Basin {
   /** Long enough for a hub to be elected, or a gateway to answer. */
   private static final long TREES_AFTER_MILLIS = 20_000;
 
+  /** A few dials take so long. */
+  private static final long SEARCH_MILLIS = 60_000;
+
+  private static final long ADOPTION_MILLIS = 60_000;
+  private static final int ADOPTED_MAX = 16;
+  private static final int REPORTED_AT_ONCE = 100;
+
   private final Local local;
   private final List<Partner> partners;
   private final Link link;
   private final Attachments attachments;
   private final Runnable onLeaving;
   private final Topics topics;
+  private final Flood flood;
+  private final Unreported unreported = new Unreported();
+  private final Map<Integer, Long> adoptedAt = new Latest<>(ADOPTED_MAX);
   private final Timers.Alarm review;
+  private Link.Reliance reliance = Link.Reliance.USUAL;
+  private long starvedAt = Timers.LONG_AGO;
   private int name;
   private int depth = Item.Stand.NO_DEPTH;
   private @Nullable Partner feeder;
   private int wellName;
   private int wellDepth;
+  private int greatestWellInReach;
   private long onNetworkAt = Timers.LONG_AGO;
   private long insideAt;
   private long caughtUpAt = Timers.LONG_AGO;
@@ -82,6 +100,7 @@ final class Basin {
     this.partners = partners;
     this.attachments = attachments;
     this.topics = new Topics(local);
+    this.flood = new Flood(link, local.timers);
     this.review = local.timers.alarm(this::review);
   }
 
@@ -97,16 +116,61 @@ final class Basin {
     return isInside() ? OptionalInt.of(name) : OptionalInt.empty();
   }
 
+  /**
+   * Each gateway on a Wi-Fi network has a basin, and crossings join those. The greatest name stands
+   * for them all, or the network would pass for several, each in need of its own bridge.
+   */
+  OptionalInt networkName() {
+    return isInside() ? OptionalInt.of(Math.max(name, greatestWellInReach)) : OptionalInt.empty();
+  }
+
   /** The latest events of a room that this node has stored since it started, the oldest first. */
   List<Integer> latestOf(int room, int count) {
     return topics.latestOf(room, count);
   }
 
-  /** Whether a phone's own connections carry only what is wanted, since so much is being said. */
+  /** Whether this node is behind on purpose in the rooms that it does not want. */
   boolean isFlooded() {
-    return link.isLossless()
-        && (topics.isSwampedNow()
-            || (feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful()));
+    return link.isLossless() && (isSwamped() || flood.hasLeftBacklog());
+  }
+
+  /** Whether so much is being said that broadcasts cannot carry it. */
+  private boolean isSwamped() {
+    return topics.isSwamped()
+        || (feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful());
+  }
+
+  void heardBehind() {
+    if (flood.isDense() && !isOnNetwork()) flood.noteBacklog();
+  }
+
+  /** A neighbour on the lane holds so many more events than this node, or fewer if negative. */
+  void heardCount(Lane lane, long more) {
+    if (isFlooded() && !isOnNetwork() && flood.wouldJam(more)) flood.noteBacklog();
+    for (Partner partner : partners)
+      if (partner.lane == lane && isHeavy() && flood.wouldJam(-more)) flood.noteBacklogOf(partner);
+  }
+
+  boolean isOnNetwork() {
+    return link.medium() == Link.Medium.WIFI
+        ? depth == 0
+        : local.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS;
+  }
+
+  /** Its own rooms, and those of the nodes that depend on it. */
+  Set<Integer> wanted() {
+    return partners.isEmpty() ? topics.own() : wanted;
+  }
+
+  void adopt(int room) {
+    if (room == HeldRooms.VENUE || local.rooms.of(room) == null) return;
+    if (adoptedAt.put(room, local.timers.now()) == null) reviewSoon();
+  }
+
+  void tellBacklogs() {
+    for (Partner partner : partners)
+      if (flood.isBehind(partner)) partner.lane.send(Priority.RECONCILIATION, new Item.Behind());
+    if (feeder != null) feeder.nameSurely(unreported.take(REPORTED_AT_ONCE), Item.Tone.BULK);
   }
 
   /** A feeder that brings nothing is not believed against a peer that knows of no flood. */
@@ -127,7 +191,7 @@ final class Basin {
   }
 
   boolean prefersFeed() {
-    return topics.isSwamped() && feeder != null && depth <= SWAMPED_DEPTH;
+    return isSwamped() && feeder != null && depth <= SWAMPED_DEPTH;
   }
 
   /** Trees cost hundreds of bytes for each connection, so they are built only where they serve. */
@@ -155,9 +219,14 @@ final class Basin {
   }
 
   void note(Arrival arrival) {
-    if (link.mode() == Link.Mode.UNICAST
-        && link.medium() != Link.Medium.INTERNET
-        && topics.note(arrival)) reviewSoon();
+    if (link.mode() != Link.Mode.UNICAST || link.medium() == Link.Medium.INTERNET) return;
+    if (topics.note(arrival)) reviewSoon();
+    if (link.isLossless() && attachments.broadcastsSlowly())
+      topics.weigh(arrival, link.radiosInRange());
+    // A node that has no peer must look for one.
+    if (link.isLossless() && topics.isSwamped()) review.within(REVIEW_MILLIS);
+    if (!wanted().contains(Topics.roomOf(arrival.event())))
+      unreported.add(arrival.event().id().hint(), feeder != null || isOnNetwork());
   }
 
   /** Sees to the peers that are in a basin, and takes them out of the audience. */
@@ -277,19 +346,39 @@ final class Basin {
 
   private void review() {
     findPlace();
+    adoptedAt.values().removeIf(at -> local.timers.since(at) > ADOPTION_MILLIS);
     List<Partner> crossings = chooseCrossings();
     // Twice, since what it wants depends on which of its choices are returned.
     for (int round = 0; round < 2; round++) {
       Set<Integer> rooms = new TreeSet<>(topics.own());
+      rooms.addAll(adoptedAt.keySet());
       boolean wantsAll = addChildrensRooms(rooms) || (hasTrees() && !topics.isHeavy());
       wantsAll |= attachments.addRoomsWantedBelow(link.medium(), rooms);
       wanted = rooms;
       for (Partner partner : partners)
         partner.tie.say(standFor(partner, crossings.contains(partner), wantsAll, rooms));
     }
+    if (link.isLossless()) tellReliance();
     if (isOverloaded()) overloadedAt = local.timers.now();
     for (Partner partner : partners) partner.tie.settle(overloadedAt);
-    if (isActive()) review.within(REVIEW_MILLIS);
+    if (isActive() || reliance != Link.Reliance.USUAL) review.within(REVIEW_MILLIS);
+  }
+
+  private void tellReliance() {
+    // A well that every phone takes for just another listener would be left without children.
+    boolean feedsNobody =
+        link.radiosInRange() < Flood.DENSE_FROM
+            && partners.stream().noneMatch(partner -> partner.tie.isChild());
+    boolean isFar = feeder == null || depth > SWAMPED_DEPTH;
+    if (topics.isSwamped() && (isOnNetwork() ? feedsNobody : isFar)) starvedAt = local.timers.now();
+    Link.Reliance now =
+        prefersFeed()
+            ? Link.Reliance.CONNECTIONS_ONLY
+            : local.timers.since(starvedAt) < SEARCH_MILLIS
+                ? Link.Reliance.MORE_CONNECTIONS
+                : Link.Reliance.USUAL;
+    if (now != reliance) link.setReliance(now);
+    reliance = now;
   }
 
   private boolean isOverloaded() {
@@ -315,7 +404,7 @@ final class Basin {
         !feeds && (depth == 0 || !hasTrees())
             ? List.of()
             : List.copyOf(named.subList(0, Math.min(fits, named.size()))),
-        isFlooded());
+        link.isLossless() && isSwamped());
   }
 
   /**
@@ -327,8 +416,15 @@ final class Basin {
     boolean takesPart = local.canStore() && isActive();
     int ownDepth = takesPart && isWell() ? wellDepth : Item.Stand.NO_DEPTH;
     feeder = takesPart ? nearestPeer(ownDepth) : null;
+    // Until its neighbours have had time to say how far behind it is.
+    if (isSwamped()) heardBehind();
     depth = feeder == null ? ownDepth : feeder.tie.heard().depth() + 1;
     name = feeder == null ? wellName : feeder.tie.heard().basin();
+    if (feeder != null || (isInside() && isOnNetwork())) unreported.enter(name);
+    greatestWellInReach = 0;
+    for (Partner partner : partners)
+      if (partner.tie.heard().depth() == 0)
+        greatestWellInReach = Math.max(greatestWellInReach, partner.tie.heard().basin());
     if (wasInside) insideAt = local.timers.now();
     if (wasInside && !isInside()) onLeaving.run();
   }
@@ -354,9 +450,9 @@ final class Basin {
       wellName = Item.Partition.ofNetwork(networks.get(0)).name();
     }
     boolean onNetwork = local.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS;
-    if (partition.isPresent() && !(onNetwork && topics.isSwamped()))
-      wellName = partition.getAsInt();
-    wellDepth = onNetwork || !topics.isSwamped() ? 0 : SWAMPED_DEPTH;
+    boolean swamped = isSwamped();
+    if (partition.isPresent() && !(onNetwork && swamped)) wellName = partition.getAsInt();
+    wellDepth = onNetwork || !swamped ? 0 : SWAMPED_DEPTH;
     if (partition.isPresent()) inPartitionAt = local.timers.now();
     // Between two hubs it still hears most of the talk, and its children have nowhere better to go.
     boolean listens =

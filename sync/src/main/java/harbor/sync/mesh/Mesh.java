@@ -95,14 +95,54 @@ public final class Mesh {
     return basin.name();
   }
 
+  /** One name for this node's basin and those of the other wells that it reaches. */
+  public OptionalInt networkName() {
+    return basin.networkName();
+  }
+
   /** Whether a feeder serves this node better than broadcasts could. */
   public boolean prefersFeed() {
     return basin.prefersFeed();
   }
 
-  /** Whether so much is being said that connections carry only what is wanted. */
+  /** Whether this node is behind on purpose in the rooms that it does not want. */
   public boolean isFlooded() {
     return basin.isFlooded();
+  }
+
+  /** Whether much has lately been said in rooms that this node only carries. */
+  public boolean isHeavy() {
+    return basin.isHeavy();
+  }
+
+  /** Whether a feed is bringing what this node lacks, so that it compares no digests. */
+  public boolean isFed() {
+    return basin.isFed();
+  }
+
+  /** Whether this node gets everything from a faster network. */
+  public boolean isOnNetwork() {
+    return basin.isOnNetwork();
+  }
+
+  /** Its own rooms, and those of the nodes that depend on it. */
+  public Set<Integer> wantedRooms() {
+    return basin.wanted();
+  }
+
+  /** Wants a room for a while, on behalf of a neighbour that is not a child. */
+  public void adopt(int room) {
+    basin.adopt(room);
+  }
+
+  /** A neighbour on the lane holds so many more events than this node, or fewer if negative. */
+  public void heardCount(Lane lane, long more) {
+    basin.heardCount(lane, more);
+  }
+
+  /** Tells peers that are far behind, and names to the feeder what this node has carried here. */
+  public void tellBacklogs() {
+    basin.tellBacklogs();
   }
 
   public boolean hasChildren() {
@@ -120,7 +160,6 @@ public final class Mesh {
 
   public void spread(Arrival arrival) {
     basin.note(arrival);
-    if (basin.isFlooded()) scheduler.holdSpare();
     if (partners.isEmpty()) return;
     int hint = arrival.event().id().hint();
     Item.Origin origin = originOf(arrival);

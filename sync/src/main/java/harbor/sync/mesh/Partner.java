@@ -3,6 +3,7 @@ package harbor.sync.mesh;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
@@ -77,6 +78,7 @@ public final class Partner {
     else if (item instanceof Item.Origin origin) mesh.heard(origin);
     else if (item instanceof Item.Routes told) heard(told);
     else if (item instanceof Item.Stand stand) heard(stand);
+    else if (item instanceof Item.Behind) mesh.basin.heardBehind();
     else if (item instanceof Item.Want want) tellTrees(want.hints());
   }
 
@@ -105,6 +107,25 @@ public final class Partner {
   /** Whether no event goes over the connection, since both ends have another source. */
   public boolean isIdle() {
     return mesh.basin.isIdle(this);
+  }
+
+  public boolean isCrossing() {
+    return tie.isCrossing();
+  }
+
+  /** Queues an event that a comparison has shown the peer to lack. */
+  public void repair(Event event, boolean bulk, boolean carried) {
+    queue.repair(event, bulk, carried);
+  }
+
+  /** Whether the peer has yet to be sent so much that a comparison would only find it again. */
+  public boolean isOwedBacklog(int room, boolean carried) {
+    boolean waitsLong = carried && room != HeldRooms.RECEIPTS;
+    return queue.hasBacklogOf(room) || (waitsLong && queue.unwantedCount() > Flood.BACKLOG_MIN);
+  }
+
+  boolean isTalkHeavy() {
+    return mesh.basin.isHeavy();
   }
 
   public boolean isFeeder() {
@@ -168,10 +189,13 @@ public final class Partner {
   }
 
   void nameSurely(List<Integer> hints) {
+    nameSurely(hints, Item.Tone.LIVE);
+  }
+
+  void nameSurely(List<Integer> hints, Item.Tone tone) {
     int perItem = (lane.room() - Dispatch.SERIAL_BYTES - 3) / Integer.BYTES;
     for (int at = 0; at < hints.size(); at += perItem) {
-      Item have =
-          new Item.Have(Item.Tone.LIVE, hints.subList(at, Math.min(hints.size(), at + perItem)));
+      Item have = new Item.Have(tone, hints.subList(at, Math.min(hints.size(), at + perItem)));
       if (!lane.budget.affordsNames(Frame.encode(have).length)) return;
       dispatch.send(() -> List.of(have));
     }

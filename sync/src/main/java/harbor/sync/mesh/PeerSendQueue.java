@@ -27,6 +27,17 @@ final class PeerSendQueue {
   private static final long SENT_MILLIS = 600_000;
   private static final long REPEAT_GAP_MILLIS = 60_000;
   private static final int PREFACES_MAX = 1_024;
+  private static final long NEWS_MILLIS = 5_000;
+
+  /**
+   * What all radios in range of each other may spend on rooms that nobody there wants: about a
+   * seventh of a Bluetooth channel. Delay cannot set this pace. Phones at the edge of a crowd see
+   * no queue, while those in its middle hear them all.
+   */
+  private static final int SPARE_AIR_BYTES_PER_SECOND = 12_000;
+
+  /** Senders are waiting to be shown these. */
+  private static final int RECEIPTS_SPEED_UP = 3;
 
   private final Partner partner;
   private final Lane lane;
@@ -38,6 +49,7 @@ final class PeerSendQueue {
   private final Map<Integer, List<Item>> prefaces = new Latest<>(PREFACES_MAX);
 
   private long repeatedAt = Timers.LONG_AGO;
+  private long spareFreeAt = Timers.LONG_AGO;
 
   PeerSendQueue(Partner partner, Local local, Scheduler scheduler) {
     this.partner = partner;
@@ -72,6 +84,28 @@ final class PeerSendQueue {
   void owe(Event event, boolean bulk) {
     arrears.add(event.id().hint(), Topics.roomOf(event), bulk);
     scheduler.add(this);
+  }
+
+  /** A comparison has shown that the peer lacks the event. */
+  void repair(Event event, boolean bulk, boolean carried) {
+    lane.ledger.lacked(event.id().hint());
+    if (carried) arrears.addCarried(event.id().hint(), Topics.roomOf(event));
+    else arrears.add(event.id().hint(), Topics.roomOf(event), bulk);
+    scheduler.add(this);
+  }
+
+  boolean hasBacklogOf(int room) {
+    return arrears.hasBacklogOf(room);
+  }
+
+  /** How many events wait that the peer would only carry. */
+  int unwantedCount() {
+    return arrears.unwantedCount();
+  }
+
+  /** Whether what the peer does not want has had its share of the air for now. */
+  boolean isOutOfSpareAir() {
+    return local.timers.now() < spareFreeAt;
   }
 
   /**
@@ -131,13 +165,17 @@ final class PeerSendQueue {
 
   /** Returns the bytes that it has handed to the lane. */
   int sendNext() {
+    int rank = rank();
     Arrears.Debt debt = arrears.take();
     List<Item> preface = prefaces.remove(debt.hint());
     if (lane.ledger.wasMentionedWithin(SENT_MILLIS, debt.hint())) return 0;
     int bytes = 0;
     for (Event event : local.withHint(debt.hint())) {
       // A tree passes on only what comes as news.
-      boolean late = debt.late() && partner.tie.isFeeding();
+      // What has waited for spare air is no news, and must not be taken for a new flood.
+      boolean stale =
+          rank >= Arrears.RECEIPTS && !local.held.isAnyNewsWithin(NEWS_MILLIS, Set.of(debt.hint()));
+      boolean late = ((debt.late() || stale) && partner.tie.isFeeding()) || (stale && debt.late());
       push(
           new Arrival(event, null, late, false, 0),
           false,
@@ -145,6 +183,12 @@ final class PeerSendQueue {
           preface == null ? List.of() : preface);
       if (debt.late() || lane.channel.isFull()) inFlight.add(1);
       bytes += event.bytes().length;
+    }
+    if (rank >= Arrears.RECEIPTS) {
+      long millis = 1_000L * bytes * lane.link.radiosInRange() / SPARE_AIR_BYTES_PER_SECOND;
+      spareFreeAt =
+          Math.max(spareFreeAt, local.timers.now())
+              + (rank == Arrears.RECEIPTS ? millis / RECEIPTS_SPEED_UP : millis);
     }
     return bytes;
   }

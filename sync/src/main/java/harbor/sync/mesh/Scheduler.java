@@ -68,7 +68,7 @@ final class Scheduler {
   /** Returns how long to wait before the next round. */
   private long serveInTurn(List<PeerSendQueue> due) {
     probe(due.get(0));
-    channel.setDemand(waiting.size(), due.get(0).rank() == Arrears.UNWANTED);
+    channel.setDemand(waiting.size(), due.get(0).rank() >= Arrears.RECEIPTS);
     long wait = channel.waitMillis();
     if (wait > 0) return wait;
     // Frames leave, and are counted, only after this returns.
@@ -94,10 +94,11 @@ final class Scheduler {
   /** The queues whose next event has the best rank, in their turn. */
   private List<PeerSendQueue> mostUrgent() {
     List<PeerSendQueue> due = new ArrayList<>();
-    int bestRank = timers.now() < spareHeldUntil ? Arrears.UNWANTED - 1 : Arrears.UNWANTED;
+    int bestRank = timers.now() < spareHeldUntil ? Arrears.RECEIPTS - 1 : Arrears.UNWANTED;
     for (PeerSendQueue queue : waiting) {
       int rank = queue.rank();
       if (rank > bestRank || !queue.hasRoom()) continue;
+      if (rank >= Arrears.RECEIPTS && queue.isOutOfSpareAir()) continue;
       if (rank < bestRank) due.clear();
       bestRank = rank;
       due.add(queue);

@@ -2,6 +2,7 @@ package harbor.sync.mesh;
 
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
@@ -58,7 +59,8 @@ final class Tie {
   }
 
   boolean wants(int room) {
-    return room == Topics.VENUE || isTrunk() || heard.rooms().contains(room);
+    if (room == HeldRooms.RECEIPTS && !partner.isTalkHeavy()) return true;
+    return room == HeldRooms.VENUE || isTrunk() || heard.rooms().contains(room);
   }
 
   /** Whether the peer wants everything, since it is on the way to others. */

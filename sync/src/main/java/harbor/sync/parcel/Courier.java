@@ -87,7 +87,11 @@ public final class Courier {
     boolean affordable = lane.budget.affordsEvents(spares, consignment.parcel.share(0).length);
     consignment.owed = size + (affordable ? spares : 0);
     consignments.put(local.random.nextInt(1 << 16), consignment);
-    for (Event event : events) lane.ledger.parcelled(event.id().hint());
+    for (Event event : events) {
+      lane.ledger.parcelled(event.id().hint());
+      // That a parcel was sent to one peer does not show that the peer has it.
+      if (!lane.isBroadcast()) lane.ledger.lacked(event.id().hint());
+    }
     spare = Math.max(SPARE_MIN, spare - SPARE_DECAY * size / Parcel.SIZE_MAX);
   }
 

@@ -32,6 +32,15 @@ import org.jspecify.annotations.Nullable;
  * all.
  */
 public final class Reconciler {
+  /** Where a comparison of everything would find events that are missing on purpose. */
+  public interface Scope {
+    /** Whether a feed is bringing what this node lacks. */
+    boolean isFed(Lane lane);
+
+    /** Whether only single rooms may be compared: see {@link RoomReconciler}. */
+    boolean isByRoom(Lane lane);
+  }
+
   private static final int SLIGHT = 8;
   private static final long STRANGER_MILLIS = 10_000;
   private static final int FEW_TO_OFFER = 3;
@@ -47,6 +56,7 @@ public final class Reconciler {
   private final Fetcher fetcher;
   private final Shortfall shortfall;
   private final IntPredicate isAtHand;
+  private final Scope scope;
   private final Map<Neighbour, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<Integer, Integer> guesses = new Latest<>(64);
   private final Map<DeviceId, Integer> inquiriesWhileFull = new Latest<>(256);
@@ -62,7 +72,8 @@ public final class Reconciler {
   /**
    * @param isAtHand whether an event has come, and waits to be stored
    */
-  public Reconciler(Local local, Fetcher fetcher, IntPredicate isAtHand) {
+  public Reconciler(Local local, Fetcher fetcher, IntPredicate isAtHand, Scope scope) {
+    this.scope = scope;
     this.local = local;
     this.held = local.held;
     this.fetcher = fetcher;
@@ -317,7 +328,9 @@ public final class Reconciler {
 
   /** One damaged name would keep the node "catching up" for minutes, so its source is asked. */
   private void crossCheck(Neighbour source) {
+    // What a feed has yet to send is most likely in its queue, with much that was never asked for.
     if (isInquiring()
+        || scope.isFed(source.lane)
         || source.lane.isCongested()
         || local.timers.since(crossCheckedAt) < SUSPICION_GAP_MILLIS) return;
     crossCheckedAt = local.timers.now();
@@ -423,6 +436,7 @@ public final class Reconciler {
   }
 
   private void inquire(Neighbour speaker, Range range, int deficit, boolean fitsSketch) {
+    if (scope.isByRoom(speaker.lane)) return;
     // Whoever is guided finds the differences itself, and needs its share of the air for requests.
     if (speaker.lane.floor.isLeftToTour() || (speaker.isGuided() && deficit <= 0)) return;
     inquiries.values().removeIf(inquiry -> !inquiry.isOpen());

@@ -3,15 +3,19 @@ package harbor.sync.relay;
 import harbor.room.event.Event;
 import harbor.sync.fetch.Listener;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Piece;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
 import harbor.sync.link.Attachments;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -43,6 +47,7 @@ public final class Cell {
   private static final int BEACONS_PER_DIGEST = 16;
   private static final double RUSH_PER_SECOND = 8;
   private static final long RUSH_MEMORY_MILLIS = 300_000;
+  private static final double TRICKLE_PIECES_PER_SECOND = 2;
   private static final int RETOLD_MAX = 2_048;
 
   /** A slow radio holds a frame or two of its own, which is no sign of a full channel. */
@@ -67,6 +72,7 @@ public final class Cell {
   private final Timers.Alarm review;
   private final Timers.Alarm handOver;
   private final Fading talk;
+  private final Fading piecesBrought;
   private final ArrayDeque<Heard> retold = new ArrayDeque<>();
 
   /** Catch-up that came while this node was a leaf that reached more than its own hub. */
@@ -103,6 +109,7 @@ public final class Cell {
     this.overflow = new Overflow(lane, local.timers);
     this.digestHeardAt = local.timers.now();
     this.talk = new Fading(local.timers, 5_000);
+    this.piecesBrought = new Fading(local.timers, 5_000);
     this.handOver = local.timers.alarm(this::handOver);
     this.review = local.timers.alarm(this::review);
     review.after(local.about(REVIEW_MILLIS / 4.0));
@@ -187,6 +194,12 @@ public final class Cell {
   public @Nullable Neighbour hub() {
     Speaker parent = hubs.parent();
     return parent == null ? null : parent.neighbour;
+  }
+
+  /** Any hub in reach, other than this node. */
+  public @Nullable Neighbour anotherHub() {
+    List<Speaker> others = new ArrayList<>(hubs.inReach());
+    return others.isEmpty() ? null : others.get(local.random.nextInt(others.size())).neighbour;
   }
 
   /** How long a missing event is left alone: in a crowd, until the hub has had it and named it. */
@@ -295,12 +308,26 @@ public final class Cell {
   }
 
   private void forward(Arrival arrival) {
-    if (overflow.takes(arrival.event(), freight.isUnderWay()) || wouldDelayRepairs(arrival)) {
+    if (goesFirst(arrival)) {
+      lane.sendEvent(Priority.CONTROL, arrival.event(), false, false, 0);
+      repairs.add(arrival, true);
+    } else if (overflow.takes(arrival.event(), freight.isUnderWay())
+        || wouldDelayRepairs(arrival)) {
       freight.send(arrival, forwards());
     } else {
       lane.sendEvent(arrival.event(), false, false, arrival.cameOver(lane) ? arrival.hops() : 0);
       repairs.add(arrival, true);
     }
+  }
+
+  /**
+   * A trickle from a faster network has no other way here, and must not wait behind what this hub
+   * merely repeats.
+   */
+  private boolean goesFirst(Arrival arrival) {
+    if (!arrival.cameQuickly() || lane.isHurried()) return false;
+    piecesBrought.add(Piece.countFor(arrival.event().bytes().length));
+    return forwards() && piecesBrought.perSecond() < TRICKLE_PIECES_PER_SECOND;
   }
 
   /**

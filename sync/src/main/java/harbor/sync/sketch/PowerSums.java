@@ -13,7 +13,15 @@ public final class PowerSums {
   /** As many as fit the smallest frame. */
   public static final int SIZE_MAX = 56;
 
-  private final int[] sums = new int[SIZE_MAX];
+  private final int[] sums;
+
+  public PowerSums() {
+    this(SIZE_MAX);
+  }
+
+  public PowerSums(int size) {
+    sums = new int[size];
+  }
 
   /** Adds a hint, or takes it out again. Zero leaves no mark. */
   public void toggle(int hint) {

@@ -35,7 +35,9 @@ public final class Bluetooth {
   private @Nullable On on;
   private Power power = Power.SCREEN_ON;
   private long peersNumbered;
+  private volatile Link.Reliance reliance = Link.Reliance.USUAL;
   private volatile int neighbours;
+  private volatile int radiosInRange;
   private volatile int broadcastBytesPerSecond = Integer.MAX_VALUE;
 
   public Bluetooth(
@@ -71,7 +73,10 @@ public final class Bluetooth {
   /** Call this every {@link #TICK_MILLIS}. */
   public void tick() {
     if (on == null) return;
-    on.neighbourhood.tick(on.broadcasts && power.listens(), neighboursWanted(on), now());
+    boolean listens =
+        on.broadcasts && power.listens() && reliance != Link.Reliance.CONNECTIONS_ONLY;
+    on.neighbourhood.tick(listens, neighboursWanted(on), now());
+    radiosInRange = on.neighbourhood.sightedLately();
     on.duty.tick(on.neighbourhood, power, now());
     on.broadcaster.tick(now());
     broadcastBytesPerSecond = on.broadcaster.bytesPerSecondMax();
@@ -91,6 +96,7 @@ public final class Bluetooth {
    * one ready for when its screen goes off, and then a second for when the first breaks.
    */
   private int neighboursWanted(On it) {
+    if (reliance == Link.Reliance.MORE_CONNECTIONS) return 4;
     if (!power.listens()) return 2;
     if (!it.broadcasts) return 3;
     return power == Power.MAINS ? 0 : 1;
@@ -133,6 +139,16 @@ public final class Bluetooth {
     @Override
     public void send(long peer, byte[] frame) {
       radioThread.execute(() -> ifOn(it -> transmit(it, peer, frame)));
+    }
+
+    @Override
+    public int radiosInRange() {
+      return radiosInRange;
+    }
+
+    @Override
+    public void setReliance(Reliance now) {
+      reliance = now;
     }
 
     @Override

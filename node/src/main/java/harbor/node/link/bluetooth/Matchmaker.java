@@ -30,6 +30,10 @@ final class Matchmaker {
   private static final long MERGE_MEAN_MILLIS = 1_000;
 
   private static final long SIGHTING_LASTS_MILLIS = 12_000;
+
+  /** Long enough to span the pauses of a phone that scans only now and then. */
+  private static final long CROWD_MEMORY_MILLIS = 180_000;
+
   private static final long SHUN_MILLIS = 30_000;
   private static final long PAUSE_MAX_MILLIS = 16_000;
   private static final int WEAK_DBM = -88;
@@ -44,6 +48,7 @@ final class Matchmaker {
   private final Random random;
   private final Latest<Sighting> sightings = new Latest<>(128);
   private final Latest<Long> shunnedUntil = new Latest<>(32);
+  private final Latest<Long> sightedAt = new Latest<>(256);
   private long pauseMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
@@ -53,10 +58,17 @@ final class Matchmaker {
 
   void sighted(Sighting sighting) {
     sightings.put(sighting.presence().phone(), sighting);
+    sightedAt.put(sighting.presence().phone(), sighting.atMillis());
   }
 
   void forgetOld(long nowMillis) {
     sightings.removeOldestWhile(each -> nowMillis - each.atMillis() >= SIGHTING_LASTS_MILLIS);
+    sightedAt.removeOldestWhile(at -> nowMillis - at >= CROWD_MEMORY_MILLIS);
+  }
+
+  /** The size of the crowd, even if few of it are {@link #inSight} of a phone in a pocket. */
+  int sightedLately() {
+    return sightedAt.values().size();
   }
 
   int inSight() {

@@ -73,6 +73,10 @@ final class Neighbourhood {
     return matchmaker.inSight();
   }
 
+  int sightedLately() {
+    return matchmaker.sightedLately();
+  }
+
   /** Whether it has no way to hear anyone. */
   boolean isAlone() {
     return neighbours.isEmpty() && !(listener && inSight() > 0);

@@ -1,0 +1,146 @@
+package harbor.lab.mesh;
+
+import static harbor.lab.mesh.Plan.all;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
+@Execution(CONCURRENT)
+class BusyVenueTest {
+  private Plan plan = new Plan(0);
+  private List<String> home = List.of();
+  private List<String> gateway = List.of();
+  private List<String> online = List.of();
+
+  @Test
+  void whatEachSideMissedComesWhileTheTalkGoesOn() {
+    begin(260);
+    List<String> seated = plan.nodes("a", "phone", 6, 5, 4);
+    List<String> walkers = plan.nodes("b", "phone", 3, 5, 3);
+    plan.cell("floor", Plan.ANDROID, all(gateway, seated, walkers));
+    plan.otherRooms(online, 5, 250, 6);
+    plan.room("session", all(home, seated, walkers));
+    plan.walk(40, walkers, 60);
+    plan.talk("session", all(seated, walkers), 10, 120, 0.4);
+    plan.befall(135, "pocket", walkers);
+    plan.walk(140, walkers, 5);
+    plan.expectCaughtUp(150, 60);
+    plan.assertHolds();
+  }
+
+  @Test
+  void aNewMemberGetsHistoryThatWasStoredBeforeItsFeederStarted() {
+    begin(200);
+    List<String> seated = plan.nodes("a", "phone", 4, 5, 4);
+    List<String> joiners = plan.nodes("b", "phone", 3, 5, 4);
+    plan.cell("floor", Plan.ANDROID, all(gateway, seated, joiners));
+    plan.otherRooms(online, 5, 190, 6);
+    plan.room("session", online);
+    plan.befall(1, "pocket", joiners);
+    plan.walk(2, all(seated, joiners), 60);
+    plan.talk("session", online, 15, 60, 6);
+    plan.befall(62, "kill", gateway);
+    plan.befall(63, "start", gateway);
+    plan.walk(80, all(seated, joiners), 5);
+    plan.join(125, joiners, "session");
+    plan.expectCaughtUp(126, 50);
+    plan.assertHolds();
+  }
+
+  @Test
+  void aPhoneThatIsNoMemberHandsOverWhatItHasCarried() {
+    begin(260);
+    List<String> seated = plan.nodes("a", "phone", 2, 5, 3);
+    List<String> carrier = plan.nodes("b", "phone", 1, 5, 3);
+    List<String> author = plan.nodes("c", "phone", 1, 60, 1);
+    plan.cell("floor", Plan.ANDROID, all(gateway, seated, carrier, author));
+    plan.otherRooms(online, 5, 250, 6);
+    plan.room("session", all(home, seated, author));
+    plan.walk(40, carrier, 60);
+    plan.talk("session", author, 70, 90, 0.5);
+    plan.befall(110, "destroy", author);
+    plan.befall(115, "pocket", carrier);
+    plan.walk(120, carrier, 5);
+    plan.expectCaughtUp(130, 60);
+    plan.assertHolds();
+  }
+
+  @Test
+  void theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd() {
+    begin(760);
+    List<String> phones = plan.nodes("p", "phone", 36, 5, 10);
+    plan.cell("floor", Plan.ANDROID, all(gateway, phones));
+    plan.befall(1, "pocket", phones.subList(0, 24));
+    plan.otherRooms(online, 5, 55, 10);
+    plan.room("session", phones);
+    plan.talk("session", phones, 5, 200, 0.25);
+    // Each is then alone, and can show of its new room only what it has carried.
+    plan.step(700, "'do': 'exit', 'cell': 'floor', 'nodes': " + phones);
+    for (int i = 0; i < 10; i++) plan.join(701, phones.subList(3 * i, 3 * i + 3), "other" + i);
+    plan.step(705, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
+    plan.expect("'check': 'latency', 'to': 200");
+    plan.expectCaughtUp(702, 1);
+    plan.assertHolds();
+
+    int channelBytesPerSecond = 125_000;
+    for (int at = 60; at < 690; at += 10)
+      assertThat(plan.airBytes("floor", at, at + 10) / 10)
+          .as("at %d s", at)
+          .isLessThan(channelBytesPerSecond / 2);
+  }
+
+  @Test
+  void aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder() {
+    begin(330);
+    List<String> doorway = plan.nodes("a", "phone", 1, 9, 1);
+    List<String> inside = plan.nodes("b", "phone", 20, 53, 3);
+    plan.cell("floor", Plan.QUICK_BROADCASTER, all(gateway, doorway, inside));
+    plan.walk(10, inside, 23);
+    plan.room("session", all(home, online, doorway, inside));
+    plan.talk("session", all(online, doorway, inside), 5, 300, 0.3);
+    plan.otherRooms(online, 100, 120, 6);
+    plan.expectCaughtUp(180, 30);
+    plan.expect("'check': 'latency', 'from': 200");
+    plan.assertHolds();
+  }
+
+  @Test
+  void longMessagesInThePhonesOwnRoomTakeTheConnections() {
+    begin(330);
+    List<String> phones = plan.nodes("p", "phone", 12, 4, 8);
+    plan.cell("floor", Plan.ANDROID, all(gateway, phones));
+    plan.room("session", all(home, online, phones));
+    plan.talk("session", online, 5, 300, 1, 1_000);
+    plan.expect("'check': 'latency', 'from': 100");
+    plan.assertHolds();
+  }
+
+  @Test
+  void aSecondGatewayInAHallDoesNotDoubleItsBroadcasts() {
+    plan = new Plan(130);
+    home = plan.nodes("home", "home", 1);
+    online = plan.nodes("o", "phone", 4);
+    List<String> gateways = plan.nodes("g", "gateway", 2);
+    List<String> phones = plan.nodes("p", "phone", 60);
+    plan.cell("hall", Plan.BROADCASTS, all(gateways, phones));
+    plan.cell("wifi", Plan.GUEST_WIFI, all(gateways, phones.subList(0, 18)));
+    plan.cell("net", Plan.INTERNET, all(gateways, online));
+    plan.room("session", all(home, phones, online));
+    plan.talk("session", phones, 10, 100, 1.5);
+    plan.talk("session", online, 10, 100, 1.5);
+    plan.expect("'check': 'airtime', 'cell': 'hall', 'max_ratio': 3, 'from': 10, 'to': 130");
+    plan.assertHolds();
+  }
+
+  private void begin(int seconds) {
+    plan = new Plan(seconds);
+    home = plan.nodes("home", "home", 1);
+    gateway = plan.nodes("g", "gateway", 1, 0, 0);
+    online = plan.nodes("o", "phone", 6);
+    plan.cell("net", Plan.INTERNET, all(gateway, online));
+  }
+}

@@ -1,0 +1,55 @@
+package harbor.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.SharedChannel;
+import harbor.sync.link.Link;
+import harbor.sync.parcel.Courier;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The two ends of a feed on Wi-Fi without multicast, while the gateway has much in its queue. */
+class FedPhoneTest {
+  @Test
+  void anEventThatIsLateDoesNotStartAComparisonOfEverything() {
+    Rig rig = new Rig(Samples.ANA, List.of());
+    Tap wifi = rig.attach(Link.Medium.WIFI, Link.Mode.UNICAST, 1_400);
+    Item level = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 0, 0)));
+    rig.hear(wifi, Samples.BEN, level, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
+    for (int i = 0; i < 300; i++) {
+      if (i == 100) {
+        wifi.sent().clear();
+        rig.hear(wifi, Samples.BEN, new Item.Have(Item.Tone.BULK, List.of(77)));
+      }
+      rig.hear(wifi, Samples.BEN, new Item.Slice(null, elsewhere(i).bytes(), false, false, 0));
+      rig.pass(200);
+    }
+    assertThat(wifi.sent(Item.Want.class)).hasSizeGreaterThan(2);
+    assertThat(wifi.sent(Item.Ask.class)).isEmpty();
+  }
+
+  @Test
+  void whatWasSentInAParcelIsNotTakenToBeHeld() {
+    Bench bench = new Bench();
+    Link wifi = new Tap(Link.Medium.WIFI, Link.Mode.UNICAST, 1_400);
+    Lane lane = bench.lane(wifi, 1, new SharedChannel(wifi.medium(), bench.timers));
+    Event event = Samples.numbered(1);
+    new Courier(lane, bench.local).pack(List.of(event, Samples.numbered(2)), true);
+    assertThat(lane.ledger.wasMentionedWithin(600_000, event.id().hint())).isFalse();
+  }
+
+  private static Event elsewhere(int number) {
+    EventId room = new EventId((long) (2 + number % 10) << 32, 0, 0);
+    Body body = new Body.Message("hello");
+    return Samples.CY.sign(
+        new Draft(room, 0, null, number, null, Citations.INHERITED, List.of(), body));
+  }
+}
