@@ -1,4 +1,5 @@
 import type { RoomEvent, RoomSync } from "../../../main/ts/chat/model/events";
+import type { Table } from "../../../main/ts/chat/model/Table";
 
 export const [ANA, BEN] = ["@u1:harbor", "@u2:harbor"];
 
@@ -29,6 +30,28 @@ export function memoryStorage(itemsMax = Infinity): Storage {
     removeItem: (key) => void items.delete(key),
     clear: () => items.clear(),
   };
+}
+
+export function memoryTable<T>(keyPath: keyof T): Table<T> & { isFull: boolean } {
+  const records = new Map<string, T>();
+  const table = {
+    isFull: false,
+    all: async (prefix = "") =>
+      [...records.keys()]
+        .filter((key) => key.startsWith(prefix))
+        .sort()
+        .map((key) => structuredClone(records.get(key)!)),
+    async addIfAbsent(record: T) {
+      if (!records.has(record[keyPath] as string)) await table.put([record]);
+      return records.get(record[keyPath] as string)!;
+    },
+    async put(some: T[]) {
+      if (table.isFull) throw new DOMException("full", "QuotaExceededError");
+      for (const record of some) records.set(record[keyPath] as string, structuredClone(record));
+    },
+    remove: async (key: string) => records.delete(key),
+  };
+  return table;
 }
 
 export const idAt = (place: number) => `$${place}`;

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Draft } from "../../../main/ts/chat/model/Draft";
-import { Outbox } from "../../../main/ts/chat/model/Outbox";
+import { type Kept, Outbox } from "../../../main/ts/chat/model/Outbox";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Refusal } from "../../../main/ts/common/api";
-import { memoryStorage, seeded, settle } from "./fakes";
+import { memoryStorage, memoryTable, seeded, settle } from "./fakes";
 
 const post = (outbox: Outbox, text: string) => outbox.add("!room", { kind: "post", text });
 
@@ -103,24 +103,114 @@ test("a login that has ended does not fail what is waiting", async (t) => {
   );
 });
 
-test("what the browser cannot store, or the node cannot carry, stays in the composer", () => {
+test("what the browser cannot store, or the node cannot carry, stays in the composer", async () => {
   const shelf = new Shelf(memoryStorage(0), "");
   const outbox = new Outbox(shelf, () => assert.fail("sent without being stored"));
   const draft = new Draft(shelf, (deed) => outbox.add("!room", deed));
   draft.type("hello");
-  assert.equal(draft.submit(), "not stored");
+  assert.equal(await draft.submit(), "not stored");
   assert.equal(draft.now.value.text, "hello");
   draft.type("é".repeat(4_001));
-  assert.equal(draft.submit(), "too long");
+  assert.equal(await draft.submit(), "too long");
 });
 
-test("a draft outlives a reload, and an edit that came between", () => {
+test("a draft outlives a reload, and an edit that came between", async () => {
   const shelf = new Shelf(memoryStorage(), "");
-  const before = new Draft(shelf, () => true);
+  const before = new Draft(shelf, async () => true);
   before.type("half a thought");
   before.reply("$1");
   before.edit({ id: "$2", text: "tpyo" });
-  const after = new Draft(shelf, () => true);
-  assert.equal(after.submit(), "sent");
+  const after = new Draft(shelf, async () => true);
+  assert.equal(await after.submit(), "sent");
   assert.deepEqual(after.now.value, { text: "half a thought", replyTo: "$1" });
+});
+
+test("a browser that lost its shelf in a kill sends what it had accepted, and not what was discarded", async (t) => {
+  const [wait, node, durable] = [virtualTime(t), fakeNode(), memoryTable<Kept>("id")];
+  const refusing = (() => Promise.reject(new Refusal(403, "M_FORBIDDEN", ""))) as Request;
+  const before = new Outbox(new Shelf(memoryStorage(), ""), refusing, { durable });
+  await post(before, "discarded");
+  const stale = new Shelf(memoryStorage(), "");
+  const [first] = before.entries.value;
+  stale.put(first!.id, { ...first, refusal: undefined });
+  await wait();
+  before.stop();
+  before.discard(first!.id);
+  await post(before, "accepted");
+
+  new Outbox(stale, (async (_, path, body) => node.take(path, body)) as Request, { durable });
+  await wait();
+  assert.deepEqual(node.texts(), ["accepted"]);
+  assert.equal((await durable.all()).filter((each) => "deed" in each).length, 0);
+});
+
+test("what the shelf takes and the disk does not is refused, and is not sent", async () => {
+  const [shelf, durable] = [new Shelf(memoryStorage(), ""), memoryTable<Kept>("id")];
+  durable.isFull = true;
+  const outbox = new Outbox(shelf, () => assert.fail("sent without being stored"), { durable });
+  assert.equal(await post(outbox, "hello"), false);
+  assert.deepEqual(outbox.entries.value, []);
+});
+
+test("the composer clears only once the text is stored, and keeps what is typed meanwhile", async () => {
+  const [sent, stores]: [unknown[], ((stored: boolean) => void)[]] = [[], []];
+  const draft = new Draft(new Shelf(memoryStorage(), ""), (deed) => {
+    sent.push(deed);
+    return new Promise((done) => stores.push(done));
+  });
+  draft.reply("$1");
+  draft.type("one");
+  const first = draft.submit();
+  assert.equal(await draft.submit(), "empty");
+  draft.type("onetwo");
+  const second = draft.submit();
+  draft.type("onetwothr");
+  assert.equal(draft.now.value.text, "onetwothr");
+
+  for (const store of stores) store(true);
+  await Promise.all([first, second]);
+  assert.deepEqual(draft.now.value, { text: "thr" });
+  assert.deepEqual(sent, [
+    { kind: "post", text: "one", replyTo: "$1" },
+    { kind: "post", text: "two", replyTo: undefined },
+  ]);
+});
+
+/** A node that lacks every target until it is told otherwise. */
+function nodeThatLacksTargets() {
+  const node = { ...fakeNode(), lacks: true };
+  const request = (async (_, path, content: any) => {
+    if (node.lacks && content["m.relates_to"]) throw new Refusal(404, "M_NOT_FOUND", "");
+    return node.take(path, { body: content["m.relates_to"] ? `${content.body}*` : content.body });
+  }) as Request;
+  return { node, outbox: new Outbox(new Shelf(memoryStorage(), ""), request) };
+}
+
+test("a reply whose target a node lacks goes once it has come, with no tap", async (t) => {
+  const [wait, { node, outbox }] = [virtualTime(t), nodeThatLacksTargets()];
+  outbox.add("!room", { kind: "post", text: "answer", replyTo: "$1" });
+  post(outbox, "later");
+  await wait();
+  assert.deepEqual(node.texts(), []);
+
+  node.lacks = false;
+  await wait();
+  assert.deepEqual(node.texts(), ["answer*", "later"]);
+});
+
+test("a target that never comes holds up no message for good", async (t) => {
+  const [wait, { node, outbox }] = [virtualTime(t), nodeThatLacksTargets()];
+  let now = 1_000_000;
+  t.mock.method(Date, "now", () => now);
+  outbox.add("!room", { kind: "react", key: "+", target: "$1" });
+  post(outbox, "plain");
+  outbox.add("!room", { kind: "post", text: "answer", replyTo: "$2" });
+  post(outbox, "later");
+  await wait();
+  assert.deepEqual(node.texts(), ["plain"]);
+
+  now += 60_000;
+  await wait();
+  outbox.stop();
+  assert.deepEqual(node.texts(), ["plain", "answer", "later"]);
 });

@@ -3,56 +3,15 @@ import { test, type TestContext } from "node:test";
 import { Outbox } from "../../../main/ts/chat/model/Outbox";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
-import type { Signed, SignedLog } from "../../../main/ts/chat/roaming/SignedLog";
+import { Unconfirmed } from "../../../main/ts/chat/model/requests";
+import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
-import { drawKey, toBase64 } from "../../../main/ts/chat/roaming/signing";
-import { memoryStorage, settle } from "./fakes";
-
-const DEVICE = { venue: "", badge: "", enrolment: "", seed: drawKey().seed };
-const WEST = "http://west";
-
-/** As much of a gateway as the page talks to. No two of its drafts are alike. */
-class Gateway {
-  power: "on" | "off" = "on";
-  isFull = false;
-  /** The text of each distinct event that it has stored. */
-  readonly events = new Map<string, string>();
-  private drafts = 0;
-
-  constructor(private readonly name: string) {}
-
-  answer(path: string, hasToken: boolean, body: any): [status: number, json: unknown] {
-    if (path.endsWith("/device/challenge")) return [200, { challenge: "" }];
-    if (path.endsWith("/device/login")) return [200, { access_token: this.name }];
-    if (!hasToken) return [401, {}];
-    if (path.endsWith("/host")) return [200, { name: this.name, users: 1, hosts: [WEST] }];
-    if (path.includes("/send/")) {
-      const content = toBase64(new TextEncoder().encode(`${this.name} ${this.drafts++}`));
-      const time = new URL(path, WEST).searchParams.get("chat.harbor.not_before");
-      return [428, { draft: body.body, signed_content: content, room_id: "!room", time }];
-    }
-    if (this.isFull) return [507, {}];
-    const events = body.events.map(({ draft, signature }: Record<string, string>) => {
-      this.events.set(signature!, draft!);
-      return { event_id: signature, delivery: "only_on_this_device", verdict: "accepted" };
-    });
-    return [200, { events }];
-  }
-}
-
-function memoryLog(): SignedLog {
-  const events = new Map<string, Signed>();
-  return {
-    all: async () => structuredClone([...events.values()]),
-    addIfAbsent: async (event) =>
-      events.set(event.name, events.get(event.name) ?? event).get(event.name)!,
-    replace: async (changed) => changed.forEach((event) => events.set(event.name, event)),
-  };
-}
+import { ANA, memoryStorage, memoryTable, settle } from "./fakes";
+import { bytesOf, DEVICE, eventIdOf, Gateway, KIND, ROOM, WEST } from "./gateway";
 
 /** Two gateways and one browser, in virtual time. */
 function venue(context: TestContext) {
-  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   const [east, west] = [new Gateway("East"), new Gateway("West")];
   context.mock.method(globalThis, "fetch", async (url: string, request: any) => {
     const gateway = url.startsWith(WEST) ? west : east;
@@ -63,18 +22,21 @@ function venue(context: TestContext) {
     const [status, json] = gateway.answer(url, hasToken, JSON.parse(request.body ?? "{}"));
     return { ok: status === 200, status, json: async () => json };
   });
-  const [shelf, log] = [new Shelf(memoryStorage(), ""), memoryLog()];
+  const shelf = new Shelf(memoryStorage(), "");
+  const log = { events: memoryTable<Signed>("name"), needs: memoryTable<Need>("key") };
   let token: string | undefined;
   const openTab = () => {
     const hosts = new Hosts({
       device: DEVICE,
-      signer: new Signer(DEVICE, log),
+      signer: new Signer(ANA, DEVICE, log),
       shelf,
       originToken: { get: () => token, set: (next) => (token = next) },
       isVisible: () => true,
     });
-    const outbox = new Outbox(shelf.within("outbox"), hosts.request);
-    return { hosts, outbox, say: (text: string) => outbox.add("!room", { kind: "post", text }) };
+    const outbox = new Outbox(shelf.within("outbox"), hosts.request, { roams: true });
+    const say = (text: string, replyTo?: string) =>
+      outbox.add(ROOM, { kind: "post", text, replyTo });
+    return { hosts, outbox, say };
   };
   const pass = async (millis: number) => {
     for (let passed = 0; passed < millis; passed += 50) {
@@ -83,7 +45,7 @@ function venue(context: TestContext) {
     }
     await settle();
   };
-  return { east, west, openTab, pass };
+  return { east, west, log, openTab, pass };
 }
 
 for (const phase of [50, 1_500, 2_950]) {
@@ -107,7 +69,7 @@ test("two tabs that get different drafts of one message sign only one", async (c
   const { east, openTab, pass } = venue(context);
   const [first, second] = [openTab(), openTab()];
   first.say("one");
-  first.say("two");
+  await first.say("two");
   second.outbox.reload();
   await pass(1_000);
 
@@ -136,4 +98,127 @@ test("a gateway whose disk has filled up is left for one that has room", async (
   await pass(2_000);
 
   assert.deepEqual([...west.events.values()], ["one"]);
+});
+
+/** Gives a gateway so many of Ben's messages, and returns the last one's id. */
+function talkAt(gateway: Gateway, count: number): string {
+  const talk = Array.from({ length: count }, (_, i) => bytesOf({ user: 2, body: `talk ${i}` }));
+  for (const event of talk) gateway.others.set(eventIdOf(event), event);
+  return eventIdOf(talk.pop()!);
+}
+
+test("all that a reply needs is carried to the next gateway, however much it is", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const tab = openTab();
+  tab.say("answer", talkAt(east, 1_000));
+  await pass(500);
+  east.power = "off";
+  await pass(10_000);
+
+  assert.equal(west.others.size, 1_000);
+  assert.deepEqual(west.texts(), ["answer"]);
+  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+});
+
+test("a join that has reached the home server is still brought to a gateway that is cut off", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.delivery = "reached_home";
+  const before = openTab();
+  await Promise.all([before.hosts.request("POST", `/join/${ROOM}`), pass(500)]);
+  await Promise.all([before.hosts.signer.uploadAll(before.hosts.request), pass(500)]);
+  await before.hosts.signer.messagesAtRisk();
+  before.hosts.stop();
+
+  void openTab().hosts.request("GET", "/status");
+  await pass(500);
+  east.power = "off";
+  await pass(10_000);
+
+  assert.deepEqual(west.texts(), ["join"]);
+});
+
+test("a draft that would come before her last message is not signed", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, time: 5_000 });
+  west.timeMax = 4_000;
+  const tab = openTab();
+  tab.say("one");
+  await pass(500);
+  east.power = "off";
+  tab.say("two");
+  await pass(300_000);
+  assert.deepEqual(west.texts(), ["one"]);
+
+  west.timeMax = Infinity;
+  await pass(10_000);
+  assert.deepEqual(west.texts(), ["one", "two"]);
+});
+
+test("a time that no host can follow does not silence her for good", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, time: 5_000 });
+  [west.timeMax, west.online] = [4_000, true];
+  const tab = openTab();
+  tab.say("one");
+  await pass(500);
+  east.power = "off";
+  tab.say("two");
+  await pass(150_000);
+
+  assert.deepEqual(west.texts(), ["one", "two"]);
+});
+
+test("a host that drafts something else gets no signature, and is left", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.tamper = () => ({ kind: KIND.ban, body: [2, 0, 0] });
+  openTab().say("Good morning");
+  await pass(10_000);
+
+  assert.deepEqual(east.texts(), []);
+  assert.deepEqual(west.texts(), ["Good morning"]);
+});
+
+test("an act that was signed is not said to have failed, and is done", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.isFull = true;
+  const joining = openTab().hosts.request("POST", `/join/${ROOM}`);
+  await Promise.all([assert.rejects(joining, Unconfirmed), pass(10_000)]);
+
+  assert.deepEqual(west.texts(), ["join"]);
+});
+
+test("a browser with no room for a signature refuses openly, and still finds a host", async (context) => {
+  const { east, west, log, openTab, pass } = venue(context);
+  const tab = openTab();
+  east.delivery = "reached_home";
+  tab.say("one");
+  await pass(500);
+  log.events.isFull = true;
+  tab.say("two");
+  await pass(500);
+  assert.equal(tab.outbox.entries.value.at(-1)?.refusal?.errcode, "CHAT.HARBOR_BROWSER_FULL");
+
+  east.power = "off";
+  await pass(10_000);
+  assert.equal(tab.hosts.current.value?.name, "West");
+  assert.deepEqual(west.texts(), ["one"]);
+});
+
+test("what one tab has found waiting stops waiting, though another tab saw it arrive", async (context) => {
+  const { east, log, openTab, pass } = venue(context);
+  const tab = openTab();
+  const question = talkAt(east, 1);
+  tab.say("answer", question);
+  tab.say("more");
+  await pass(500);
+  const [held] = await log.needs.all(`${ROOM} $`);
+  await log.needs.remove(held!.key);
+  east.others.clear();
+  await Promise.all([tab.hosts.signer.uploadAll(tab.hosts.request), pass(500)]);
+  assert.equal(tab.hosts.signer.waiting.value.size, 1);
+
+  east.others.set(question, held!.event);
+  await log.events.put((await log.events.all()).map((e) => ({ ...e, delivery: "reached_home" })));
+  await pass(5_000);
+  assert.equal(tab.hosts.signer.waiting.value.size, 0);
 });

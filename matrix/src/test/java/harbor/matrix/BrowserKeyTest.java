@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Secrets;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.identity.SigningKey;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A browser that keeps its device's key, at two gateways that never meet. */
 class BrowserKeyTest {
   private static final String SIGN = "428 CHAT.HARBOR_SIGNATURE_NEEDED";
+  private static final String PUBLIC = "{'preset': 'public_chat'}";
 
   private final Phone east = Phone.gateway(2);
   private final Phone west = Phone.gateway(3);
@@ -71,6 +73,72 @@ class BrowserKeyTest {
   }
 
   @Test
+  void aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext() {
+    Client bens = logIn(east, ben);
+    String room = createRoom(bens, ben, PUBLIC);
+    String question = "";
+    for (int i = 0; i < 150; i++)
+      question = upload(bens, draft(bens, room, "talk" + i, 0), ben).path("event_id").asText();
+    Client atEast = logIn(east, ana);
+    JsonNode join = atEast.call("POST", "/join/" + room, "{}").json();
+    confirm(atEast, join, ana).ok();
+    String reaction = "{'m.relates_to': {'event_id': '" + question + "', 'key': '+'}}";
+    JsonNode draft = atEast.call("PUT", "/rooms/" + room + "/send/m.reaction/t", reaction).json();
+
+    Client atWest = logIn(west, ana);
+    upload(atWest, join, ana);
+    assertThat(upload(atWest, draft, ana).path("verdict").asText()).isEqualTo("waiting");
+    carry(join, atEast, atWest);
+    carry(draft, atEast, atWest);
+
+    assertThat(upload(atWest, draft, ana).path("verdict").asText()).isEqualTo("accepted");
+    assertThat(atWest.get("/rooms/" + room + "/event/" + question).at("/content/body").asText())
+        .isEqualTo("talk149");
+  }
+
+  @Test
+  void aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood() {
+    Client atEast = logIn(east, ana);
+    String room = createRoom(atEast, ana, PUBLIC);
+    west.receive(east.eventsIn(room));
+    Client bens = logIn(east, ben);
+    confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
+    String said = upload(bens, draft(bens, room, "hello", 0), ben).path("event_id").asText();
+    String seen = "'chat.harbor.seen': ['" + said + "']}";
+    String ban = "{'user_id': '@u18:harbor', " + seen;
+    String message = "{'msgtype': 'm.text', 'body': 'again', " + seen;
+    String send = "/rooms/" + room + "/send/m.room.message/t";
+
+    assertThat(logIn(west, ana).call("POST", "/rooms/" + room + "/ban", ban).error())
+        .isEqualTo("409 CHAT.HARBOR_BEHIND");
+    assertThat(logIn(west, ben).call("PUT", send, message).error())
+        .isEqualTo("409 CHAT.HARBOR_BEHIND");
+    assertThat(atEast.call("POST", "/rooms/" + room + "/ban", ban).error()).isEqualTo(SIGN);
+  }
+
+  @Test
+  void anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft() {
+    Client atEast = logIn(east, ana);
+    JsonNode draft = draft(atEast, createRoom(atEast), "early", 0);
+    Client atWest = logIn(west, ana);
+    west.receive(
+        List.of(
+            Event.decode(Secrets.bytes(draft.path("draft").asText()))
+                .withSignature(Secrets.bytes(signature(draft, ana)))));
+
+    assertThat(upload(atWest, draft, ana).path("delivery").asText())
+        .isEqualTo("only_on_this_device");
+  }
+
+  private static void carry(JsonNode draft, Client from, Client to) {
+    for (JsonNode page = draft; ; ) {
+      to.post(Client.HARBOR + "/events", "{'needs': " + page.path("needs") + "}");
+      if (page.path("more_needs").isEmpty()) return;
+      page = from.post(Client.HARBOR + "/needs", "{'ids': " + page.path("more_needs") + "}");
+    }
+  }
+
+  @Test
   void nothingIsDoneWithoutTheDevicesKey() {
     Client client = logIn(east, ana);
     String room = createRoom(client);
@@ -119,9 +187,13 @@ class BrowserKeyTest {
   }
 
   private String createRoom(Client client) {
-    Client.Reply reply = client.call("POST", "/createRoom", "{'name': 'Hall'}");
+    return createRoom(client, ana, "{'name': 'Hall'}");
+  }
+
+  private static String createRoom(Client client, Device creator, String request) {
+    Client.Reply reply = client.call("POST", "/createRoom", request);
     assertThat(reply.error()).isEqualTo(SIGN);
-    while (reply.status() == 428) reply = confirm(client, reply.json(), ana);
+    while (reply.status() == 428) reply = confirm(client, reply.json(), creator);
     return reply.ok().path("room_id").asText();
   }
 

@@ -49,6 +49,10 @@ final class Deliveries {
     return new Underway(onlyHere.size(), atHome ? 0 : underway.size());
   }
 
+  boolean isUnderway(EventId id) {
+    return id.equals(underway.get(id.high()));
+  }
+
   int messagesOnlyHere() {
     int count = 0;
     for (EventId id : onlyHere) {

@@ -155,6 +155,14 @@ public final class Replica {
     chores.add(upload.writeTo(archive, isHome(device)));
   }
 
+  /**
+   * Takes in an event of which this may be the only copy, such as one that a browser has carried
+   * here from a host that was lost. It is passed on as this node's own events are.
+   */
+  public void adopt(Event event, Consumer<@Nullable Refused> whenDurable) {
+    chores.add(new Chore(() -> storeAsOwn(event), whenDurable));
+  }
+
   /** Takes in an event from outside the mesh, such as a revocation. */
   public void publish(Event event, Consumer<@Nullable Refused> whenDurable) {
     chores.add(new Chore(() -> admit(event), whenDurable));
@@ -331,6 +339,15 @@ public final class Replica {
     }
   }
 
+  private void storeAsOwn(Event event) throws Refused {
+    archive.history().requireAllowanceFor(event);
+    Admission admission = archive.add(new Arrival(event, null, false, false, 0));
+    if (admission != Admission.STORED || event instanceof Enrolment) return;
+    OwnEvent own = new OwnEvent(event.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
+    archive.store.putOwn(own);
+    archive.group().deliveries.add(own);
+  }
+
   private void track(OwnEvent own) {
     deliveries.note(own);
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) sync.seekCustody(own.id());
@@ -394,6 +411,11 @@ public final class Replica {
 
   public Underway underway() {
     return deliveries.underway();
+  }
+
+  /** Whether the event came in at this node, and is not known to be at home and on a second node. */
+  public boolean isUnderway(EventId id) {
+    return deliveries.isUnderway(id);
   }
 
   /** Own messages that no other node is known to hold. Joins, reactions and so on do not count. */

@@ -48,6 +48,8 @@ public record Upload(
     if (admission == Admission.ALREADY_HELD) {
       OwnEvent own = archive.store.own(event.id());
       if (own != null) return own.delivery();
+      // A copy that cannot be shown is no safety: nodes give no receipt for such a one either.
+      if (archive.history().placed(event.id()) == null) return Delivery.ONLY_ON_THIS_DEVICE;
       // It came from another node, so two have held it.
       return atHome ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
     }

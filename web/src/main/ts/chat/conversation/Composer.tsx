@@ -1,10 +1,10 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { TEXT_BYTES_MAX } from "../model/Draft";
 import { isReadable } from "../model/messages";
+import { NOT_STORED } from "../model/requests";
 import type { Room } from "../model/Room";
 import { Icon, IconButton } from "../ui/Icon";
 import { Quote } from "./Quote";
-import { NOT_STORED } from "./Reactions";
 import { keepFocus, useCompletion } from "./useCompletion";
 
 const PROBLEMS: Record<string, string> = {
@@ -26,13 +26,13 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     if (replyTo || editing || matchMedia("(hover: hover)").matches) field.current!.focus();
   }, [replyTo, editing]);
 
-  const submit = (event: Event) => {
+  const submit = async (event: Event) => {
     event.preventDefault();
-    const outcome = draft.submit();
-    setProblem(PROBLEMS[outcome]);
     mention.close();
-    if (outcome === "sent" && !editing) onSent();
     field.current!.focus();
+    const outcome = await draft.submit();
+    setProblem(PROBLEMS[outcome]);
+    if (outcome === "sent" && !editing) onSent();
   };
   const editLast = () => {
     const own = room.messages.value.filter((m) => m.sender === room.session.user && isReadable(m));
@@ -81,7 +81,8 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
           onBlur={mention.close}
           onClick={mention.look}
           onInput={(event) => {
-            draft.type(event.currentTarget.value);
+            const { value } = event.currentTarget;
+            draft.type(value, !event.inputType || event.data === value);
             mention.look();
           }}
           {...mention.aria}

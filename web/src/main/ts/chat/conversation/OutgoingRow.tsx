@@ -4,7 +4,7 @@ import { Icon } from "../ui/Icon";
 import { nodeOf } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Text } from "./Text";
-import { whyRefused } from "./words";
+import { whyHeldUp, whyRefused } from "./words";
 
 function textOf(deed: Deed): string {
   if (deed.kind === "react") return `Your reaction ${deed.key}`;
@@ -16,8 +16,12 @@ function textOf(deed: Deed): string {
 export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
   const { id, deed, refusal } = entry;
   const { outbox } = room.session;
-  const blocked = room.outgoing.value.some((other) => other.refusal && other.id < id);
-  const waiting = !entry.eventId && (blocked || outbox.delayed.value.has(room.id));
+  const queue = outbox.queueOf(entry);
+  const blocked = room.outgoing.value.some(
+    (other) => other.refusal && other.id < id && outbox.queueOf(other) === queue,
+  );
+  const waiting = !entry.eventId && (blocked || outbox.delayed.value.has(queue));
+  const obstacle = waiting && !refusal ? outbox.obstacles.value.get(id) : undefined;
   // Without a composer, the text would have nowhere to go.
   const editable = "text" in deed && room.mayPost.value;
   const takeBack = () => {
@@ -48,6 +52,12 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
             </span>
           </div>
         </div>
+        {obstacle && (
+          <div class="remedies">
+            <span class="quiet">{whyHeldUp(obstacle, deed, nodeOf(room.session))}</span>
+            <button onClick={() => outbox.giveUp(id)}>Stop trying</button>
+          </div>
+        )}
         {refusal && (
           <div class="remedies">
             <button onClick={() => outbox.retry(id)}>Try again</button>

@@ -1,16 +1,15 @@
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import type { Deed } from "../model/Outbox";
+import { NOT_STORED } from "../model/requests";
 import type { Room } from "../model/Room";
 import { toast } from "../ui/Toasts";
 
 const SHOWN_MAX = 12;
 const NAMED_MAX = 8;
 
-export const NOT_STORED = "This browser has no room to store it, so it was not sent.";
-
 export function attempt(room: Room, deed: Deed) {
-  if (!room.send(deed)) toast(NOT_STORED, { danger: true });
+  void room.send(deed).then((stored) => stored || toast(NOT_STORED, { danger: true }));
 }
 
 const keyOf = (reaction: RoomEvent) => reaction.content["m.relates_to"]?.key ?? "";

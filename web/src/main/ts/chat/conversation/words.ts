@@ -1,5 +1,5 @@
 /** Times, verdicts and refusals, in words for the user. */
-import type { Outgoing } from "../model/Outbox";
+import type { Deed, Objection } from "../model/Outbox";
 
 const DAY_MILLIS = 86_400_000;
 const CLOCK = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
@@ -36,10 +36,14 @@ export function whyWithdrawn(verdict: string, who?: string): string {
   return reasons[verdict] ?? "the room no longer counts it";
 }
 
-export function whyRefused(
-  { errcode, error, verdict }: NonNullable<Outgoing["refusal"]>,
-  node: string,
-) {
+export function whyHeldUp(obstacle: Objection, deed: Deed, node: string): string {
+  if (obstacle.errcode === "CHAT.HARBOR_STORAGE_FULL") return whyRefused(obstacle, node);
+  return obstacle.errcode === "M_NOT_FOUND" && deed.kind === "post" && deed.replyTo
+    ? `This ${node} has not got what you answered. If that does not come in a minute, yours goes without the quote.`
+    : `This ${node} has not yet got all that you have seen.`;
+}
+
+export function whyRefused({ errcode, error, verdict }: Objection, node: string) {
   const reasons: Record<string, string> = {
     "CHAT.HARBOR_STORAGE_FULL": `This ${node}’s storage is full.`,
     "CHAT.HARBOR_ALLOWANCE_SPENT": "Your badge has sent all it may. Ask the organiser for another.",

@@ -58,8 +58,8 @@ function withArrival(login: Login): Login {
 export function Entry({ children }: Props) {
   const [stage, setStage] = useState(() => stageInAddress() ?? keptStage());
 
-  function enter(login: Login) {
-    keepLogin(login);
+  async function enter(login: Login) {
+    await keepLogin(login);
     setStage({ at: "app", login });
   }
 
@@ -93,7 +93,7 @@ export function Entry({ children }: Props) {
   const identity = identityOf(stage.login);
   function signOut(why?: string) {
     // Another tab may have signed in since.
-    if (identityOf(keptLogin()) === identity) keepLogin(undefined);
+    if (identityOf(keptLogin()) === identity) void keepLogin(undefined);
     history.replaceState(null, "", location.pathname);
     setStage(keptStage(why));
   }

@@ -10,7 +10,7 @@ interface Props {
   /** From a link. Nothing is signed until the person has seen whose badge it is. */
   code?: string;
   problem?: string;
-  onLogin: (login: Login) => void;
+  onLogin: (login: Login) => Promise<void>;
 }
 
 /** From a badge to a login. The badge lives in this component's state, and nowhere else. */
@@ -47,7 +47,7 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
           onName={(name) =>
             attempt(async () => {
               const arriving = name === holder.name ? {} : { name };
-              onLogin({ ...(await signIn(holder)), arriving });
+              await onLogin({ ...(await signIn(holder)), arriving });
             })
           }
           onBack={() => {

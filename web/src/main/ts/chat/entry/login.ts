@@ -1,4 +1,5 @@
 import { call, CLIENT, Refusal } from "../../common/api";
+import { tableOf } from "../model/Table";
 import type { DeviceKey } from "../roaming/signing";
 
 export interface Login {
@@ -12,6 +13,9 @@ export interface Login {
 }
 
 const KEY = "harbor.login";
+const REVISION_KEY = "harbor.login.revision";
+
+const durable = tableOf<{ key: string; login?: Login; revision: number }>("harbor/login", "key");
 
 /** A browser that forbids storage still works, until the page is closed. */
 export function keptLogin(): Login | undefined {
@@ -25,13 +29,34 @@ export function keptLogin(): Login | undefined {
   }
 }
 
-export function keepLogin(login: Login | undefined) {
+/** Completes once the change is on the disk, or cannot be put there. It never fails. */
+export async function keepLogin(login: Login | undefined) {
   try {
-    if (login) localStorage.setItem(KEY, JSON.stringify(login));
-    else localStorage.removeItem(KEY);
+    const revision = Math.max(Date.now(), keptRevision() + 1);
+    share(login, revision);
+    await durable.put([{ key: KEY, login, revision }]);
   } catch {
     // See keptLogin.
   }
+}
+
+/** Must come first: after a kill, `localStorage` may lack the last sign-in, or the last sign-out. */
+export async function restoreLogin() {
+  try {
+    const [kept] = await durable.all();
+    if (kept && kept.revision > keptRevision()) share(kept.login, kept.revision);
+    else if (!kept && keptLogin()) await keepLogin(keptLogin());
+  } catch {
+    // See keptLogin.
+  }
+}
+
+const keptRevision = () => Number(localStorage.getItem(REVISION_KEY)) || 0;
+
+function share(login: Login | undefined, revision: number) {
+  if (login) localStorage.setItem(KEY, JSON.stringify(login));
+  else localStorage.removeItem(KEY);
+  localStorage.setItem(REVISION_KEY, String(revision));
 }
 
 /** It stays the same while a device's tokens come and go. */
@@ -40,7 +65,7 @@ export const identityOf = (login: Login | undefined) => login?.device?.enrolment
 /** Changes nothing if another tab has signed out, or in as someone else. */
 export function amendLogin(login: Login, change: Partial<Login>) {
   const kept = keptLogin();
-  if (kept && identityOf(kept) === identityOf(login)) keepLogin({ ...kept, ...change });
+  if (kept && identityOf(kept) === identityOf(login)) void keepLogin({ ...kept, ...change });
 }
 
 export async function loginOf(token: string): Promise<Login> {

@@ -46,7 +46,7 @@ export async function signIn({ badge, owner }: Holder): Promise<Login> {
 
 const canKeepEvents = () =>
   signedLogOf("")
-    .all()
+    .events.all()
     .then(
       () => true,
       () => false,

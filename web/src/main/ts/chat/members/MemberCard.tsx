@@ -1,4 +1,6 @@
 import { useSignal } from "@preact/signals";
+import { Refusal } from "../../common/api";
+import { BEHIND } from "../model/requests";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
@@ -28,12 +30,27 @@ interface Props {
 export function MemberCard({ room, member, onClose }: Props) {
   const chosen = useSignal<Deed | undefined>(undefined);
   const banning = useSignal(false);
+  const isBehind = useSignal(false);
   if (banning.value) return <VenueBan room={room} user={member.user} onClose={onClose} />;
   if (chosen.value) {
     const { question, verb, danger, consequence, perform } = chosen.value;
+    const submit = async ({ anyway }: Record<string, string>) => {
+      try {
+        await perform(anyway !== undefined);
+      } catch (failure) {
+        if (failure instanceof Refusal && failure.errcode === BEHIND) isBehind.value = true;
+        throw failure;
+      }
+    };
     return (
-      <FormDialog title={question} verb={verb} danger={danger} onSubmit={perform} onClose={onClose}>
+      <FormDialog title={question} verb={verb} danger={danger} onSubmit={submit} onClose={onClose}>
         <p>{consequence}</p>
+        {isBehind.value && (
+          <label class="choice">
+            <input type="checkbox" name="anyway" />
+            Do not wait, even if that withdraws messages of theirs that I have seen
+          </label>
+        )}
       </FormDialog>
     );
   }

@@ -1,5 +1,5 @@
 import { useSignal } from "@preact/signals";
-import { roomPath } from "../model/requests";
+import { roomPath, Unconfirmed } from "../model/requests";
 import type { Room } from "../model/Room";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
@@ -67,14 +67,21 @@ function Edit({ room, onClose }: DialogProps) {
     archived: room.state.setting("archived") ?? "",
   }).value;
   const save = async (fields: Record<string, string>) => {
-    for (const [key, old] of Object.entries(before)) {
-      const value = fields[key]?.trim() ?? old;
-      if (value === old) continue;
+    const changes = Object.entries(before)
+      .map(([key, old]) => ({ key, old, value: fields[key]?.trim() ?? old }))
+      .filter(({ old, value }) => value !== old);
+    for (const [index, { key, value }] of changes.entries()) {
       const [slot, content] =
         key === "name" || key === "topic"
           ? [[`m.room.${key}`], { [key]: value }]
           : [["chat.harbor.setting", key], { value }];
-      await room.session.request("PUT", roomPath(room.id, "state", ...slot), content);
+      await room.session
+        .request("PUT", roomPath(room.id, "state", ...slot), content)
+        .catch((failure) => {
+          throw failure instanceof Unconfirmed
+            ? new Unconfirmed(index < changes.length - 1)
+            : failure;
+        });
     }
   };
   return (

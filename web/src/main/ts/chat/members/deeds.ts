@@ -1,4 +1,4 @@
-import { roomPath } from "../model/requests";
+import { roomPath, SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Member } from "../model/Roll";
 import type { Levels } from "../model/RoomState";
@@ -18,7 +18,8 @@ export interface Deed {
   consequence: string;
   verb: string;
   danger?: boolean;
-  perform(): Promise<unknown>;
+  /** @param anyway even at a node that lacks events of theirs that the user has seen */
+  perform(anyway?: boolean): Promise<unknown>;
 }
 
 export function titleOf(level: number): string | undefined {
@@ -59,10 +60,16 @@ export function deedsUpon(room: Room, member: Member): Deed[] {
   return [...changesOfLevel(room, member), ...removals(room, member)];
 }
 
-function removals({ id, state, session }: Room, { user, name, membership }: Member): Deed[] {
+/** What a node lacks of someone is withdrawn with their rights, so it is told what to have. */
+const keeping = (room: Room, user: string, anyway = false) => ({
+  [SEEN]: anyway ? [] : room.seenOf(user),
+});
+
+function removals(room: Room, { user, name, membership }: Member): Deed[] {
+  const { id, state, session } = room;
   const [mayKick, mayBan] = [state.may(session.user, "kick"), state.may(session.user, "ban")];
-  const ask = (deed: string) => () =>
-    session.request("POST", roomPath(id, deed), { user_id: user });
+  const ask = (deed: string) => (anyway?: boolean) =>
+    session.request("POST", roomPath(id, deed), { user_id: user, ...keeping(room, user, anyway) });
   const unban: Deed = {
     label: "Unban",
     icon: "check",
@@ -112,7 +119,7 @@ function changesOfLevel(room: Room, { user, name, membership }: Member): Deed[] 
     consequence: `Any use of their powers ${UNSEEN}.`,
     verb: "Demote",
     danger: true,
-    perform: () => setLevel(room, user, undefined),
+    perform: (anyway) => setLevel(room, user, undefined, keeping(room, user, anyway)),
   };
   const mayRaiseTo = (level: number) => membership === "join" && theirs < level && level <= own;
   return [
@@ -140,8 +147,12 @@ function powersAt(level: number, levels: Levels): string {
 }
 
 /** The levels are put whole, so they are read just before: a stale copy would undo another's change. */
-async function setLevel({ id, session }: Room, user: string, level: number | undefined) {
+async function setLevel({ id, session }: Room, user: string, level: number | undefined, more = {}) {
   const path = roomPath(id, "state", "m.room.power_levels");
   const levels = await session.request<Levels>("GET", path);
-  await session.request("PUT", path, { ...levels, users: { ...levels.users, [user]: level } });
+  await session.request("PUT", path, {
+    ...levels,
+    ...more,
+    users: { ...levels.users, [user]: level },
+  });
 }

@@ -19,10 +19,12 @@ const BLANK: Writing = { text: "" };
 /** What is in a room's composer. Tabs share it, so what one sends is not left to send in another. */
 export class Draft {
   readonly now = signal(BLANK);
+  /** What has been submitted and is not stored yet. It is still at the start of the text. */
+  private storing: { text: string }[] = [];
 
   constructor(
     private readonly shelf: Shelf,
-    private readonly send: (deed: Deed) => boolean,
+    private readonly send: (deed: Deed) => Promise<boolean>,
   ) {
     this.reload();
   }
@@ -32,7 +34,9 @@ export class Draft {
     if (JSON.stringify(stored) !== JSON.stringify(this.now.peek())) this.now.value = stored;
   }
 
-  type(text: string) {
+  /** @param anew whether the text has replaced the last, rather than been made from it */
+  type(text: string, anew = false) {
+    if (anew) this.storing = [];
     this.become({ ...this.now.value, text });
   }
 
@@ -41,7 +45,9 @@ export class Draft {
   }
 
   edit({ id, text }: Pick<Message, "id" | "text">) {
-    this.become({ text, editing: id, aside: this.outsideEdit() });
+    const aside = this.now.value.aside ?? { ...this.now.value, text: this.unsubmitted() };
+    this.storing = [];
+    this.become({ text, editing: id, aside });
   }
 
   /** Takes back something that was refused, without losing what has been typed since. */
@@ -58,18 +64,40 @@ export class Draft {
     this.become(aside ?? { text });
   }
 
-  /** Hands it to the outbox. If that fails, the text stays. */
-  submit(): "sent" | "empty" | "too long" | "not stored" {
-    const { replyTo, editing, aside } = this.now.value;
-    const text = this.now.value.text.trim();
+  /** Hands it to the outbox. The text stays until it is stored, and typing may go on meanwhile. */
+  async submit(): Promise<"sent" | "empty" | "too long" | "not stored"> {
+    const writing = this.now.value;
+    const { replyTo, editing, aside } = writing;
+    const part = { text: this.unsubmitted() };
+    const text = part.text.trim();
     if (!text) return "empty";
     if (new TextEncoder().encode(text).length > TEXT_BYTES_MAX) return "too long";
     const deed: Deed = editing
       ? { kind: "edit", text, target: editing }
       : { kind: "post", text, replyTo };
-    if (!this.send(deed)) return "not stored";
-    this.become(aside ?? BLANK);
+    this.storing.push(part);
+    this.become({ text: writing.text });
+
+    const stored = await this.send(deed);
+    const now = this.now.value;
+    const isShown = this.storing[0] === part && now.text.startsWith(part.text);
+    this.storing = this.storing.filter((each) => stored && each !== part);
+    if (!stored) {
+      if (now.text.includes(text)) this.become({ ...writing, text: now.text });
+      else this.restore(deed);
+      return "not stored";
+    }
+    const rest = isShown ? now.text.slice(part.text.length) : now.text;
+    if (aside) this.become({ ...aside, text: rest + aside.text });
+    else if (isShown) this.become(rest || now.replyTo ? { ...now, text: rest } : BLANK);
     return "sent";
+  }
+
+  private unsubmitted(): string {
+    const [{ text }, submitted] = [this.now.value, this.storing.map((each) => each.text).join("")];
+    if (text.startsWith(submitted)) return text.slice(submitted.length);
+    this.storing = [];
+    return text;
   }
 
   private outsideEdit(): Writing {

@@ -1,7 +1,12 @@
 import { batch, signal } from "@preact/signals";
+import { Refusal } from "../../common/api";
 import type { RoomEvent } from "./events";
-import { isFinal, pauseAfter, roomPath, type Request } from "./requests";
+import { BEHIND, isFinal, pauseAfter, roomPath, SEEN, type Request } from "./requests";
 import type { Shelf } from "./Shelf";
+import { isUnavailable, type Table } from "./Table";
+
+/** What a reply answers may be lost for good, and all that is written later waits behind it. */
+const TARGET_PATIENCE_MILLIS = 60_000;
 
 export type Deed =
   | { kind: "post"; text: string; replyTo?: string }
@@ -9,15 +14,35 @@ export type Deed =
   | { kind: "react"; key: string; target: string }
   | { kind: "redact"; target: string };
 
+export interface Objection {
+  errcode: string;
+  error: string;
+  verdict?: string;
+}
+
 export interface Outgoing {
   /** The transaction id. These sort in the order of writing. */
   id: string;
   room: string;
   time: number;
   deed: Deed;
-  refusal?: { errcode: string; error: string; verdict?: string };
+  /** The state events that let the user write it. A host that lacks one cannot refuse for good. */
+  seen?: string[];
+  refusal?: Objection;
   /** Set once the node has it. It is then only waiting to be seen in a sync. */
   eventId?: string;
+}
+
+/** A discarded entry leaves its id, since a killed browser may find it on the shelf again. */
+export type Kept = Outgoing | { id: string; discarded: true };
+
+interface Options {
+  /** The shelf is what tabs share and work from, but only this is sure to be on the disk. */
+  durable?: Table<Kept>;
+  /** The entry that an event came from, for when the node cannot say. */
+  entryOf?: (eventId: string) => string | undefined;
+  /** Whether another node may take what this one has no room for. */
+  roams?: boolean;
 }
 
 /**
@@ -26,33 +51,46 @@ export interface Outgoing {
  * Each entry is stored before it is sent, under a key of its own, so tabs cannot overwrite each
  * other. Tabs need no lock either: each sends a room's oldest entry until the node answers, and the
  * node takes a transaction id only once, as does the `Signer` of a browser that has its own key. A
- * refused entry holds up those behind it, to keep the order.
+ * refused entry holds up those behind it, to keep the order. What a node refuses only because it
+ * lacks something is not refused: it is tried again, there and at the next.
  */
 export class Outbox {
   readonly entries = signal<readonly Outgoing[]>([]);
-  /** The rooms whose oldest entry has been tried, and will be again. */
+  /** The queues whose oldest entry has been tried, and will be again. */
   readonly delayed = signal<ReadonlySet<string>>(new Set());
+  /** For the entries that are still being tried, why the node did not take each the last time. */
+  readonly obstacles = signal<ReadonlyMap<string, Objection>>(new Map());
   private readonly taken = new Map<string, Outgoing>();
   private readonly sending = new Set<string>();
+  /** The targets that a node was found to lack, and since when. */
+  private readonly missingSince = new Map<string, number>();
+  /** The last write to the durable table. They take turns, so that they land in order. */
+  private writing: Promise<unknown>;
+  private isRestored = false;
   private stopped = false;
 
   constructor(
     private readonly shelf: Shelf,
     private readonly request: Request,
-    /** The entry that an event came from, for when the node cannot say. */
-    private readonly entryOf: (eventId: string) => string | undefined = () => undefined,
-  ) {}
+    private readonly options: Options = {},
+  ) {
+    this.writing = this.restore();
+  }
 
   /** False if the browser could not store it. It is then not sent either. */
-  add(room: string, deed: Deed): boolean {
-    const time = Date.now();
-    // The clock may stand still, or be set back.
-    const last = parseInt(this.shelf.all<Outgoing>().pop()?.id ?? "0");
-    const turn = Math.max(time, last + 1, parseInt(this.entries.value.slice(-1)[0]?.id ?? "0") + 1);
-    const id = `${String(turn).padStart(15, "0")}-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
-    const stored = this.shelf.put(id, { id, room, time, deed } satisfies Outgoing);
-    this.reload();
-    return stored;
+  add(room: string, deed: Deed, seen?: string[]): Promise<boolean> {
+    return this.inTurn(async () => {
+      const time = Date.now();
+      // The clock may stand still, or be set back.
+      const last = [this.shelf.all<Outgoing>().pop(), this.entries.value.slice(-1)[0]];
+      const turn = Math.max(time, ...last.map((entry) => parseInt(entry?.id ?? "0") + 1));
+      const id = `${String(turn).padStart(15, "0")}-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
+      const entry: Outgoing = { id, room, time, deed, seen };
+      const stored = (await this.keep(entry)) && this.shelf.put(id, entry);
+      if (!stored) await this.forget(id);
+      this.reload();
+      return stored;
+    });
   }
 
   retry(id: string) {
@@ -60,19 +98,37 @@ export class Outbox {
     this.reload();
   }
 
+  /** Takes the obstacle that an entry keeps meeting for a refusal. */
+  giveUp(id: string) {
+    const obstacle = this.obstacles.value.get(id);
+    if (obstacle) this.amend(id, obstacle);
+    this.reload();
+  }
+
   /** Only what was refused can be taken back: the node may have anything else already. */
   discard(id: string) {
-    if (this.shelf.get<Outgoing>(id)?.refusal) this.shelf.remove(id);
+    if (this.shelf.get<Outgoing>(id)?.refusal) {
+      this.shelf.remove(id);
+      void this.inTurn(async () => (await this.keep({ id, discarded: true })) || this.forget(id));
+    }
     this.reload();
   }
 
   /** The event is in the history, so its entry is done with, even if the node's answer was lost. */
   echoed(event: RoomEvent) {
-    const id = this.entryOf(event.event_id) ?? event.unsigned.transaction_id;
+    const id = this.options.entryOf?.(event.event_id) ?? event.unsigned.transaction_id;
     if (!id || !this.entries.value.some((entry) => entry.id === id)) return;
     this.taken.delete(id);
-    this.shelf.remove(id);
+    this.remove(id);
     this.reload();
+  }
+
+  /**
+   * Entries of one queue are sent in order. Each room has one. A reaction, an edit or a deletion
+   * whose target a node lacks waits in that target's, so that it holds up no message.
+   */
+  queueOf({ room, deed }: Outgoing): string {
+    return deed.kind !== "post" && this.missingSince.has(deed.target) ? deed.target : room;
   }
 
   /** What the node has taken so far. A sync that is asked for after this call accounts for it. */
@@ -87,70 +143,137 @@ export class Outbox {
   reload() {
     const stored = this.shelf.all<Outgoing>().filter(({ id }) => !this.taken.has(id));
     this.entries.value = [...this.taken.values(), ...stored];
-    for (const { room } of stored) if (!this.sending.has(room)) void this.drain(room);
+    if (!this.isRestored) return;
+    for (const queue of stored.map((entry) => this.queueOf(entry)))
+      if (!this.sending.has(queue)) void this.drain(queue);
   }
 
   stop() {
     this.stopped = true;
   }
 
-  private async drain(room: string) {
-    this.sending.add(room);
+  /** A browser that was killed finds its shelf as it was a minute or more before. */
+  private async restore() {
+    const kept = await this.options.durable?.all().catch(() => undefined);
+    for (const entry of kept ?? []) {
+      if ("discarded" in entry) this.shelf.remove(entry.id);
+      else this.shelf.put(entry.id, entry);
+    }
+    this.isRestored = true;
+    this.reload();
+  }
+
+  private async drain(queue: string) {
+    this.sending.add(queue);
     for (let failures = 0; !this.stopped;) {
-      const entry = this.shelf.all<Outgoing>().find((each) => each.room === room);
+      const entry = this.shelf.all<Outgoing>().find((each) => this.queueOf(each) === queue);
       if (!entry || entry.refusal) break;
       try {
         const { event_id } = await this.put(entry);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
-        this.shelf.remove(entry.id);
+        this.remove(entry.id);
         failures = 0;
       } catch (failure) {
-        const refused =
-          isFinal(failure) &&
-          this.amend(entry.id, {
-            errcode: failure.errcode,
-            error: failure.message,
-            verdict: failure.verdict,
-          });
-        failures = refused ? 0 : failures + 1;
-        this.show(room, !refused);
-        if (!refused) await pauseAfter(failure, failures);
+        const obstacle = this.mayPass(failure) ? failure : undefined;
+        const refused = !obstacle && isFinal(failure) && this.amend(entry.id, objectionIn(failure));
+        this.note(entry, obstacle);
+        failures = refused || this.queueOf(entry) !== queue ? 0 : failures + 1;
+        this.show(queue, failures > 0);
+        if (failures > 0) await pauseAfter(failure, failures);
         continue;
       }
-      this.show(room, false);
+      this.note(entry, undefined);
+      this.show(queue, false);
     }
-    this.show(room, false);
-    this.sending.delete(room);
+    this.show(queue, false);
+    this.sending.delete(queue);
   }
 
-  private show(room: string, delayed: boolean) {
-    const rooms = [...this.delayed.value].filter((each) => each !== room);
+  /** Whether a refusal tells only of this node, as it is now. */
+  private mayPass(failure: unknown): failure is Refusal {
+    if (!(failure instanceof Refusal)) return false;
+    if (failure.errcode === "CHAT.HARBOR_STORAGE_FULL") return this.options.roams === true;
+    return failure.status === 404 || failure.errcode === BEHIND;
+  }
+
+  private note({ id, deed }: Outgoing, obstacle: Refusal | undefined) {
+    const target = deed.kind === "post" ? deed.replyTo : deed.target;
+    if (target && obstacle?.status === 404 && !this.missingSince.has(target))
+      this.missingSince.set(target, Date.now());
+    const obstacles = new Map(this.obstacles.value);
+    if (obstacle) obstacles.set(id, objectionIn(obstacle));
+    else if (!obstacles.delete(id)) return;
+    this.obstacles.value = obstacles;
+  }
+
+  private show(queue: string, delayed: boolean) {
+    const queues = [...this.delayed.value].filter((each) => each !== queue);
     batch(() => {
-      this.delayed.value = new Set(delayed ? [...rooms, room] : rooms);
+      this.delayed.value = new Set(delayed ? [...queues, queue] : queues);
       this.reload();
     });
   }
 
-  private amend(id: string, refusal: Outgoing["refusal"]): boolean {
+  private amend(id: string, refusal: Objection | undefined): boolean {
     const entry = this.shelf.get<Outgoing>(id);
-    return !entry || this.shelf.put(id, { ...entry, refusal });
+    if (!entry) return true;
+    if (!this.shelf.put(id, { ...entry, refusal })) return false;
+    void this.inTurn(() => this.keep({ ...entry, refusal }));
+    return true;
   }
 
-  private put({ id, room, deed }: Outgoing): Promise<{ event_id: string }> {
-    if (deed.kind === "redact") {
-      return this.request("PUT", roomPath(room, "redact", deed.target, id), {});
-    }
+  /** If it comes back after a kill, it is sent again under its id, which makes no second event. */
+  private remove(id: string) {
+    this.shelf.remove(id);
+    void this.inTurn(() => this.forget(id));
+  }
+
+  private inTurn<T>(write: () => Promise<T>): Promise<T> {
+    const result = this.writing.then(write);
+    this.writing = result;
+    return result;
+  }
+
+  /** A browser that has no IndexedDB must make do with the shelf. */
+  private async keep(entry: Kept): Promise<boolean> {
+    return this.options.durable?.put([entry]).then(() => true, isUnavailable) ?? true;
+  }
+
+  private async forget(id: string) {
+    await this.options.durable?.remove(id).catch(() => {});
+  }
+
+  private async put({ id, room, deed, seen }: Outgoing): Promise<{ event_id: string }> {
+    const send = (path: string, body: object) =>
+      this.request<{ event_id: string }>("PUT", path, { ...body, [SEEN]: seen });
+    if (deed.kind === "redact") return send(roomPath(room, "redact", deed.target, id), {});
     const type = deed.kind === "react" ? "m.reaction" : "m.room.message";
-    return this.request("PUT", roomPath(room, "send", type, id), contentOf(deed));
+    const path = roomPath(room, "send", type, id);
+    try {
+      return await send(path, contentOf(deed));
+    } catch (failure) {
+      if (deed.kind !== "post" || !(failure instanceof Refusal && failure.status === 404))
+        throw failure;
+      const since = this.missingSince.get(deed.replyTo ?? "") ?? Infinity;
+      if (Date.now() - since < TARGET_PATIENCE_MILLIS) throw failure;
+      return send(path, contentOf({ ...deed, replyTo: undefined }));
+    }
   }
 }
+
+const objectionIn = ({ errcode, message, verdict }: Refusal): Objection => ({
+  errcode,
+  error: message,
+  verdict,
+});
 
 function contentOf(deed: Exclude<Deed, { kind: "redact" }>) {
   const text = (body: string) => ({ msgtype: "m.text", body });
   switch (deed.kind) {
     case "post":
       return {
-        ...text(deed.text),
+        // A node takes what begins so for a copy of what is answered, and drops one such copy.
+        ...text(deed.replyTo && /^> (\* )?<@/.test(deed.text) ? `> <@\n\n${deed.text}` : deed.text),
         "m.relates_to": deed.replyTo && { "m.in_reply_to": { event_id: deed.replyTo } },
       };
     case "edit":

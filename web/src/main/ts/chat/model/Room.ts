@@ -17,9 +17,11 @@ import { Roll } from "./Roll";
 import { RoomState } from "./RoomState";
 import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
-import { Timeline } from "./Timeline";
+import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
+/** Of one sender. Each stands for those before it on its device. */
+const SEEN_MAX = 200;
 
 /** One room, as the user knows it. */
 export class Room {
@@ -54,6 +56,8 @@ export class Room {
     () => this.membership.value === "invite" && this.session.blocked.has(this.inviter.value),
   );
   private readonly inviter = signal("");
+  /** For each sender, in order. */
+  private readonly seen = new Map<string, { id: string; order: string }[]>();
   private arrivals: RoomEvent[] = [];
 
   constructor(
@@ -68,6 +72,7 @@ export class Room {
         session.deliveries.noteIn(event);
         session.outbox.echoed(event);
         this.reading.given(event);
+        this.noteSeen(event);
       },
       arrived: (event) => {
         this.reading.arrived(event);
@@ -115,8 +120,17 @@ export class Room {
   }
 
   /** False if the browser could not store it. */
-  send(deed: Deed): boolean {
-    return this.session.outbox.add(this.id, deed);
+  send(deed: Deed): Promise<boolean> {
+    return this.session.outbox.add(this.id, deed, this.state.idsThatEntitle(this.session.user));
+  }
+
+  /** The latest of someone's events that have been shown, even if the present host lacks them. */
+  seenOf(user: string): string[] {
+    const isWithdrawn = (id: string) => {
+      const event = this.timeline.get(id);
+      return event && ![undefined, UNEXPLAINED].includes(verdictOf(event));
+    };
+    return (this.seen.get(user) ?? []).map(({ id }) => id).filter((id) => !isWithdrawn(id));
   }
 
   jumpTo(eventId: string) {
@@ -149,6 +163,14 @@ export class Room {
         this.watched().filter(([each]) => each !== id),
       );
     }
+  }
+
+  private noteSeen(event: RoomEvent) {
+    const [id, order, seen] = [event.event_id, orderOf(event), this.seen.get(event.sender) ?? []];
+    const at = firstFrom(seen, order, (each) => each.order);
+    if (seen[at]?.id !== id) seen.splice(at, 0, { id, order });
+    if (seen.length > SEEN_MAX) seen.shift();
+    this.seen.set(event.sender, seen);
   }
 
   /** A blocked moderator's deletions still count. */

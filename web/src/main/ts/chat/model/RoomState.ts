@@ -1,5 +1,5 @@
 import { computed, signal } from "@preact/signals";
-import type { StateEvent } from "./events";
+import type { RoomEvent, StateEvent } from "./events";
 import type { Roll } from "./Roll";
 
 export type Right = "events_default" | "state_default" | "invite" | "redact" | "kick" | "ban";
@@ -44,6 +44,16 @@ export class RoomState {
   /** The settings, and the memberships of these users. */
   eventsFor(users: string[]): StateEvent[] {
     return [...this.settings.value.values(), ...this.roll.eventsOf(users)];
+  }
+
+  /** The events that decide what the user may do here. */
+  idsThatEntitle(user: string): string[] {
+    const slots = ["m.room.power_levels ", "chat.harbor.setting archived"];
+    const events = [
+      ...slots.map((slot) => this.settings.peek().get(slot)),
+      ...this.roll.eventsOf([user]),
+    ];
+    return events.flatMap((event) => (event as RoomEvent | undefined)?.event_id ?? []);
   }
 
   setting(key: string): string | undefined {

@@ -6,10 +6,11 @@ import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
 import type { Status, Sync } from "./events";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
-import { Outbox } from "./Outbox";
+import { type Kept, Outbox } from "./Outbox";
 import { LONG_POLL_MILLIS, pauseAfter, type Request } from "./requests";
 import { Room } from "./Room";
 import { Shelf } from "./Shelf";
+import { tableOf } from "./Table";
 
 // The first sync is to be quick. Later ones are to be whole: a limited one has the history
 // read again.
@@ -55,9 +56,11 @@ export class Session {
     this.deliveries = hosts?.signer.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.blocked = new BlockList(user, request, this.shelf);
-    this.outbox = new Outbox(this.shelf.within("outbox"), request, (id) =>
-      hosts?.signer.nameOf(id),
-    );
+    this.outbox = new Outbox(this.shelf.within("outbox"), request, {
+      durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
+      entryOf: (id) => hosts?.signer.nameOf(id),
+      roams: hosts !== undefined,
+    });
   }
 
   room(id: string): Room | undefined {
@@ -155,7 +158,10 @@ export class Session {
     if (this.showsSavedHistory) for (const room of this.rooms.value) room.timeline.clear();
     this.showsSavedHistory = false;
     if (sync["chat.harbor.afresh"]) {
-      this.rooms.value = this.rooms.value.filter(({ id }) => join[id] ?? leave[id] ?? invite[id]);
+      // What the user has written stays in sight, even at a node that lacks its room.
+      this.rooms.value = this.rooms.value.filter(
+        ({ id, outgoing }) => join[id] ?? leave[id] ?? invite[id] ?? outgoing.value.length > 0,
+      );
     }
     for (const [id, delivery] of Object.entries(sync["chat.harbor.delivery"])) {
       this.deliveries.note(id, delivery);

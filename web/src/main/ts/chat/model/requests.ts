@@ -10,6 +10,24 @@ const PATIENCE_MILLIS = LONG_POLL_MILLIS + 15_000;
 const PAUSE_MIN_MILLIS = 250;
 const PAUSE_MAX_MILLIS = 4_000;
 
+/** In a request's body: the events that it rests on. A host that lacks one answers `BEHIND`. */
+export const SEEN = "chat.harbor.seen";
+export const BEHIND = "CHAT.HARBOR_BEHIND";
+
+export const NOT_STORED = "This browser has no room to store it, so it was not sent.";
+
+/** The browser has signed it, and no host has said that it has it. It goes to the next that will. */
+export class Unconfirmed extends Error {
+  /** @param isPartial whether the request had further events, which were not signed */
+  constructor(readonly isPartial = false) {
+    super(
+      isPartial
+        ? "Harbor could not be reached halfway, so only a part of it will be done."
+        : "Not confirmed yet. It will be done as soon as Harbor can be reached.",
+    );
+  }
+}
+
 interface Target {
   /** Empty for the node that served the page. */
   address?: string;

@@ -2,6 +2,7 @@ import { signal } from "@preact/signals";
 import { HARBOR, Refusal } from "../../common/api";
 import { pause, pauseAfter, type Request, requestWithin } from "../model/requests";
 import type { Shelf } from "../model/Shelf";
+import { BadDraft } from "./drafts";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
 
@@ -81,7 +82,14 @@ export class Hosts {
     // One request may be several exchanges, and all must go to the same host.
     const connection = await this.connection!;
     const send: Request = (...call) => this.send(connection, ...call);
-    return method === "GET" ? send(method, path) : this.signer.write(send, method, path, body);
+    if (method === "GET") return send(method, path);
+    try {
+      return await this.signer.write(send, method, path, body);
+    } catch (failure) {
+      if (failure instanceof BadDraft && connection === this.last)
+        this.search({ askedLast: connection.address });
+      throw failure;
+    }
   };
 
   stop() {
@@ -112,7 +120,7 @@ export class Hosts {
         const info = await this.probe(connection.address, connection.token, PROBE_PATIENCE_MILLIS);
         if (connection !== this.last) continue;
         this.current.value = info;
-        if (this.signer.waiting.value.size > 0) await this.signer.uploadAll(joining(connection));
+        await this.signer.followUp(joining(connection)).catch(unlessDiskFull);
       } catch {
         if (connection === this.last) this.search();
       }
@@ -192,9 +200,7 @@ export class Hosts {
     }
     const connection = { address, token };
     // A host with a full disk can still be read from.
-    await this.signer.uploadAll(joining(connection)).catch((failure) => {
-      if (!isDiskFull(failure)) throw failure;
-    });
+    await this.signer.uploadAll(joining(connection)).catch(unlessDiskFull);
     this.current.value = await this.probe(address, token, JOIN_PATIENCE_MILLIS);
     if (token !== this.last?.token) this.abort(() => true);
     [this.last, this.searching] = [connection, false];
@@ -210,6 +216,10 @@ const joining = (host: { address: string; token?: string }) =>
   requestWithin({ ...host, millis: JOIN_PATIENCE_MILLIS });
 
 const isDiskFull = (failure: unknown) => failure instanceof Refusal && failure.status === 507;
+
+function unlessDiskFull(failure: unknown) {
+  if (!isDiskFull(failure)) throw failure;
+}
 
 /** No answer; or that of a machine that does not know the token, or is not in charge. */
 const isHostsFailure = (failure: unknown) =>

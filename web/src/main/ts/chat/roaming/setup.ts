@@ -16,7 +16,7 @@ export function hostsFor(login: Login, device: DeviceKey): Hosts {
   const kept = () => (identityOf(keptLogin()) === identityOf(login) ? keptLogin() : undefined);
   return new Hosts({
     device,
-    signer: new Signer(device, signedLogOf(login.user)),
+    signer: new Signer(login.user, device, signedLogOf(login.user)),
     shelf: shelfOf(login.user, localStorage),
     originToken: { get: () => kept()?.token, set: (token) => amendLogin(login, { token }) },
     isVisible: () => !document.hidden,

@@ -27,6 +27,8 @@ export function statement(purpose: Purpose, venue: Uint8Array, content: Uint8Arr
 export const signAs = (device: DeviceKey, purpose: Purpose, content: Uint8Array) =>
   sign(statement(purpose, fromBase64(device.venue), content), fromBase64(device.seed));
 
+export const publicKeyOf = (device: DeviceKey) => getPublicKey(fromBase64(device.seed));
+
 export function drawKey(): { seed: string; publicKey: string } {
   const seed = crypto.getRandomValues(new Uint8Array(KEY_BYTES));
   return { seed: toBase64(seed), publicKey: toBase64(getPublicKey(seed)) };

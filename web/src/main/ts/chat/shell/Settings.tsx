@@ -139,6 +139,14 @@ function Keys() {
 function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
   const asking = useSignal(false);
   const waiting = session.outbox.entries.value.filter((entry) => !entry.eventId).length;
+  const atRisk = useSignal(0);
+  useEffect(() => {
+    if (!asking.value) return;
+    session.hosts?.signer.messagesAtRisk().then(
+      (count) => (atRisk.value = count),
+      () => {},
+    );
+  }, [asking.value]);
   return (
     <div class="card">
       <button type="button" class="action danger" onClick={() => (asking.value = true)}>
@@ -158,6 +166,12 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
           </p>
           {waiting > 0 && (
             <p class="problem">{counted(waiting, "message")} will not be sent until you do.</p>
+          )}
+          {atRisk.value > 0 && (
+            <p class="problem">
+              {counted(atRisk.value, "message")} may not have been passed on yet. If need be, this
+              browser sends again, but only while you are signed in.
+            </p>
           )}
         </FormDialog>
       )}

@@ -4,9 +4,9 @@ import { useMessage } from "../conversation/useMessage";
 import { clockOf, dayOf } from "../conversation/words";
 import { isReadable } from "../model/messages";
 import { mayPin, pinsIn, setPin } from "../model/pins";
-import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
 import { isAnnouncements } from "../rooms/order";
 import { ActionButton } from "../ui/ActionButton";
 import { FormDialog } from "../ui/FormDialog";
@@ -62,29 +62,23 @@ function Banner({ room, id, onDismiss }: { room: Room; id: string; onDismiss(): 
 
 /** For the staff, in the bar of the announcements. */
 export function UrgentButton({ room }: { room: Room }) {
-  // The transaction's id, while the dialog is open: trying again must not post a second message.
-  const transaction = useSignal("");
+  const writing = useSignal<UrgentAnnouncement | undefined>(undefined);
   if (!isAnnouncements(room) || !mayPin(room) || !room.mayPost.value) return null;
-  const send = async ({ text = "" }: Record<string, string>) => {
-    const path = roomPath(room.id, "send", "m.room.message", transaction.value);
-    const content = { msgtype: "m.text", body: text.trim() };
-    const { event_id } = await room.session.request<{ event_id: string }>("PUT", path, content);
-    await setPin(room, event_id, "urgent");
-  };
+  const announcement = writing.value;
   return (
     <>
       <IconButton
         icon="warning"
         label="Send an urgent announcement"
-        onClick={() => (transaction.value = crypto.getRandomValues(new Uint32Array(3)).join("-"))}
+        onClick={() => (writing.value = new UrgentAnnouncement(room))}
       />
-      {transaction.value && (
+      {announcement && (
         <FormDialog
           title="Urgent announcement"
           verb="Send to everyone"
           danger
-          onSubmit={send}
-          onClose={() => (transaction.value = "")}
+          onSubmit={({ text = "" }) => announcement.send(text.trim())}
+          onClose={() => (writing.value = undefined)}
         >
           <p>
             It stays on everyone’s screen until they dismiss it, and notifies even those who have
@@ -94,6 +88,12 @@ export function UrgentButton({ room }: { room: Room }) {
             Announcement
             <textarea name="text" maxLength={TEXT_MAX} rows={3} required />
           </label>
+          {announcement.isHalfSent.value && (
+            <p class="problem">
+              The text will be posted even if you cancel, but not as urgent. If you change it and
+              send again, it is corrected.
+            </p>
+          )}
         </FormDialog>
       )}
     </>

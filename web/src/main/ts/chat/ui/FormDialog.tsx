@@ -2,8 +2,9 @@ import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import { Refusal } from "../../common/api";
-import { pauseAfter } from "../model/requests";
+import { BEHIND, pauseAfter, Unconfirmed } from "../model/requests";
 import { Dialog } from "./Dialog";
+import { toast } from "./Toasts";
 
 /** They are a second apart. */
 const CATCH_UP_TRIES = 20;
@@ -13,10 +14,12 @@ const isCatchingUp = (failure: unknown) =>
 
 /** Why a request failed, in words for the user. */
 export function reasonOf(failure: unknown): string {
+  if (failure instanceof Unconfirmed) return failure.message;
   if (!(failure instanceof Refusal)) return "Harbor cannot be reached just now. Try again.";
   if (isCatchingUp(failure)) {
     return "This device is still catching up, so nothing was done. Try again in a moment.";
   }
+  if (failure.errcode === BEHIND) return `${failure.message} Nothing was done. Try again later.`;
   return failure.message.replace(/^./, (first) => first.toUpperCase());
 }
 
@@ -62,6 +65,11 @@ export function FormDialog({ title, verb, danger, onSubmit, onClose, children }:
       await onceCaughtUp(() => open.current && onSubmit(fields as Record<string, string>));
       onClose();
     } catch (failure) {
+      // It can no longer be cancelled or changed, so the form must not offer that.
+      if (failure instanceof Unconfirmed) {
+        toast(failure.message, { danger: true });
+        return onClose();
+      }
       problem.value = reasonOf(failure);
       busy.value = false;
     }

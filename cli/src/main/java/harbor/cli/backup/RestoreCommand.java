@@ -4,10 +4,13 @@ import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.identity.Venue;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -63,16 +68,28 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IOException(file + " is of another venue");
     }
     Path bundle = data.resolve(DataFolder.RESTORED);
-    if (Files.exists(bundle)) {
+    Path unsentBundle = data.resolve(DataFolder.RESTORED_UNSENT);
+    if (Files.exists(bundle) || Files.exists(unsentBundle)) {
       throw new IOException("the node has not yet taken in the last restore, " + bundle);
     }
     List<Event> events = new ArrayList<>();
+    Set<EventId> unsent = new HashSet<>();
     try (DataFolder folder = new DataFolder(unpacked);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
       store.events().forEachEvent(events::add);
+      for (OwnEvent own : store.ownUnderway()) {
+        if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) unsent.add(own.id());
+      }
     }
     // No signature can be checked before its device's enrolment.
     events.sort(Comparator.comparing(event -> !(event instanceof Enrolment)));
+    // The node takes any other event to have a second holder, so these are handed over apart.
+    if (!unsent.isEmpty()) {
+      List<Event> apart = new ArrayList<>(events);
+      apart.removeIf(event -> !(event instanceof Enrolment) && !unsent.contains(event.id()));
+      new Bundle(venue, apart).write(unsentBundle);
+      events.removeIf(event -> unsent.contains(event.id()));
+    }
     new Bundle(venue, events).write(bundle);
   }
 }

@@ -1,6 +1,7 @@
 package harbor.cli.role;
 
 import harbor.node.Node;
+import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.room.Refused;
 import harbor.room.event.Event;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,12 @@ final class Importer {
   /** The node serves its clients and its links between batches. */
   private static final int BATCH = 200;
 
+  /** A way into the node, such as {@link Replica#publish}. */
+  interface Intake {
+    void take(Replica replica, Event event, Consumer<@Nullable Refused> whenDurable);
+  }
+
+  private final Intake intake;
   private final Path file;
   private final Venue venue;
   private final Node node;
@@ -31,10 +39,15 @@ final class Importer {
   private String imported = "";
   private String lastComplaint = "";
 
+  Importer(Path file, Venue venue, Node node, CompletableFuture<?> end) {
+    this(file, venue, node, end, Replica::publish);
+  }
+
   /**
    * @param end completes when the node has died, or is to stop
    */
-  Importer(Path file, Venue venue, Node node, CompletableFuture<?> end) {
+  Importer(Path file, Venue venue, Node node, CompletableFuture<?> end, Intake intake) {
+    this.intake = intake;
     this.end = end;
     this.file = file;
     this.venue = venue;
@@ -95,7 +108,7 @@ final class Importer {
     for (Event event : events) {
       CompletableFuture<@Nullable Refused> answer = new CompletableFuture<>();
       answers.add(answer);
-      node.tell(replica -> replica.publish(event, answer::complete));
+      node.tell(replica -> intake.take(replica, event, answer::complete));
     }
     CompletableFuture<?> all = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new));
     CompletableFuture.anyOf(all, end).exceptionally(died -> all).join();

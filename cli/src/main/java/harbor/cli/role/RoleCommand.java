@@ -5,6 +5,7 @@ import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.Clock;
 import harbor.node.Node;
+import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.LagFile;
 import harbor.node.link.Network;
@@ -177,11 +178,14 @@ abstract class RoleCommand implements Callable<Integer> {
       for (Importer importer : importers) importer.start();
       Importer restorer =
           new Importer(data.resolve(DataFolder.RESTORED), device.venue(), node, end);
+      Path unsent = data.resolve(DataFolder.RESTORED_UNSENT);
+      Importer unsentRestorer = new Importer(unsent, device.venue(), node, end, Replica::adopt);
       LagFile lag = new LagFile(data);
       lag.say(isBehind(node));
       if (!end.isDone()) announce(facts, device);
       while (!endsSoon(end)) {
         importers.forEach(Importer::poll);
+        unsentRestorer.consume();
         restorer.consume();
         lag.say(isBehind(node));
       }

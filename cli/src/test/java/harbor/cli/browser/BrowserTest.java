@@ -2,7 +2,9 @@ package harbor.cli.browser;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,28 @@ abstract class BrowserTest {
     for (int i = 0; i < commands.length; i++)
       hosts.add(start(commands[i] + options, cables.get(i)));
     return hosts;
+  }
+
+  /** The venue's gateway, and another that is called West. */
+  final List<Host> startGateways() throws Exception {
+    String badge = venue.shell.runHarbor("venue badge v --role gateway West");
+    return startRoamingHosts(SmallVenue.GATEWAY, "gateway --data west --badge " + badge);
+  }
+
+  final String linkOf(Host host, String user) throws Exception {
+    String code = Files.readString(folder.resolve("v/badges/" + user + ".badge")).strip();
+    return host.publicAddress() + "/#badge=" + code;
+  }
+
+  /** Signs in with a key in the browser, and joins the room. */
+  final Chat arrive(Host host, String user) throws Exception {
+    Tab tab = browsers.open(linkOf(host, user));
+    tab.button("Start chatting").click();
+    tab.find(AriaRole.LINK, "Browse rooms").click();
+    tab.button("Join Hall").click();
+    Chat chat = new Chat(tab);
+    chat.composer().waitFor();
+    return chat;
   }
 
   private Host start(String arguments, Cable toBrowsers) throws Exception {

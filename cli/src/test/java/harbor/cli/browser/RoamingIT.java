@@ -11,7 +11,6 @@ import com.google.gson.JsonObject;
 import com.microsoft.playwright.Locator;
 import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -183,26 +182,6 @@ class RoamingIT extends BrowserTest {
     venue.shell.runHarbor("venue revoke v u4 --keep-nothing");
     assertThat(ben.page().getByRole(ALERT)).containsText("This badge has been revoked");
     ben.tab().audit("roaming-revoked");
-  }
-
-  private List<Host> startGateways() throws Exception {
-    String badge = venue.shell.runHarbor("venue badge v --role gateway West");
-    return startRoamingHosts(SmallVenue.GATEWAY, "gateway --data west --badge " + badge);
-  }
-
-  private String linkOf(Host host, String user) throws Exception {
-    String code = Files.readString(folder.resolve("v/badges/" + user + ".badge")).strip();
-    return host.publicAddress() + "/#badge=" + code;
-  }
-
-  private Chat arrive(Host host, String user) throws Exception {
-    Tab tab = browsers.open(linkOf(host, user));
-    tab.button("Start chatting").click();
-    tab.find(LINK, "Browse rooms").click();
-    tab.button("Join Hall").click();
-    Chat chat = new Chat(tab);
-    assertThat(chat.composer()).isVisible();
-    return chat;
   }
 
   /** Over plain HTTP a reload needs the origin, but the browser's cache serves a link. */

@@ -70,6 +70,23 @@ class BackupIT {
   }
 
   @Test
+  void aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave() throws Exception {
+    home.say(venue.room, "old");
+    venue.shell.runHarbor("backup home saved.zip");
+    home.kill();
+    Files.move(folder.resolve("home/store"), folder.resolve("old-store"));
+    RunningNode again = venue.startHome();
+    again.url();
+
+    venue.shell.runHarbor("restore saved.zip home");
+
+    again.awaitTexts(venue.room, "old");
+    String last = "v3/rooms/" + RunningNode.id(venue.room) + "/messages?dir=b&limit=1";
+    assertThat(again.call("GET", last, "").at("/chunk/0/unsigned/chat.harbor.delivery").asText())
+        .isEqualTo("only_on_this_device");
+  }
+
+  @Test
   void aDamagedBackupIsRefusedAndLeavesNothingBehind() throws Exception {
     venue.shell.runHarbor("backup home saved.zip");
     byte[] bytes = Files.readAllBytes(folder.resolve("saved.zip"));

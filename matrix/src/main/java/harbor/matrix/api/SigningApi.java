@@ -15,17 +15,21 @@ import harbor.matrix.view.Ids;
 import harbor.node.Node;
 import harbor.node.Request;
 import harbor.node.Upload;
+import harbor.room.Action;
+import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -46,6 +50,11 @@ final class SigningApi {
 
   private static final String NOT_BEFORE = "chat.harbor.not_before";
 
+  /** In a request's body: the events that the user had before their eyes, and that it rests on. */
+  private static final String SEEN = "chat.harbor.seen";
+
+  private static final int SEEN_MAX = 256;
+
   private record Draft(
       SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> stored) {}
 
@@ -59,6 +68,7 @@ final class SigningApi {
   void addTo(Api api) {
     api.addExtension("POST", "/drafts/:draft", this::sign);
     api.addExtension("POST", "/events", this::upload);
+    api.addExtension("POST", "/needs", SigningApi::needs);
   }
 
   /** Runs an endpoint with a submitter that has the browser sign each event. */
@@ -66,10 +76,34 @@ final class SigningApi {
       Call call,
       Session session,
       Function<Exchange.Submitter, CompletableFuture<JsonNode>> endpoint) {
-    SuspendedRequest request = new SuspendedRequest(session, notBeforeIn(call));
+    SuspendedRequest request = new SuspendedRequest(call, session);
     CompletableFuture<JsonNode> response = request.nextResponse();
-    endpoint.apply(request).whenComplete(request::respond);
+    endpoint
+        .apply(request)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null || !isForbidden(failure)) request.respond(result, failure);
+              else
+                // What the host lacks may be the very join or promotion that allows it.
+                request
+                    .requireSeen()
+                    .whenComplete(
+                        (held, behind) -> request.respond(null, behind != null ? behind : failure));
+            });
     return response;
+  }
+
+  private static boolean isForbidden(Throwable failure) {
+    return Refusals.translate(failure) instanceof MatrixError error && error.status() == 403;
+  }
+
+  private static CompletableFuture<JsonNode> needs(Exchange exchange) {
+    if (!exchange.session().keyInBrowser()) throw MatrixError.forbidden("Only for a browser.");
+    List<EventId> ids = exchange.call().body().texts("ids").stream().map(Ids::parseEvent).toList();
+    if (ids.size() > CarriedNeeds.PAGE_EVENTS) throw MatrixError.tooLarge("Ask for fewer.");
+    return exchange.read(
+        replica -> CarriedNeeds.from(replica, exchange.session().device().id(), ids),
+        CarriedNeeds::toJson);
   }
 
   private static long notBeforeIn(Call call) {
@@ -98,8 +132,11 @@ final class SigningApi {
   /** Each event has an outcome of its own, so that one bad event holds up no other. */
   private CompletableFuture<JsonNode> upload(Exchange exchange) {
     Session session = exchange.session();
+    Fields body = exchange.call().body();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (String need : body.texts("needs")) writes.add(adopt(need));
     List<CompletableFuture<JsonNode>> outcomes = new ArrayList<>();
-    for (Fields each : exchange.call().body().objects("events")) {
+    for (Fields each : body.objects("events")) {
       Event signed =
           Event.decode(Secrets.bytes(each.text("draft")))
               .withSignature(Secrets.bytes(each.text("signature")));
@@ -110,7 +147,8 @@ final class SigningApi {
           store(session, event, each.text("transaction_id", ""))
               .handle((outcome, failure) -> describe(event, outcome, failure)));
     }
-    return CompletableFuture.allOf(outcomes.toArray(new CompletableFuture<?>[0]))
+    writes.addAll(outcomes);
+    return CompletableFuture.allOf(writes.toArray(new CompletableFuture<?>[0]))
         .thenApply(
             all -> {
               ObjectNode json = Json.object();
@@ -118,6 +156,26 @@ final class SigningApi {
               for (CompletableFuture<JsonNode> outcome : outcomes) list.add(outcome.join());
               return json;
             });
+  }
+
+  /** The browser had it from another host and could not check it, so a bad one is passed over. */
+  private CompletableFuture<?> adopt(String need) {
+    CompletableFuture<?> durable = new CompletableFuture<>();
+    try {
+      Event event = Event.decode(Secrets.bytes(need));
+      node.tell(
+          replica ->
+              replica.adopt(
+                  event,
+                  refusal -> {
+                    if (refusal == null || refusal.reason() == Refused.Reason.ALLOWANCE_SPENT)
+                      durable.complete(null);
+                    else durable.completeExceptionally(refusal);
+                  }));
+    } catch (Malformed bad) {
+      durable.complete(null);
+    }
+    return durable;
   }
 
   /** A failure of the disk fails the whole request, since another try or host may do better. */
@@ -162,14 +220,31 @@ final class SigningApi {
 
   /** One request of a browser, which may span several HTTP exchanges. */
   private final class SuspendedRequest implements Exchange.Submitter {
+    private final Call call;
     private final Session session;
     private final long notBefore;
     private volatile CompletableFuture<JsonNode> response = new CompletableFuture<>();
     private CompletableFuture<?> lastEvent = completedFuture(null);
 
-    SuspendedRequest(Session session, long notBefore) {
+    SuspendedRequest(Call call, Session session) {
+      this.call = call;
       this.session = session;
-      this.notBefore = notBefore;
+      this.notBefore = notBeforeIn(call);
+    }
+
+    /** Fails unless this host has all that the user had seen. */
+    CompletableFuture<?> requireSeen() {
+      return completedFuture(call)
+          .thenApply(SigningApi::seenIn)
+          .thenCompose(
+              seen ->
+                  seen.isEmpty()
+                      ? completedFuture(true)
+                      : node.ask(replica -> holdsAll(replica.history(), seen)))
+          .thenAccept(
+              holdsAll -> {
+                if (!holdsAll) throw behind();
+              });
     }
 
     CompletableFuture<JsonNode> nextResponse() {
@@ -192,17 +267,51 @@ final class SigningApi {
     }
 
     private CompletableFuture<RoomEvent> askToSign(Request request) {
+      CompletableFuture<?> ready = cuts(request.action()) ? requireSeen() : completedFuture(null);
+      return ready
+          .thenCompose(done -> draft(request))
+          .thenCompose(
+              placed ->
+                  node.ask(replica -> CarriedNeeds.ofDraft(replica, placed.roomEvent()))
+                      .thenCompose(needs -> offer(request, placed, needs)));
+    }
+
+    private CompletableFuture<Placed> draft(Request request) {
       CompletableFuture<Placed> drafted = new CompletableFuture<>();
       node.tell(replica -> replica.draft(request, notBefore, drafted));
-      return drafted.thenCompose(
-          placed -> {
-            String id = Secrets.drawText();
-            Draft draft = new Draft(this, placed.roomEvent(), new CompletableFuture<>());
-            if (request.transaction() == null) keep(session.user(), id, draft);
-            respond(null, signatureNeeded(id, request.room(), placed));
-            return draft.stored();
-          });
+      return drafted;
     }
+
+    private CompletableFuture<RoomEvent> offer(Request request, Placed placed, CarriedNeeds needs) {
+      String id = Secrets.drawText();
+      Draft draft = new Draft(this, placed.roomEvent(), new CompletableFuture<>());
+      if (request.transaction() == null) keep(session.user(), id, draft);
+      respond(null, signatureNeeded(id, request.room(), placed).with(needs.toJson()));
+      return draft.stored();
+    }
+  }
+
+  /** Whether it withdraws those of someone's events that the host lacks. */
+  private static boolean cuts(Action action) {
+    return action instanceof Action.Ban
+        || action instanceof Action.Kick
+        || action instanceof Action.SetPower
+        || action instanceof Action.SetJoinRule;
+  }
+
+  private static List<EventId> seenIn(Call call) {
+    List<String> seen = call.body().texts(SEEN);
+    if (seen.size() > SEEN_MAX) throw MatrixError.tooLarge(SEEN + " is too long.");
+    return seen.stream().map(Ids::eventBehind).filter(Objects::nonNull).toList();
+  }
+
+  private static boolean holdsAll(History history, List<EventId> ids) {
+    return ids.stream().allMatch(id -> history.placed(id) != null || history.isVoid(id));
+  }
+
+  private static MatrixError behind() {
+    return new MatrixError(
+        409, "CHAT.HARBOR_BEHIND", "This node has not got all that you have seen in this room.");
   }
 
   private static MatrixError signatureNeeded(String id, EventId room, Placed draft) {

@@ -54,12 +54,17 @@ public final class MatrixError extends RuntimeException {
     return this;
   }
 
+  public MatrixError with(ObjectNode fields) {
+    json.setAll(fields);
+    return this;
+  }
+
   public MatrixError retryAfter(long millis) {
     json.put("retry_after_ms", millis);
     return this;
   }
 
-  int status() {
+  public int status() {
     return status;
   }
 

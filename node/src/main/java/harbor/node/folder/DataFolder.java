@@ -39,6 +39,9 @@ public final class DataFolder implements Closeable {
   public static final String PASSWORD = "keys/password";
   public static final String METRICS_TOKEN = "keys/metrics";
   public static final String RESTORED = "restored.events";
+
+  /** Beside {@link #RESTORED}: those of the backup's events that had never left its node. */
+  public static final String RESTORED_UNSENT = "restored-unsent.events";
   public static final String DATABASE = STORE + "/harbor.db";
   public static final String LOG = DATABASE + "-wal";
   static final String WITNESS = DATABASE + "-witness";

@@ -1,0 +1,130 @@
+package harbor.cli.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.ALERT;
+import static com.microsoft.playwright.options.AriaRole.CHECKBOX;
+import static com.microsoft.playwright.options.AriaRole.LINK;
+import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Route;
+import harbor.cli.role.Shell;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A browser that goes from one gateway to another, which lacks what the first had. */
+class MovingIT extends BrowserTest {
+  private Host east;
+  private Host west;
+
+  @BeforeEach
+  void startBoth() throws Exception {
+    venue.addOrganiser("Olga");
+    List<Host> gateways = startGateways();
+    east = gateways.get(0);
+    west = gateways.get(1);
+  }
+
+  @Test
+  void sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut() throws Exception {
+    east.leaveHall();
+    east.node().join(venue.room);
+    east.say(venue.room, "A question");
+    Chat ana = arrive(east, "u3");
+    ana.choose(ana.message("A question"), "👍");
+    ana.send("One");
+    ana.awaitDelivery("One", "only_on_this_device", "Only on this gateway");
+    ana.page().evaluate("location.hash = '#/settings'");
+    ana.tab().button("Sign out").click();
+    assertThat(ana.page().getByText("1 message may not have been passed on yet")).isVisible();
+    ana.tab().button("Sign out").last().click();
+    assertThat(ana.page().getByText("Welcome to Harbor")).isVisible();
+    ana.page().navigate(linkOf(east, "u3"));
+    ana.tab().button("Start chatting").click();
+    ana.tab().find(LINK, "^Hall").click();
+    ana.send("Two");
+    ana.awaitDelivery("Two", "only_on_this_device", "Only on this gateway");
+
+    east.crash();
+    ana.send("Three");
+
+    west.node().awaitTexts(venue.room, "A question", "One", "Two", "Three");
+  }
+
+  @Test
+  void aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap() throws Exception {
+    east.node().join(venue.room);
+    Chat ana = arrive(east, "u3");
+    west.leaveHall();
+    east.say(venue.room, "A question");
+    ana.choose(ana.message("A question"), "Reply");
+    east.toBrowsers().cut();
+    ana.send("The answer");
+    ana.send("See you");
+    assertThat(ana.row("The answer")).containsText("has not got what you answered");
+    ana.tab().photograph("held-up");
+
+    west.enterHall();
+
+    west.node().awaitTexts(venue.room, "A question", "The answer", "See you");
+  }
+
+  @Test
+  void aBanWaitsForTheMessagesThatTheModeratorHasSeen() throws Exception {
+    Chat ana = arrive(east, "u3");
+    ana.tab().button("^Back$").click();
+    ana.tab().button("New room").click();
+    ana.tab().find(TEXTBOX, "^Name").fill("Side room");
+    ana.tab().button("^Create$").click();
+    ana.send("Welcome");
+    String room = ana.page().url().replaceAll(".*([0-9a-f]{40}).*", "$1");
+    east.node().join(room);
+    east.say(room, "Hello");
+    west.awaitText(room, "Hello");
+    west.leaveHall();
+    east.say(room, "A question");
+    assertThat(ana.message("A question")).isVisible();
+    ana.tab().find(LINK, "^Members$").click();
+    ana.tab().button("^Gateway").click();
+    ana.tab().button("^Ban$").click();
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+
+    ana.tab().button("^Ban$").click();
+
+    assertThat(ana.page().getByRole(ALERT)).containsText("Nothing was done");
+    assertThat(ana.tab().find(CHECKBOX, "Do not wait")).isVisible();
+    ana.tab().audit("ban-behind");
+    west.enterHall();
+    west.awaitText(room, "A question");
+    ana.tab().button("^Ban$").click();
+    String summary = "unstable/chat.harbor/rooms/!" + room + ":harbor/summary";
+    Shell.await("the ban", () -> !west.node().call("GET", summary, "").path("banned").isEmpty());
+    assertThat(west.node().texts(room)).containsExactly("Welcome", "Hello", "A question");
+  }
+
+  @Test
+  void aDraftOfSomethingElseIsNotSigned() throws Exception {
+    Chat ben = arrive(west, "u4");
+    ben.send("Ben's talk");
+    east.awaitText(venue.room, "Ben's talk");
+    Chat olga = arrive(east, "u6");
+    String ban = "http://127.0.0.1:" + east.apiPort() + "/_matrix/client/unstable/chat.harbor/ban";
+    Route.FetchOptions swapped =
+        new Route.FetchOptions()
+            .setUrl(ban)
+            .setMethod("POST")
+            .setPostData("{\"user_id\": \"@u4:harbor\"}");
+    String atEast = east.publicAddress();
+    olga.page()
+        .route(
+            url -> url.startsWith(atEast) && url.contains("/send/"),
+            route -> route.fulfill(new Route.FulfillOptions().setResponse(route.fetch(swapped))));
+
+    olga.send("Good morning");
+
+    assertThat(olga.message("Good morning")).isVisible();
+    east.node().awaitTexts(venue.room, "Ben's talk", "Good morning");
+  }
+}

@@ -1,0 +1,105 @@
+package harbor.matrix.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Json;
+import harbor.matrix.session.Secrets;
+import harbor.matrix.view.Ids;
+import harbor.node.Replica;
+import harbor.room.History;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
+import harbor.room.identity.DeviceId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One page of the events that a browser's draft needs, directly or through others. The browser
+ * keeps them, and brings them to a host that lacks them: its own event could not show without.
+ *
+ * <p>It is given every need that came in at this host and has not reached the home server, since
+ * those may be lost with the host. Of the other needs it is given only the nearest, which is mostly
+ * enough for its event to show at once on the far side of a split.
+ *
+ * @param events with their devices' enrolments
+ * @param more the needs that the browser must still ask for, unless it has them
+ */
+record CarriedNeeds(List<Event> events, List<EventId> more) {
+  static final int PAGE_EVENTS = 64;
+  private static final int PAGE_BYTES = 48 << 10;
+
+  /** While the home server is in reach, what came from other nodes is there, or soon will be. */
+  private static final int NEAREST_WHILE_ONLINE = 16;
+
+  /** Amendments are few, unless someone makes them many to slow this down. */
+  private static final int AMENDMENTS_READ_MAX = 4;
+
+  static CarriedNeeds ofDraft(Replica replica, RoomEvent draft) {
+    int nearest = replica.status().online() ? NEAREST_WHILE_ONLINE : PAGE_EVENTS;
+    return walk(replica, draft.device(), draft.needs(), nearest);
+  }
+
+  /** The page that goes on from some of an earlier page's {@link #more}. */
+  static CarriedNeeds from(Replica replica, DeviceId browser, List<EventId> more) {
+    return walk(replica, browser, more, 0);
+  }
+
+  private static CarriedNeeds walk(
+      Replica replica, DeviceId browser, List<EventId> first, int nearest) {
+    History history = replica.history();
+    List<Event> events = new ArrayList<>();
+    List<EventId> more = new ArrayList<>();
+    Set<DeviceId> devices = new HashSet<>();
+    Set<EventId> met = new HashSet<>(first);
+    ArrayDeque<EventId> open = new ArrayDeque<>(first.stream().distinct().toList());
+    int read = 0;
+    int bytes = 0;
+    for (EventId id = open.poll(); id != null; id = open.poll()) {
+      boolean isAtRisk = replica.isUnderway(id);
+      if (!isAtRisk && read >= nearest) continue;
+      if (read >= PAGE_EVENTS || bytes >= PAGE_BYTES) {
+        if (isAtRisk) more.add(id);
+        continue;
+      }
+      read++;
+      Placed placed = history.placed(id);
+      // The browser has its own events, and what they need.
+      if (placed == null || !(placed.event() instanceof RoomEvent event)) continue;
+      if (event.device().equals(browser) || (!isAtRisk && isHidden(history, placed))) continue;
+      if (devices.add(event.device())) events.addAll(history.enrolments(event.device()));
+      events.add(event);
+      bytes += event.bytes().length;
+      for (EventId need : event.needs()) if (met.add(need)) open.add(need);
+    }
+    return new CarriedNeeds(events, more);
+  }
+
+  /** A text that clients are no longer shown is handed out only if that may save a message. */
+  private static boolean isHidden(History history, Placed placed) {
+    if (!placed.kind().isPost()) return false;
+    if (!history.verdict(placed).isAccepted()) return true;
+    EventId message = placed.kind() == Kind.EDIT ? placed.target() : placed.id();
+    if (message == null) return true;
+    int read = 0;
+    for (Placed amendment : history.related(Relation.AMENDMENT, message)) {
+      if (amendment.kind() == Kind.REDACTION || ++read > AMENDMENTS_READ_MAX) return true;
+    }
+    return false;
+  }
+
+  ObjectNode toJson() {
+    ObjectNode json = Json.object();
+    ArrayNode needs = json.putArray("needs");
+    for (Event event : events) needs.add(Secrets.text(event.bytes()));
+    ArrayNode ids = json.putArray("more_needs");
+    for (EventId id : more) ids.add(Ids.event(id));
+    return json;
+  }
+}

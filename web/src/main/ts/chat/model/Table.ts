@@ -1,0 +1,66 @@
+/**
+ * Records that survive a killed browser or a flat battery. `localStorage` does not promise that:
+ * Chromium writes it to the disk about once a minute, and says nothing if the disk is full.
+ */
+export interface Table<T> {
+  /** Those whose keys begin so. */
+  all(prefix?: string): Promise<T[]>;
+  /** Keeps the first record of each key, and returns that one. */
+  addIfAbsent(record: T): Promise<T>;
+  put(records: T[]): Promise<unknown>;
+  remove(key: string): Promise<unknown>;
+}
+
+const STORE = "events";
+
+/** An IndexedDB database. Its transactions are the only lock among tabs that plain HTTP has too. */
+export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
+  // Opened for each use, since a browser may close a connection while the page sleeps.
+  async function transact<R>(
+    mode: IDBTransactionMode,
+    work: (store: IDBObjectStore) => () => R,
+  ): Promise<R> {
+    const database = await new Promise<IDBDatabase>((opened, failed) => {
+      const opening = indexedDB.open(name);
+      opening.onupgradeneeded = () => opening.result.createObjectStore(STORE, { keyPath });
+      opening.onsuccess = () => opened(opening.result);
+      opening.onerror = () => failed(opening.error);
+    });
+    return new Promise<R>((done, failed) => {
+      const transaction = database.transaction(STORE, mode, { durability: "strict" });
+      const result = work(transaction.objectStore(STORE));
+      transaction.oncomplete = () => done(result());
+      transaction.onabort = () => failed(transaction.error);
+    }).finally(() => database.close());
+  }
+
+  return {
+    all: (prefix = "") =>
+      transact("readonly", (store) => {
+        const reading = store.getAll(IDBKeyRange.bound(prefix, `${prefix}\uffff`));
+        return () => reading.result;
+      }),
+    addIfAbsent: (record) =>
+      transact("readwrite", (store) => {
+        const reading = store.get(record[keyPath] as string);
+        reading.onsuccess = () => reading.result ?? store.add(record);
+        return () => reading.result ?? record;
+      }),
+    put: (records) =>
+      transact("readwrite", (store) => {
+        for (const record of records) store.put(record);
+        return () => undefined;
+      }),
+    remove: (key) =>
+      transact("readwrite", (store) => {
+        store.delete(key);
+        return () => undefined;
+      }),
+  };
+}
+
+/** Whether a table failed since this browser has or allows none, and not for want of room. */
+export const isUnavailable = (failure: unknown) =>
+  ["ReferenceError", "TypeError", "SecurityError", "InvalidStateError"].includes(
+    (failure as Error | undefined)?.name ?? "",
+  );

@@ -1,0 +1,53 @@
+import { signal } from "@preact/signals";
+import type { RoomEvent } from "./events";
+import { setPin } from "./pins";
+import { roomPath, Unconfirmed } from "./requests";
+import type { Room } from "./Room";
+
+/** A message and then its urgent pin. However often it is sent, it is one message, as last worded. */
+export class UrgentAnnouncement {
+  /** Whether some wording of the message is on its way, and cannot be taken back. */
+  readonly isHalfSent = signal(false);
+  private readonly transaction = crypto.getRandomValues(new Uint32Array(3)).join("-");
+  private readonly wordings = new Set<string>();
+  private edits = 0;
+
+  constructor(private readonly room: Room) {}
+
+  async send(body: string) {
+    const content = { msgtype: "m.text", body };
+    this.wordings.add(body);
+    const id = await this.post(this.transaction, content);
+    if (await this.mayReadOtherwise(id, body)) {
+      await this.post(`${this.transaction}-${++this.edits}`, {
+        ...content,
+        "m.new_content": content,
+        "m.relates_to": { rel_type: "m.replace", event_id: id },
+      });
+    }
+    await setPin(this.room, id, "urgent");
+  }
+
+  /** A transaction keeps the first wording that got through, and a failed try may have. */
+  private async mayReadOtherwise(id: string, body: string): Promise<boolean> {
+    if (this.wordings.size === 1) return false;
+    if (this.edits > 0) return true;
+    const path = roomPath(this.room.id, "event", id);
+    return (await this.room.session.request<RoomEvent>("GET", path)).content.body !== body;
+  }
+
+  private async post(transaction: string, content: object): Promise<string> {
+    const { id, session } = this.room;
+    const path = roomPath(id, "send", "m.room.message", transaction);
+    try {
+      const { event_id } = await session.request<{ event_id: string }>("PUT", path, content);
+      this.isHalfSent.value = true;
+      return event_id;
+    } catch (failure) {
+      if (!(failure instanceof Unconfirmed)) throw failure;
+      this.isHalfSent.value = true;
+      // Without its pin it is not what was asked for, so the form must stay.
+      throw new Error("The host is gone.");
+    }
+  }
+}

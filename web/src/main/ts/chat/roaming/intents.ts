@@ -1,0 +1,165 @@
+/**
+ * What a request asks to have signed. Whatever answers at a host's address makes the drafts, so the
+ * browser compares each with the request, and signs nothing else.
+ */
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { HARBOR } from "../../common/api";
+import { SEEN } from "../model/requests";
+import type { Levels } from "../model/RoomState";
+import { expect, ID_BYTES, type Kind, type Parsed, Reader } from "./drafts";
+
+/** The room of names, creations, and bans from the whole venue. */
+export const VENUE = `!${"00".repeat(ID_BYTES)}:harbor`;
+
+/** One event. */
+export interface Intent {
+  /** Undefined for the room that the request's first event creates. */
+  room?: string;
+  kind: Kind;
+  target?: string;
+  /** Reads the whole body, and throws if it says anything else. */
+  checkBody(body: Reader): void;
+}
+
+/** As the node shows it. The creator is in no event's list. */
+const LEVEL_MAX = 1_000_000;
+
+const USUAL_LEVELS: Levels = {
+  events_default: 0,
+  invite: 0,
+  state_default: 50,
+  redact: 50,
+  kick: 50,
+  ban: 50,
+  events: { "m.room.power_levels": 100 },
+  users_default: 0,
+  users: {},
+};
+
+/** The hex in an id of a room or an event. */
+export const hexOf = (id: string) => id.slice(1, 1 + 2 * ID_BYTES);
+
+export const numberOf = (user: string) => parseInt(user.slice("@u".length));
+
+/** The events that a request of the app makes, in order. Any other request makes none. */
+export function intentsOf(method: string, path: string, body: any = {}): Intent[] {
+  if (path === `${HARBOR}/ban`) return [change(VENUE, "ban", body)];
+  const [area, id = "", deed = "", ...rest] = path.split("/").slice(1).map(decodeURIComponent);
+  if (area === "createRoom") return creation(body);
+  if (area === "join") return [joining(id)];
+  if (area === "profile" && method === "PUT") return [saying(VENUE, "profile", body.displayname)];
+  if (area !== "rooms") return [];
+  switch (deed) {
+    case "send":
+      return [post(id, body)];
+    case "redact":
+      return [saying(id, "redaction", "", rest[0])];
+    case "join":
+      return [joining(id)];
+    case "leave":
+      return [saying(id, "leave", "")];
+    case "ban":
+    case "kick":
+    case "unban":
+    case "invite":
+      return [change(id, deed, body)];
+    case "state":
+      return state(id, rest[0], rest[1] ?? "", body);
+    default:
+      return [];
+  }
+}
+
+export function check(draft: Parsed, intent: Intent, room: string) {
+  expect(draft.kind === intent.kind, "kind");
+  expect(hexOf(room).startsWith(draft.roomPrefix), "room");
+  expect(draft.target === (intent.target && hexOf(intent.target)), "target");
+  const body = new Reader(draft.body);
+  intent.checkBody(body);
+  expect(body.rest().length === 0, "length");
+}
+
+const expectText = (bytes: Uint8Array, text: string) =>
+  expect(bytesToHex(bytes) === bytesToHex(utf8ToBytes(text)), "text");
+
+const saying = (room: string, kind: Kind, text: string, target?: string): Intent => ({
+  room,
+  kind,
+  target,
+  checkBody: (body) => expectText(body.rest(), text),
+});
+
+const joining = (room: string): Intent => ({
+  room,
+  kind: "join",
+  checkBody: (body) => void body.optionalId(),
+});
+
+function post(room: string, content: any): Intent {
+  const { rel_type, event_id, key, "m.in_reply_to": answered } = content["m.relates_to"] ?? {};
+  if (rel_type === "m.annotation") return saying(room, "reaction", key, event_id);
+  if (rel_type === "m.replace")
+    return saying(room, "edit", content["m.new_content"].body, event_id);
+  // A node takes off the copy of what is answered, which older Matrix clients put first.
+  const text = answered ? content.body.replace(/^> (\* )?<@.*?\n\n/s, "") : content.body;
+  return saying(room, "message", text, answered?.event_id);
+}
+
+const change = (room: string, kind: Kind, request: any): Intent => ({
+  room,
+  kind,
+  checkBody(body) {
+    expect(body.varint() === numberOf(request.user_id), "subject");
+    body.optionalId();
+    const keepsSome = body.list(body.id).length > 0;
+    expect(keepsSome || kind !== "ban" || !request[SEEN]?.length, "cut");
+  },
+});
+
+const setting = (room: string | undefined, key: string, value = ""): Intent => ({
+  room,
+  kind: "setting",
+  checkBody(body) {
+    expectText(body.bytes(body.varint()), key);
+    expectText(body.rest(), value);
+  },
+});
+
+function state(room: string, type: string | undefined, key: string, content: any): Intent[] {
+  if (type === "m.room.name") return [setting(room, "name", content.name)];
+  if (type === "m.room.topic") return [setting(room, "topic", content.topic)];
+  if (type === "chat.harbor.setting") return [setting(room, key, content.value)];
+  if (type !== "m.room.power_levels") return [];
+  const checkBody = (body: Reader) => {
+    expectLevels(body, content);
+    body.list(body.id);
+    // The levels that these replace, which only the host knows.
+    body.rest();
+  };
+  return [{ room, kind: "set_power", checkBody }];
+}
+
+function creation(request: any): Intent[] {
+  const checkBody = (body: Reader) => {
+    expect(body.u8() === (request.preset === "public_chat" ? 0 : 1), "join rule");
+    expectLevels(body, USUAL_LEVELS);
+  };
+  const settings = ["name", "topic"].filter((key) => request[key] !== undefined);
+  return [
+    { room: VENUE, kind: "create", checkBody },
+    ...settings.map((key) => setting(undefined, key, request[key])),
+  ];
+}
+
+function expectLevels(body: Reader, levels: Levels) {
+  const { events_default, invite, state_default, redact, kick, ban, users_default } = levels;
+  const govern = levels.events["m.room.power_levels"];
+  const needed = [events_default, invite, state_default, redact, kick, ban, govern, users_default];
+  for (const level of needed) expect(body.zigzag() === level, "levels");
+  const drafted = body.list(body.varint).map((user) => [user, body.zigzag()]);
+  const asked = Object.entries(levels.users)
+    .filter(([, level]) => level <= LEVEL_MAX)
+    .map(([user, level]) => [numberOf(user), level] as const)
+    .sort(([a], [b]) => a - b);
+  expect(JSON.stringify(drafted) === JSON.stringify(asked), "levels");
+}

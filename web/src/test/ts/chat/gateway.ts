@@ -1,0 +1,106 @@
+/** As much of a gateway as a page talks to, and the bytes of the events that it drafts. */
+import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hashOf, idOf, parse } from "../../../main/ts/chat/roaming/drafts";
+import { drawKey, fromBase64, join, toBase64 } from "../../../main/ts/chat/roaming/signing";
+
+export const ROOM = `!${"ab".repeat(20)}:harbor`;
+export const WEST = "http://west";
+
+export const KIND = { enrolment: 0, create: 2, power: 3, ban: 5, kick: 6, join: 9, setting: 11 };
+const MESSAGE = 12;
+
+const KEY = drawKey();
+export const DEVICE = { venue: "", badge: "", enrolment: toBase64(join([0x40])), seed: KEY.seed };
+
+export interface Fields {
+  kind?: number;
+  user?: number;
+  device?: string;
+  room?: string;
+  time?: number;
+  target?: string;
+  /** Bytes, or a text. */
+  body: number[] | string;
+}
+
+const idBytes = (id: string) => hexToBytes(id.slice(1, 41));
+
+/** The first event of a chain, by default a message of Ana's browser. */
+export function bytesOf(fields: Fields): string {
+  const { kind = MESSAGE, user = 1, room = ROOM, time = 0, target, body } = fields;
+  const { device = hashOf(fromBase64(KEY.publicKey)).slice(0, 6) } = fields;
+  const isSalted = kind >= MESSAGE && kind <= MESSAGE + 2;
+  return toBase64(
+    join(
+      [0x40 | kind, target ? 1 : 0, user],
+      hexToBytes(device),
+      [0],
+      hexToBytes(time.toString(16).padStart(12, "0")),
+      idBytes(room),
+      target ? idBytes(target) : [],
+      isSalted ? crypto.getRandomValues(new Uint8Array(8)) : [],
+      typeof body === "string" ? utf8ToBytes(body) : body,
+      new Uint8Array(64),
+    ),
+  );
+}
+
+export const eventIdOf = (event: string) =>
+  `$${idOf(parse(fromBase64(event)), new Uint8Array(64))}`;
+
+/** No two of its drafts of a message are alike. */
+export class Gateway {
+  power: "on" | "off" = "on";
+  isFull = false;
+  /** The text of each distinct event that it has stored. */
+  readonly events = new Map<string, string>();
+  /** The events of others that it holds, by id. */
+  readonly others = new Map<string, string>();
+  delivery = "only_on_this_device";
+  /** The latest time in the order that it can give a draft. */
+  timeMax = Infinity;
+  online = false;
+  /** What it makes of each draft before it offers it. */
+  tamper = (fields: Fields) => fields;
+  /** What it says of itself when it is probed, besides its name. */
+  health = {};
+
+  constructor(private readonly name: string) {}
+
+  texts = () => [...this.events.values()];
+
+  answer(path: string, hasToken: boolean, body: any): [status: number, json: unknown] {
+    if (path.endsWith("/device/challenge")) return [200, { challenge: "" }];
+    if (path.endsWith("/device/login")) return [200, { access_token: this.name }];
+    if (!hasToken) return [401, {}];
+    if (path.endsWith("/host"))
+      return [200, { name: this.name, users: 1, hosts: [WEST], ...this.health }];
+    if (path.endsWith("/status")) return [200, { online: this.online }];
+    if (path.endsWith("/needs"))
+      return [200, { needs: body.ids.map((id: string) => this.others.get(id)) }];
+    if (path.includes("not_before")) return this.draft(path, body);
+    if (this.isFull) return [507, { errcode: "CHAT.HARBOR_STORAGE_FULL" }];
+    if (path.includes("/drafts/")) return [200, {}];
+    for (const need of body.needs ?? [])
+      if (need !== DEVICE.enrolment) this.others.set(eventIdOf(need), need);
+    const events = body.events.map(({ draft, signature }: Record<string, string>) => {
+      const { kind, body, target } = parse(fromBase64(draft!));
+      this.events.set(signature!, kind === "message" ? new TextDecoder().decode(body) : kind);
+      const isPlaced = !target || this.others.has(`$${target}`);
+      return { delivery: this.delivery, verdict: isPlaced ? "accepted" : "waiting" };
+    });
+    return [200, { events }];
+  }
+
+  private draft(path: string, request: any): [status: number, json: unknown] {
+    const notBefore = Number(new URL(path, WEST).searchParams.get("chat.harbor.not_before"));
+    const time = Math.min(notBefore, this.timeMax);
+    const target = request["m.relates_to"]?.["m.in_reply_to"]?.event_id;
+    if (target && !this.others.has(target)) return [404, { errcode: "M_NOT_FOUND" }];
+    const fields = path.includes("/join")
+      ? { kind: KIND.join, body: [0], time }
+      : { body: request.body, time, target };
+    const more_needs = target ? [...this.others.keys()] : [];
+    return [428, { draft: bytesOf(this.tamper(fields)), time, more_needs }];
+  }
+}

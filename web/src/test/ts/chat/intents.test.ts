@@ -1,0 +1,96 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
+import { check, intentsOf, VENUE } from "../../../main/ts/chat/roaming/intents";
+import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
+import { HARBOR } from "../../../main/ts/common/api";
+import { BEN } from "./fakes";
+import { bytesOf, type Fields, KIND, ROOM } from "./gateway";
+
+const [ONE, OTHER] = [`$${"01".repeat(20)}`, `$${"02".repeat(20)}`];
+const ELSEWHERE = `!${"cd".repeat(20)}:harbor`;
+const ascii = (text: string) => [...new TextEncoder().encode(text)];
+const TIP = Array(20).fill(1);
+
+/** The usual levels, zigzag-coded, up to the list of users. */
+const USUAL = [0, 0, 100, 100, 100, 100, 200, 1, 0];
+const LEVELS = {
+  ...{ events_default: 0, invite: 0, state_default: 50, redact: 50, kick: 50, ban: 50 },
+  events: { "m.room.power_levels": 100 },
+  users_default: 0,
+  users: { "@u1:harbor": 1_000_001, [BEN]: 50, "@u3:harbor": undefined },
+};
+
+const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fields>[]][] = [
+  [
+    `/rooms/${ROOM}/send/m.room.message/t`,
+    { body: "Good morning", "m.relates_to": { "m.in_reply_to": { event_id: ONE } } },
+    { body: "Good morning", target: ONE },
+    [
+      { body: "Good evening" },
+      { body: [0xff, 0, 0, 0, 1, ...ascii("Good morning")] },
+      { target: OTHER },
+      { target: undefined },
+      { room: ELSEWHERE },
+      { kind: 13 },
+      { kind: 25 },
+    ],
+  ],
+  [
+    `/rooms/${ROOM}/redact/${ONE}/t`,
+    {},
+    { kind: 15, body: "", target: ONE },
+    [{ target: OTHER }, { body: "a reason" }],
+  ],
+  [
+    `/rooms/${ROOM}/ban`,
+    { user_id: BEN, "chat.harbor.seen": [ONE] },
+    { kind: KIND.ban, body: [2, 0, 1, ...TIP] },
+    [{ body: [3, 0, 1, ...TIP] }, { body: [2, 0, 0] }, { room: VENUE }, { kind: KIND.kick }],
+  ],
+  [
+    `${HARBOR}/ban`,
+    { user_id: BEN },
+    { kind: KIND.ban, room: VENUE, body: [2, 0, 0] },
+    [{ body: [3, 0, 0] }, { body: [2, 0, 0, 65] }],
+  ],
+  [
+    `/rooms/${ROOM}/state/chat.harbor.setting/pin`,
+    { value: "pinned" },
+    { kind: KIND.setting, body: [3, ...ascii("pinpinned")] },
+    [{ body: [3, ...ascii("pinurgent")] }, { body: [4, ...ascii("pinpinned")] }],
+  ],
+  [
+    `/rooms/${ROOM}/state/m.room.power_levels`,
+    LEVELS,
+    { kind: KIND.power, body: [...USUAL, 1, 2, 100, 0] },
+    [
+      { body: [...USUAL, 1, 3, 100, 0] },
+      { body: [...USUAL, 1, 2, 102, 0] },
+      { body: [...USUAL, 2, 2, 3, 100, 100, 0] },
+      { body: [2, ...USUAL.slice(1), 1, 2, 100, 0] },
+    ],
+  ],
+  [
+    "/createRoom",
+    { preset: "private_chat" },
+    { kind: KIND.create, room: VENUE, body: [1, ...USUAL, 0] },
+    [{ body: [0, ...USUAL, 0] }, { body: [1, ...USUAL, 1, 2, 100] }],
+  ],
+];
+
+for (const [path, request, right, wrong] of cases) {
+  test(`a draft for ${path} passes only if each field is as asked`, () => {
+    const [intent] = intentsOf("PUT", path, request);
+    const judge = (fields: Fields) =>
+      check(parse(fromBase64(bytesOf(fields))), intent!, intent!.room!);
+    judge(right);
+    for (const change of wrong)
+      assert.throws(() => judge({ ...right, ...change }), BadDraft, JSON.stringify(change));
+  });
+}
+
+test("a request that writes no event has nothing signed", () => {
+  for (const path of ["/search", "/publicRooms", "/logout", `/user/${BEN}/account_data/x`])
+    assert.deepEqual(intentsOf("POST", path, {}), []);
+});
