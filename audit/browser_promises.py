@@ -10,16 +10,14 @@ def ids_by_name(h):
 
 @promise
 def browsers_lose_nothing(h):
-    """Each signed message is one event at every host, and all show it in the end. Only a reply whose target is nowhere may wait."""
+    """Each signed message is one event at every host, and all show it in the end."""
     ids = ids_by_name(h)
     for line in h.lines["uploaded"]:
         yield line["id"] != ids[line["name"]] and f"{at(line)} one message is two events"
         yield line["verdict"] not in ("accepted", "waiting") and f"{at(line)} {line['host']} called {line['id']} {line['verdict']}"
     finals = [(view, {event["id"] for event in view["events"]}) for view in h.finals]
     for signed in h.lines["signed"]:
-        room, target = signed["room"], signed["target"]
-        if target and not h.may_be_withdrawn(target, room) and not any(target in has for _, has in finals):
-            continue
+        room = signed["room"]
         lacking = [view["node"] for view, has in finals if view["room"] == room and ids.get(signed["name"]) not in has]
         yield lacking and f"{at(signed)} '{signed['text']}', drafted by {signed['host']}, never reached {len(lacking)} readers"
     for name in h.browsers:
