@@ -25,8 +25,10 @@ const later = () => {};
 export function History({ room, list }: { room: Room; list: RefObject<RowWindow<Row> | null> }) {
   const { reading, timeline, session } = room;
   const rows = useComputed(() => {
-    const held =
-      session.outbox.delayed.value.has(room.id) || room.outgoing.value.some((e) => e.refusal);
+    const { outbox } = session;
+    const held = room.outgoing.value.some(
+      (entry) => entry.refusal || outbox.delayed.value.has(outbox.queueOf(entry)),
+    );
     // Edits, reactions and deletions show at their targets in a moment, unless they are held up.
     const outgoing = room.outgoing.value.filter(({ deed }) => held || deed.kind === "post");
     return rowsOf(session.user, timeline.events.value, room.messages.value, outgoing);
