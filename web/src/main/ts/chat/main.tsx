@@ -2,8 +2,9 @@ import { render } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
 import { arrive } from "./entry/arrival";
 import { Entry, type Login } from "./entry/Entry";
-import { restoreLogin } from "./entry/login";
+import { identityOf, isOfLogin, keptLogin, restoreLogin } from "./entry/login";
 import { advice } from "./entry/signIn";
+import { storage } from "./entry/storage";
 import { pause, requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
 import { keepAppOffline } from "./roaming/offline";
@@ -16,13 +17,20 @@ const RESTORE_PATIENCE_MILLIS = 5_000;
 function sessionOf(login: Login): Session {
   const hosts = login.device && hostsFor(login, login.device);
   const request = hosts?.request ?? requestWithin({ token: login.token });
-  return new Session(login.user, request, localStorage, hosts);
+  return new Session(login.user, request, storage, hosts);
 }
 
 function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): void }) {
   const session = useMemo(() => sessionOf(login), []);
   useEffect(() => {
-    const reload = () => session.reload();
+    const reload = (event: StorageEvent) => {
+      if (!isOfLogin(event) || identityOf(keptLogin()) === identityOf(login))
+        return session.reload();
+      // Another tab has signed out, or in anew. A device has tokens that only this tab knows.
+      if (login.device) return leave();
+      session.stop();
+      signOut();
+    };
     const leaving = new AbortController();
     addEventListener("storage", reload);
     void session.run();

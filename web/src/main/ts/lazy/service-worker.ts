@@ -1,4 +1,4 @@
-/** Opens the app with no network. It serves its copy at once, and renews it for the next time. */
+/** Opens the app with no network. The copy is only for that: it may be a thief's, or a broken one. */
 interface WorkerEvent extends Event {
   request: Request;
   waitUntil(work: Promise<unknown>): void;
@@ -7,6 +7,14 @@ interface WorkerEvent extends Event {
 
 const CACHE = "harbor";
 const FILES = ["/", "/chat.js", "/chat.css", "/app.webmanifest", "/icon.png"];
+/** A host that has lost power refuses nothing, so silence must be given up on. */
+const PATIENCE_MILLIS = 2_000;
+/** For so long after a failure the copy is served at once, so that a page is of one version. */
+const OFFLINE_MILLIS = 10_000;
+
+declare function skipWaiting(): Promise<void>;
+
+let failedAt = -Infinity;
 
 const on = (type: string, handle: (event: WorkerEvent) => void) =>
   addEventListener(type, handle as EventListener);
@@ -17,16 +25,30 @@ async function renew() {
   await cache.addAll(FILES.map((file) => new Request(file, { cache: "no-cache" })));
 }
 
-on("install", (event) => event.waitUntil(renew()));
+async function fromHostOrCopy(path: string): Promise<Response> {
+  const ask = () => fetch(path, { cache: "no-cache" });
+  const copy = await caches.match(path);
+  if (!copy) return ask();
+  if (performance.now() - failedAt < OFFLINE_MILLIS) return copy;
+  const fresh = await Promise.race([
+    // Read to its end, since the host may also fail halfway.
+    ask()
+      .then(async (answer) => (await answer.clone().blob(), answer))
+      .catch(() => undefined),
+    new Promise<undefined>((late) => setTimeout(late, PATIENCE_MILLIS)),
+  ]);
+  if (fresh?.ok) return fresh;
+  failedAt = performance.now();
+  return copy;
+}
+
+on("install", (event) => event.waitUntil(renew().then(() => skipWaiting())));
 
 on("fetch", (event) => {
   const url = new URL(event.request.url);
   if (url.origin !== location.origin || !FILES.includes(url.pathname)) return;
-  event.respondWith(caches.match(url.pathname).then((copy) => copy ?? fetch(event.request)));
-  // The app asks for its files again once it runs. Renewing any sooner could mix two versions.
-  if (url.pathname === "/" && event.request.mode !== "navigate") {
-    event.waitUntil(renew().catch(() => {}));
-  }
+  event.respondWith(fromHostOrCopy(url.pathname));
+  if (url.pathname === "/") event.waitUntil(renew().catch(() => {}));
 });
 
 export {};

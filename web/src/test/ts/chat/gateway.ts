@@ -62,8 +62,7 @@ export class Gateway {
   online = false;
   /** What it makes of each draft before it offers it. */
   tamper = (fields: Fields) => fields;
-  /** What it says of itself when it is probed, besides its name. */
-  health = {};
+  fitness = 4;
 
   constructor(private readonly name: string) {}
 
@@ -72,9 +71,10 @@ export class Gateway {
   answer(path: string, hasToken: boolean, body: any): [status: number, json: unknown] {
     if (path.endsWith("/device/challenge")) return [200, { challenge: "" }];
     if (path.endsWith("/device/login")) return [200, { access_token: this.name }];
+    if (path.endsWith("/fitness")) return [200, { fitness: this.fitness }];
     if (!hasToken) return [401, {}];
     if (path.endsWith("/host"))
-      return [200, { name: this.name, users: 1, hosts: [WEST], ...this.health }];
+      return [200, { name: this.name, users: 1, hosts: [WEST], fitness: this.fitness }];
     if (path.endsWith("/status")) return [200, { online: this.online }];
     if (path.endsWith("/needs"))
       return [200, { needs: body.ids.map((id: string) => this.others.get(id)) }];

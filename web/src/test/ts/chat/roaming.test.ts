@@ -222,3 +222,34 @@ test("what one tab has found waiting stops waiting, though another tab saw it ar
   await pass(5_000);
   assert.equal(tab.hosts.signer.waiting.value.size, 0);
 });
+
+for (const [state, fitness, seconds] of [
+  ["hung", 0, 10],
+  ["full", 1, 10],
+  ["alone", 2, 40],
+  ["offline", 3, 40],
+] as const) {
+  test(`a page that only reads leaves a gateway that is ${state}, but only for a fitter one`, async (context) => {
+    const { east, west, openTab, pass } = venue(context);
+    const { hosts } = openTab();
+    void hosts.request("GET", "/status");
+    east.fitness = west.fitness = fitness;
+    await pass(100_000);
+    assert.equal(hosts.current.value?.name, "East");
+
+    west.fitness = 4;
+    await pass(seconds * 1_000);
+    assert.equal(hosts.current.value?.name, "West");
+  });
+}
+
+test("a link that drops for ten seconds moves no page", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  const { hosts } = openTab();
+  void hosts.request("GET", "/status");
+  for (const fitness of [2, 4, 2, 4, 2, 4]) {
+    east.fitness = fitness;
+    await pass(10_000);
+  }
+  assert.equal(hosts.current.value?.name, "East");
+});

@@ -8,7 +8,18 @@ import {
 } from "../../../main/ts/chat/model/events";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { Session } from "../../../main/ts/chat/model/Session";
-import { ANA, BEN, eventAt, idAt, memberAt, memoryStorage, roomSync, settle } from "./fakes";
+import { chooseInterest } from "../../../main/ts/chat/roaming/sharedSettings";
+import {
+  ANA,
+  BEN,
+  editOf,
+  eventAt,
+  idAt,
+  memberAt,
+  memoryStorage,
+  roomSync,
+  settle,
+} from "./fakes";
 
 const STATUS = {
   neighbours: 0,
@@ -143,4 +154,29 @@ test("a block holds at once, follows the user to a new host, and its end has the
   await sync(undefined, told({ ignored_users: {}, "chat.harbor.changed_at": later + 1 }));
   assert.deepEqual([room.messages.value.length, uploads()], [1, 2]);
   assert.doesNotMatch(paths.filter((path) => path.startsWith("/sync")).at(-1)!, /since=/);
+});
+
+test("an edit counts even if a false clock puts it before its message, or before all that is loaded", async () => {
+  const bundled = {
+    "chat.harbor.order": "",
+    "m.relations": { "m.replace": eventAt(3, editOf(idAt(12), "c")) },
+  };
+  const { room, sync } = await open([eventAt(10), eventAt(11), eventAt(12, { unsigned: bundled })]);
+  await sync(roomSync([eventAt(9, editOf(idAt(10), "a")), eventAt(4, editOf(idAt(11), "b"))]));
+
+  assert.deepEqual(
+    room.messages.value.map(({ text }) => text),
+    ["a", "b", "c"],
+  );
+});
+
+test("a choice of notifications is later than the last, even if the clock was ahead then", async (t) => {
+  const { session } = await open([]);
+  const stamps = [2_000_000, 1_000_000].map((now) => {
+    t.mock.method(Date, "now", () => now);
+    chooseInterest(session, "nothing");
+    return session.shelf.get<number>("notifyChosenAt")!;
+  });
+
+  assert.ok(stamps[1]! > stamps[0]!);
 });

@@ -1,13 +1,19 @@
 package harbor.web;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
+import harbor.node.Status;
+import harbor.node.monitor.Monitor;
+import harbor.room.identity.Role;
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a gateway or the home server tells the app about itself. Each open page asks every few
@@ -15,16 +21,47 @@ import java.util.List;
  *
  * @param hosts the addresses at which the venue's other servers serve the app
  */
-public record HostApi(String name, List<URI> hosts, Sessions sessions) {
+public record HostApi(String name, List<URI> hosts, Sessions sessions, Monitor monitor) {
+  private static final String PATH = "/_matrix/client/unstable/chat.harbor/host";
+
+  /** Longer than a slow write takes. */
+  static final long HUNG_MILLIS = 8_000;
+
+  /** How well a host can serve a page, the worst first. Its ordinal is what the API gives. */
+  enum Fitness {
+    HUNG,
+    FULL,
+    ALONE,
+    OFFLINE,
+    WELL;
+
+    static Fitness of(long silentMillis, @Nullable Status status) {
+      if (silentMillis >= HUNG_MILLIS) return HUNG;
+      if (status == null) return ALONE;
+      if (status.storageFull()) return FULL;
+      // The home server is always online, but without a gateway it hears nothing of the venue.
+      if (status.role() == Role.HOME) return status.gatewayNear() ? WELL : ALONE;
+      if (status.online() || status.neighbourOnline()) return WELL;
+      return status.neighbours() > 0 ? OFFLINE : ALONE;
+    }
+  }
+
   public void addTo(Routes routes) {
     routes.add(
         "GET",
-        "/_matrix/client/unstable/chat.harbor/host",
+        PATH,
         call -> sessions.authenticate(call.accessToken()).thenApply(session -> describe()));
+    // Open, so that a page can compare hosts without signing in to them all.
+    routes.add("GET", PATH + "/fitness", call -> completedFuture(fitness()));
+  }
+
+  private ObjectNode fitness() {
+    Fitness fitness = Fitness.of(monitor.silentMillis(), monitor.lastStatus());
+    return Json.object().put("fitness", fitness.ordinal());
   }
 
   private JsonNode describe() {
-    ObjectNode json = Json.object().put("name", name).put("users", sessions.userCount());
+    ObjectNode json = fitness().put("name", name).put("users", sessions.userCount());
     ArrayNode addresses = json.putArray("hosts");
     for (URI host : hosts) addresses.add(host.toString());
     return json;

@@ -1,4 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
+import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { Announcer } from "./Announcer";
 import { Composer } from "./Composer";
@@ -12,7 +13,7 @@ const UNREAD_PAGE = 250;
 /** A room's timeline and composer. It fills a flex column. `focus` is a message to go to. */
 export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   const list = useRef<RowWindow<Row>>(null);
-  const opened = useLoading(room);
+  const { opened, hasGap } = useLoading(room);
   useEffect(() => {
     if (focus) room.jumpTo(focus);
   }, [focus]);
@@ -20,6 +21,11 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   return (
     <div class="conversation">
       <Pins room={room} />
+      {hasGap && (
+        <p class="reach-note alarm" role="status">
+          Some earlier messages are missing here. Still trying to load them.
+        </p>
+      )}
       {opened ? <History room={room} list={list} /> : <div class="history" />}
       {obstacle ? (
         <p class="no-composer">{obstacle}</p>
@@ -38,13 +44,14 @@ function obstacleIn({ membership, mayPost, state }: Room): string | undefined {
   return mayPost.value ? undefined : "Only moderators can post here.";
 }
 
-/** Keeps what is shown true while the room is open. False while it looks for the first unread. */
-function useLoading(room: Room): boolean {
+/** Keeps what is shown true while the room is open. Not `opened` while it seeks the first unread. */
+function useLoading(room: Room): { opened: boolean; hasGap: boolean } {
   const { timeline, reading, session } = room;
   const readable = room.membership.value === "join" && session.connection.value === "live";
   const reachesMarker = () => timeline.covers(reading.upTo.peek());
   const [opened, setOpened] = useState(() => !readable || !reading.upTo.peek() || reachesMarker());
   const stale = timeline.stale.value;
+  const [hasFailed, setHasFailed] = useState(false);
   useEffect(() => {
     if (!readable) return setOpened(true);
     const load = async () => {
@@ -53,10 +60,13 @@ function useLoading(room: Room): boolean {
       if (reading.rememberedFrom && reachesMarker())
         await timeline.loadFrom(reading.rememberedFrom);
     };
-    // A failure is a lost connection, and this runs again when that is back.
-    load().catch(() => {});
+    // One request can fail while the sync goes on, and then nothing else would ask again.
+    return keepTrying(
+      () => load().then(() => setHasFailed(false)),
+      () => setHasFailed(true),
+    );
   }, [readable, stale]);
   const oldest = timeline.events.value[0]?.event_id;
   useEffect(() => void room.recallWithdrawn().catch(() => {}), [oldest, stale, readable]);
-  return opened;
+  return { opened, hasGap: stale && hasFailed };
 }

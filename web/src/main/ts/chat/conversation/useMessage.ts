@@ -1,5 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { loneMessage, type Message } from "../model/messages";
+import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { whyWithdrawn } from "./words";
 
@@ -7,7 +8,9 @@ const GIST_MAX = 200;
 
 /** A message as it reads now, fetched if it is not loaded. Undefined while it is on its way. */
 export function useMessage(room: Room, id: string): Message | "missing" | undefined {
-  const loaded = room.message(id);
+  const held = room.message(id);
+  // What lies before a gap may have been edited or deleted in it.
+  const loaded = held && room.timeline.covers(held.order) ? held : undefined;
   const [fetched, setFetched] = useState<Message | "missing">();
   const live = room.session.connection.value === "live";
   // A sync replaces, withdraws, edits or deletes it even when it lies before what is shown.
@@ -18,13 +21,19 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
         (event) => (event.redacts ?? event.unsigned["chat.harbor.edits"]) === id,
       ).length;
   useEffect(() => {
-    if (loaded || !live) return;
-    room.timeline.fetch(id).then(
-      (event) => setFetched(event ? loneMessage(event) : "missing"),
-      () => {},
-    );
-  }, [id, !loaded, live, copy, changes]);
-  return loaded ?? (fetched === "missing" || fetched?.id === id ? fetched : undefined);
+    if (loaded) return setFetched(undefined);
+    if (!live) return;
+    let isCurrent = true;
+    const stop = keepTrying(async () => {
+      const event = await room.timeline.fetch(id);
+      if (isCurrent) setFetched(event ? loneMessage(event) : "missing");
+    });
+    return () => {
+      isCurrent = false;
+      stop();
+    };
+  }, [id, !loaded, live, copy, changes, room.timeline.gaps.value]);
+  return loaded ?? (fetched === "missing" || fetched?.id === id ? fetched : held);
 }
 
 export function gistOf(message: Message | "missing" | undefined, room: Room): string {

@@ -4,13 +4,15 @@ const NAME_BYTES_MAX = 64;
 
 interface Props {
   suggested: string;
+  /** The badge that is signed in here now. */
+  replaced?: string;
   busy: boolean;
   problem?: string;
   onName: (name: string) => void;
   onBack: () => void;
 }
 
-export function NameStep({ suggested, busy, problem, onName, onBack }: Props) {
+export function NameStep({ suggested, replaced, busy, problem, onName, onBack }: Props) {
   const [typed, setTyped] = useState(suggested);
   const field = useRef<HTMLInputElement>(null);
   useEffect(() => field.current!.focus(), []);
@@ -24,6 +26,12 @@ export function NameStep({ suggested, busy, problem, onName, onBack }: Props) {
       </div>
       <h1>What should people call you?</h1>
       <p class="quiet">Everyone at the event sees this name. You can change it later.</p>
+      {replaced && (
+        <p class="problem">
+          This browser is signed in with badge {replaced}. If you go on, that login ends, and you
+          write under the badge that you have just opened.
+        </p>
+      )}
       <form
         onSubmit={(event) => {
           event.preventDefault();

@@ -1,7 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
+import { badgeOf } from "../model/Roll";
 import { AppOffer } from "./AppOffer";
 import { Badge } from "./Badge";
-import type { Login } from "./login";
+import { keptLogin, type Login } from "./login";
 import { NameStep } from "./NameStep";
 import { ScanStep } from "./ScanStep";
 import { advice, type Holder, holderOf, signIn } from "./signIn";
@@ -18,6 +19,8 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
   const [holder, setHolder] = useState<Holder>();
   const [busy, setBusy] = useState(false);
   const [problem, setProblem] = useState(earlier);
+
+  const kept = keptLogin();
 
   function attempt(work: () => Promise<void>) {
     setBusy(true);
@@ -42,6 +45,7 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
         <NameStep
           key={holder.badge}
           suggested={holder.name}
+          replaced={kept && badgeOf(kept.user)}
           busy={busy}
           problem={problem}
           onName={(name) =>

@@ -59,6 +59,9 @@ function share(login: Login | undefined, revision: number) {
   localStorage.setItem(REVISION_KEY, String(revision));
 }
 
+/** Whether another tab's change to the storage may have changed the login. */
+export const isOfLogin = ({ key }: StorageEvent) => key === null || key === KEY;
+
 /** It stays the same while a device's tokens come and go. */
 export const identityOf = (login: Login | undefined) => login?.device?.enrolment ?? login?.token;
 

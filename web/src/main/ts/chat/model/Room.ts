@@ -34,7 +34,11 @@ export class Room {
   readonly draft: Draft;
   /** The messages that are loaded, in the one true order. */
   readonly messages = computed<readonly Message[]>(() =>
-    messagesIn(this.timeline.events.value.filter((event) => !this.hides(event))),
+    messagesIn(
+      [...this.timeline.earlierEdits.value, ...this.timeline.events.value].filter(
+        (event) => !this.hides(event),
+      ),
+    ),
   );
   readonly latest = computed(() => [...this.messages.value].reverse().find(isReadable));
   readonly outgoing = computed(() =>

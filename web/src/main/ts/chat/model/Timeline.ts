@@ -1,5 +1,13 @@
 import { batch, computed, signal } from "@preact/signals";
-import { firstFrom, orderOf, verdictOf, type Page, type RoomEvent, type RoomSync } from "./events";
+import {
+  firstFrom,
+  isEdit,
+  orderOf,
+  verdictOf,
+  type Page,
+  type RoomEvent,
+  type RoomSync,
+} from "./events";
 import { isFinal, roomPath, type Request } from "./requests";
 
 // Order keys are hex, so these sort before and after them all.
@@ -45,10 +53,17 @@ export class Timeline {
     const sorted = this.sorted.value;
     return sorted.slice(firstFrom(sorted, this.shownFrom.value, orderOf));
   });
+  /** Those that a sync brought and that lie before `events`. A false clock can put one there. */
+  readonly earlierEdits = computed(() => {
+    const sorted = this.sorted.value;
+    return sorted.slice(0, sorted.length - this.events.value.length).filter(isEdit);
+  });
   /** Whether `events` begins where the room does. */
   readonly complete = computed(() => this.shownFrom.value === START);
   /** Whether part of `events` has yet to be read again. */
   readonly stale = computed(() => this.shownFrom.value < this.trueFrom.value);
+  /** Counts limited syncs. Anything that was read before one may have changed unseen. */
+  readonly gaps = signal(0);
 
   constructor(
     private readonly room: string,
@@ -73,6 +88,7 @@ export class Timeline {
       for (const event of events) this.put(event, !limited);
       for (const [id, verdict] of withdrawn) this.withdraw(id, verdict);
       if (limited) {
+        this.gaps.value++;
         this.awaited.clear();
         this.settle(events, keyAt(prev_batch), END, new Set());
       }

@@ -18,7 +18,7 @@ export interface Message {
   reactions?: RoomEvent[];
 }
 
-/** Folds events, in order, into messages. An event always follows its target. */
+/** Folds events, in order, into messages. A false clock can put an edit before its target. */
 export function messagesIn(events: readonly RoomEvent[]): Message[] {
   const redactions = new Map<string, RoomEvent>();
   for (const event of events) {
@@ -26,12 +26,20 @@ export function messagesIn(events: readonly RoomEvent[]): Message[] {
     if (redacts && !verdictOf(event) && !redactions.has(redacts)) redactions.set(redacts, event);
   }
   const messages = new Map<string, Message>();
-  for (const event of events) {
-    const deletion = redactions.get(event.event_id) ?? event.unsigned.redacted_because;
-    if (isMessage(event)) {
-      messages.set(event.event_id, messageOf(event, deletion));
-      continue;
-    }
+  const deletionOf = (event: RoomEvent) =>
+    redactions.get(event.event_id) ?? event.unsigned.redacted_because;
+  const others = new Map<string, RoomEvent>();
+  for (const event of events) if (!isMessage(event)) others.set(event.event_id, event);
+  for (const event of events.filter(isMessage)) {
+    const message = messageOf(event, deletionOf(event));
+    messages.set(event.event_id, message);
+    // The node names the latest edit, which may lie before all that is loaded.
+    const edit = event.unsigned["m.relations"]?.["m.replace"];
+    if (edit && isReadable(message) && !others.has(edit.event_id) && !redactions.has(edit.event_id))
+      revise(message, edit);
+  }
+  for (const event of others.values()) {
+    const deletion = deletionOf(event);
     const target = messages.get(event.content["m.relates_to"]?.event_id ?? "");
     if (!target || !isReadable(target) || deletion || verdictOf(event)) continue;
     if (isEdit(event)) revise(target, event);

@@ -67,3 +67,20 @@ export function pauseAfter(failure: unknown, failures: number): Promise<void> {
   const asked = failure instanceof Refusal ? failure.retryAfterMillis : undefined;
   return pause(asked ?? usual * (0.5 + Math.random() / 2));
 }
+
+/** Repeats a read until it succeeds. Returns the way to stop. */
+export function keepTrying(read: () => Promise<unknown>, onFailure = () => {}): () => void {
+  let stopped = false;
+  void (async () => {
+    for (let failures = 0; !stopped; failures++) {
+      try {
+        return await read();
+      } catch (failure) {
+        if (!stopped) onFailure();
+        await pauseAfter(failure, failures);
+      }
+    }
+    return undefined;
+  })();
+  return () => void (stopped = true);
+}

@@ -12,6 +12,13 @@ const PROBE_PATIENCE_MILLIS = 3_000;
 /** The host in use is asked first, so that one lost request does not move the page. */
 const HEAD_START_MILLIS = 500;
 const JOIN_PATIENCE_MILLIS = 15_000;
+/** A hidden page still tells of urgent announcements, but should spare the battery. */
+const HIDDEN_PROBE_EVERY_MILLIS = 30_000;
+
+// A host's fitness, as in docs/client-api.md. Below `ALONE` it takes in nothing at all.
+const [ALONE, WELL] = [2, 4];
+/** A link that drops is often back within seconds. Each page waits up to as long again. */
+const CUT_OFF_PATIENCE_MILLIS = 15_000;
 
 /** The address of the host that served the page. */
 const ORIGIN = "";
@@ -21,6 +28,7 @@ export interface HostInfo {
   /** How many people have called it lately. */
   users: number;
   hosts: string[];
+  fitness?: number;
 }
 
 interface Connection {
@@ -34,7 +42,7 @@ interface Options {
   shelf: Shelf;
   /** The token for the page's own origin, which tabs and the status page share. */
   originToken: { get(): string | undefined; set(token: string): void };
-  /** Whether anyone is looking. If not, the host is not probed. */
+  /** Whether anyone is looking. If not, the host is probed less often. */
   isVisible(): boolean;
 }
 
@@ -69,6 +77,11 @@ export class Hosts {
   private connection: Promise<Connection> | undefined;
   private searching = false;
   private stopped = false;
+  /** Since when the host in use has not been well, or since the others were last asked. */
+  private unwellSince: number | undefined;
+  private readonly cutOffPatience = CUT_OFF_PATIENCE_MILLIS * (1 + Math.random());
+  /** Addresses that gave a false draft. What they say of their fitness counts for nothing. */
+  private readonly distrusted = new Set<string>();
 
   constructor(private readonly options: Options) {
     this.signer = options.signer;
@@ -86,8 +99,10 @@ export class Hosts {
     try {
       return await this.signer.write(send, method, path, body);
     } catch (failure) {
-      if (failure instanceof BadDraft && connection === this.last)
+      if (failure instanceof BadDraft && connection === this.last) {
+        this.distrusted.add(connection.address);
         this.search({ askedLast: connection.address });
+      }
       throw failure;
     }
   };
@@ -112,19 +127,52 @@ export class Hosts {
   }
 
   private async watch() {
-    while (!this.stopped) {
+    for (let probedAt = 0; !this.stopped;) {
       await pause(PROBE_EVERY_MILLIS);
       const connection = this.last;
-      if (!connection || this.searching || !this.options.isVisible()) continue;
+      if (!connection || this.searching) continue;
+      if (!this.options.isVisible() && since(probedAt) < HIDDEN_PROBE_EVERY_MILLIS) continue;
+      probedAt = Date.now();
       try {
         const info = await this.probe(connection.address, connection.token, PROBE_PATIENCE_MILLIS);
         if (connection !== this.last) continue;
         this.current.value = info;
-        await this.signer.followUp(joining(connection)).catch(unlessDiskFull);
+        const fitter = await this.fitterThan(connection, info.fitness ?? WELL);
+        if (connection !== this.last) continue;
+        if (fitter !== undefined) this.search({ preferred: fitter, askedLast: connection.address });
+        else await this.signer.followUp(joining(connection)).catch(unlessDiskFull);
       } catch {
         if (connection === this.last) this.search();
       }
     }
+  }
+
+  /** A host that answers may still be hung, full or cut off. The address of a better one, if any. */
+  private async fitterThan({ address }: Connection, fitness: number): Promise<string | undefined> {
+    this.unwellSince = fitness >= WELL ? undefined : (this.unwellSince ?? Date.now());
+    const patience = fitness < ALONE ? PROBE_EVERY_MILLIS : this.cutOffPatience;
+    if (this.unwellSince === undefined || since(this.unwellSince) < patience) return undefined;
+    this.unwellSince = Date.now();
+    const others = this.addresses().filter(
+      (each) => each !== address && !this.distrusted.has(each),
+    );
+    const all = await Promise.all(others.map(fitnessAt));
+    const best = Math.max(...all);
+    // Drawn, so that a hall's pages do not all go to one host.
+    const fittest = others.filter((_, index) => all[index] === best);
+    return best > fitness ? fittest[Math.floor(Math.random() * fittest.length)] : undefined;
+  }
+
+  /**
+   * Chromium asks the user before a page that came from the internet may call the venue's network.
+   * This has it ask now, and not when the host has failed.
+   */
+  greetOthers() {
+    for (const address of this.addresses()) void fitnessAt(address);
+  }
+
+  private addresses(): string[] {
+    return [ORIGIN, ...(this.options.shelf.get<string[]>("hosts") ?? [])];
   }
 
   private async probe(address: string, token: string | undefined, millis: number) {
@@ -135,11 +183,13 @@ export class Hosts {
   }
 
   /** Until every host has failed once, requests wait. After that they fail at once. */
-  private search({ askedLast }: { askedLast?: string } = {}) {
+  private search({
+    askedLast,
+    preferred = this.last?.address ?? ORIGIN,
+  }: { askedLast?: string; preferred?: string } = {}) {
     if (this.searching) return;
     this.searching = true;
-    const addresses = [ORIGIN, ...(this.options.shelf.get<string[]>("hosts") ?? [])];
-    const preferred = this.last?.address ?? ORIGIN;
+    const addresses = this.addresses();
     const untried = new Set(addresses);
     let over = false;
     let turn: Promise<unknown> = Promise.resolve();
@@ -214,6 +264,18 @@ export class Hosts {
 
 const joining = (host: { address: string; token?: string }) =>
   requestWithin({ ...host, millis: JOIN_PATIENCE_MILLIS });
+
+const fitnessAt = (address: string): Promise<number> =>
+  requestWithin({ address, millis: PROBE_PATIENCE_MILLIS })<{ fitness: number }>(
+    "GET",
+    `${HARBOR}/host/fitness`,
+  ).then(
+    ({ fitness }) => Math.min(WELL, Number(fitness) || 0),
+    () => 0,
+  );
+
+/** The clock may have been set back. */
+const since = (time: number) => Math.abs(Date.now() - time);
 
 const isDiskFull = (failure: unknown) => failure instanceof Refusal && failure.status === 507;
 

@@ -1,7 +1,9 @@
 /** Has the browser keep a fresh copy of the app, to open when its host cannot be reached. */
 export function keepAppOffline() {
   if (location.protocol === "https:") {
-    navigator.serviceWorker?.register("/service-worker.js").catch(() => {});
+    // Under a new address, so that it is fetched anew. Chromium takes a page to be as public or as
+    // local as the server that its worker came from, and lets no public one call the gateways.
+    navigator.serviceWorker?.register(`/service-worker.js?${Date.now()}`).catch(() => {});
     // Otherwise a browser that is short of space may delete the key and the outbox.
     navigator.storage?.persist?.().catch(() => {});
   }

@@ -1,5 +1,5 @@
 /** Ties a browser that keeps its own key to the page: its storage, its visibility, its notices. */
-import { effect } from "@preact/signals";
+import { computed, effect } from "@preact/signals";
 import { amendLogin, identityOf, keptLogin, type Login } from "../entry/login";
 import { type Session, shelfOf } from "../model/Session";
 import { toast } from "../ui/Toasts";
@@ -37,7 +37,17 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
     if (before !== null && before !== name) toast(`Now connected through ${name}.`);
     sessionStorage.setItem("harbor.host", name);
   });
+  const atVenue = computed(
+    () => session.connection.value === "live" && session.status.value?.role === "gateway",
+  );
+  let hasGreeted = location.protocol !== "https:";
+  const stopGreeting = effect(() => {
+    if (hasGreeted || !atVenue.value) return;
+    hasGreeted = true;
+    hosts.greetOthers();
+  });
   return () => {
+    stopGreeting();
     clearInterval(timer);
     document.removeEventListener("visibilitychange", save);
     removeEventListener("pagehide", save);

@@ -27,6 +27,13 @@ export function shareSettings(session: Session): () => void {
   return () => void (stopped = true);
 }
 
+export function chooseInterest({ shelf }: Session, interest: string) {
+  shelf.put("notify", interest);
+  // The later choice wins, and the clock may have been ahead at the last one.
+  const last = shelf.get<number>("notifyChosenAt") ?? 0;
+  shelf.put("notifyChosenAt", Math.max(Date.now(), last + 1));
+}
+
 async function merge(session: Session) {
   const path = `/user/${encodeURIComponent(session.user)}/account_data/chat.harbor.app`;
   const theirs = await session.request<Shared>("GET", path).catch((failure): Shared => {

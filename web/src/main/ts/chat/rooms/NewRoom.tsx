@@ -1,6 +1,7 @@
 import type { Session } from "../model/Session";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog } from "../ui/FormDialog";
+import { NO_SECRET } from "../ui/words";
 
 export function NewRoom({ session, onClose }: { session: Session; onClose(): void }) {
   const create = async ({ name = "", topic, preset }: Record<string, string>) => {
@@ -26,7 +27,7 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
         <input type="radio" name="preset" value="private_chat" />
         Only those who are invited
       </label>
-      <p class="quiet">No room is secret. Every device carries its messages, unencrypted.</p>
+      <p class="quiet">{NO_SECRET}</p>
     </FormDialog>
   );
 }

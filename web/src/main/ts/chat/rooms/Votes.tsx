@@ -1,6 +1,7 @@
 import { useEffect } from "preact/hooks";
 import { toggleReaction } from "../conversation/Reactions";
 import { Text } from "../conversation/Text";
+import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { ActionButton } from "../ui/ActionButton";
 import { Bar, Blank } from "../ui/Pane";
@@ -21,8 +22,7 @@ export function Votes({ room }: { room: Room }) {
       await timeline.refresh();
       if (timeline.events.value.length < PAGE) await timeline.loadEarlier(PAGE);
     };
-    // A failure is a lost connection, and this runs again when that is back.
-    if (live) load().catch(() => {});
+    return live ? keepTrying(load) : undefined;
   }, [live, timeline.stale.value]);
   const ranked = byVotes(room.messages.value).slice(0, SHOWN_MAX);
   return (

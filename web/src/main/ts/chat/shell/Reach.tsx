@@ -1,5 +1,6 @@
 import { useComputed, useSignal } from "@preact/signals";
 import { useRef } from "preact/hooks";
+import { keepsNothing } from "../entry/storage";
 import type { Status } from "../model/events";
 import type { Session } from "../model/Session";
 import { unsentIn } from "../rooms/counts";
@@ -40,6 +41,12 @@ export function Reach({ session }: { session: Session }) {
         {session.connection.value === "lost" && <Note icon="warning" text={lostText(session)} />}
         {status?.storage_full && (
           <Note icon="warning" text="Storage is full: nothing new is saved" />
+        )}
+        {keepsNothing && (
+          <Note
+            icon="warning"
+            text="This browser blocks site data: closing the page signs you out and loses what is not sent"
+          />
         )}
         {waiting > 0 && (
           <Note

@@ -8,7 +8,7 @@ import type { Session } from "../model/Session";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
-import { counted } from "../ui/words";
+import { counted, NO_SECRET } from "../ui/words";
 import { Welcome } from "../rooms/Directory";
 import { isAnnouncements, listedRooms } from "../rooms/order";
 import { Votes } from "../rooms/Votes";
@@ -122,6 +122,7 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
           </p>
         )}
         {invited?.topic.value && <p>{invited.topic.value}</p>}
+        {invited && <p class="quiet">{NO_SECRET}</p>}
         <div class="sheet-buttons">
           {invited && (
             <ActionButton act={() => ask("leave").then(() => replaceRoute(hrefOf()))}>

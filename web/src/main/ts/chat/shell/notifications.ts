@@ -3,6 +3,7 @@ import { android } from "../../common/android";
 import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { chooseInterest } from "../roaming/sharedSettings";
 import { isAnnouncements } from "../rooms/order";
 import { toast } from "../ui/Toasts";
 import { hrefOf, openRoomId } from "../ui/route";
@@ -16,8 +17,7 @@ const TEXT_MAX = 140;
 export const interestOf = (session: Session) => session.shelf.get<Interest>("notify") ?? "mentions";
 
 export function setInterest(session: Session, it: Interest) {
-  session.shelf.put("notify", it);
-  session.shelf.put("notifyChosenAt", Date.now());
+  chooseInterest(session, it);
   android?.setInterest(it);
 }
 

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -51,7 +53,11 @@ abstract class ServerCommand extends RoleCommand {
 
   @Override
   final @Nullable SslContext https() throws IOException {
-    if (certificate != null && key != null) return Https.of(certificate, key);
+    if (certificate != null && key != null) {
+      String complaint = Https.complaintAbout(certificate, Instant.now());
+      if (complaint != null) LoggerFactory.getLogger(ServerCommand.class).warn("{}", complaint);
+      return Https.of(certificate, key);
+    }
     if (certificate == null && key == null) return null;
     throw new ParameterException(spec.commandLine(), "--https-cert and --https-key go together");
   }

@@ -2,11 +2,12 @@ package harbor.cli.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.ALERT;
+import static com.microsoft.playwright.options.AriaRole.LINK;
 
 import harbor.cli.role.SmallVenue;
 import org.junit.jupiter.api.Test;
 
-/** A browser's own storage, when it is lost in part, full, or shared with another tab. */
+/** A browser's own storage, when it is lost in part, full, blocked, or shared with another tab. */
 class BrowserStorageIT extends BrowserTest {
   @Test
   void aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage() throws Exception {
@@ -50,5 +51,46 @@ class BrowserStorageIT extends BrowserTest {
     gateway.toBrowsers().mend();
     gateway.say(venue.room, "Leave the building");
     assertThat(ana.message("Leave the building")).isVisible();
+  }
+
+  @Test
+  void signingOutInOneTabSignsOutTheOtherAndAnotherBadgeSaysWhomItReplaces() throws Exception {
+    Host gateway = start(SmallVenue.GATEWAY);
+    Chat first = arrive(gateway, "u3");
+    Chat second = new Chat(browsers.openBeside(first.tab(), first.page().url()));
+    assertThat(second.composer()).isVisible();
+    Tab third = browsers.openBeside(first.tab(), linkOf(gateway, "u4"));
+    assertThat(third.page().getByText("signed in with badge u3")).isVisible();
+    third.photograph("replacing-a-login");
+
+    first.page().evaluate("location.hash = '#/settings'");
+    first.tab().button("Sign out").click();
+    first.tab().button("Sign out").last().click();
+
+    assertThat(second.page().getByText("Welcome to Harbor")).isVisible();
+  }
+
+  @Test
+  void aBrowserThatBlocksSiteDataWorksAndSaysThatItKeepsNothing() throws Exception {
+    Host gateway = start(SmallVenue.GATEWAY);
+    Tab tab = browsers.open("about:blank");
+    tab.page()
+        .addInitScript(
+            """
+            const deny = () => { throw new DOMException("Access is denied.", "SecurityError") };
+            for (const name of ["localStorage", "sessionStorage"])
+              Object.defineProperty(window, name, { get: deny });
+            IDBFactory.prototype.open = deny;
+            """);
+    tab.page().navigate(linkOf(gateway, "u3"));
+    tab.button("Start chatting").click();
+    tab.find(LINK, "Browse rooms").click();
+    tab.button("Join Hall").click();
+
+    new Chat(tab).send("Hello");
+
+    gateway.awaitText(venue.room, "Hello");
+    assertThat(tab.page().getByText("This browser blocks site data")).isVisible();
+    tab.photograph("keeps-nothing");
   }
 }

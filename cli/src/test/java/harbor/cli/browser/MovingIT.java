@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Route;
 import harbor.cli.role.Shell;
+import harbor.cli.role.SmallVenue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,5 +127,17 @@ class MovingIT extends BrowserTest {
 
     assertThat(olga.message("Good morning")).isVisible();
     east.node().awaitTexts(venue.room, "Ben's talk", "Good morning");
+  }
+
+  @Test
+  void aPageLeavesAGatewayThatIsCutOffForOneThatIsNot() throws Exception {
+    Host phone = start(SmallVenue.BEN);
+    phone.node().join(venue.room);
+    east.leaveHall();
+    Chat ana = arrive(east, "u3");
+
+    ana.send("We need a doctor");
+
+    phone.awaitText(venue.room, "We need a doctor");
   }
 }

@@ -7,9 +7,10 @@ import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import harbor.cli.role.SmallVenue;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** An organiser with only a browser, whose Wi-Fi fails just after it has signed. */
+/** Urgent announcements, when the Wi-Fi fails at the worst moment. */
 class UrgentIT extends BrowserTest {
   @Test
   void aCorrectedAnnouncementGoesOutCorrectedAndASignedActIsNotSaidToHaveFailed() throws Exception {
@@ -36,5 +37,36 @@ class UrgentIT extends BrowserTest {
     olga.button("End for everyone").click();
     olga.awaitNotice("It will be done as soon as Harbor can be reached");
     assertThat(banner).hasCount(0);
+  }
+
+  @Test
+  void aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp() throws Exception {
+    String organiser = venue.addOrganiser("Olga");
+    String room = venue.addAnnouncements();
+    Host phone = start(organiser);
+    Chat olga = enter(phone, room);
+    String path = "rooms/!" + room + ":harbor/";
+    Map<String, String> text = Map.of("msgtype", "m.text", "body", "Leave the building");
+    String id = phone.call("PUT", path + "send/m.room.message/1", text).path("event_id").asText();
+    String pin = path + "state/chat.harbor.setting/pin." + id.substring(1);
+    phone.call("PUT", pin, Map.of("value", "urgent"));
+    Locator banner = olga.page().locator(".urgent-banner");
+    assertThat(banner).isVisible();
+    assertThat(olga.message("Leave the building")).isVisible();
+
+    phone.toBrowsers().cut();
+    phone.call("PUT", path + "redact/" + id + "/2", Map.of());
+    phone.sayMany(room, "News", 55);
+    phone.crash();
+    phone.restart();
+    olga.page().route("**/messages?*", Route::abort);
+    phone.toBrowsers().mend();
+
+    Locator warning = olga.page().getByText("Some earlier messages are missing");
+    assertThat(warning).isVisible();
+    assertThat(banner).hasCount(0);
+    olga.tab().photograph("gap");
+    olga.page().unroute("**/messages?*");
+    assertThat(warning).hasCount(0);
   }
 }

@@ -17,15 +17,29 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a server's certificate and key, and finds at the start what a browser would find later. */
 public final class Https {
   private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----");
 
   private Https() {}
+
+  /**
+   * Why browsers will refuse a certificate at this time, or null. It is no reason not to start: the
+   * node still relays, and its own clock may be what is wrong.
+   */
+  public static @Nullable String complaintAbout(Path chainFile, Instant now) throws IOException {
+    X509Certificate first = chainIn(chainFile)[0];
+    Instant from = first.getNotBefore().toInstant();
+    Instant until = first.getNotAfter().toInstant();
+    if (now.isAfter(until)) return chainFile + " expired at " + until + ": browsers refuse it";
+    return now.isBefore(from) ? chainFile + " is valid only from " + from : null;
+  }
 
   /**
    * @throws IOException with one line that says which file is wrong, and how

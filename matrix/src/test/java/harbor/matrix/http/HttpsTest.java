@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.PrivateKey;
@@ -50,6 +51,8 @@ class HttpsTest {
     Path key = pem("PRIVATE KEY", secret);
 
     assertThat(Https.of(certificate, key).isServer()).isTrue();
+    assertThat(Https.complaintAbout(certificate, Instant.now().plusSeconds(60))).isNull();
+    assertThat(Https.complaintAbout(certificate, Instant.MAX)).contains("expired");
     assertRefused(certificate, pem("PRIVATE KEY", other), "is not the key of");
     assertRefused(certificate, pem(algorithm + " PRIVATE KEY", secret), "openssl pkcs8");
     assertRefused(certificate, certificate, certificate + " holds no PEM private key");

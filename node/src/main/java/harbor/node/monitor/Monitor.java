@@ -41,6 +41,7 @@ public final class Monitor {
 
   private @Nullable CompletableFuture<Reading> latest;
   private long askedAt;
+  private volatile @Nullable Status lastStatus;
 
   /** Call this once for a node, before its links start. */
   public Monitor(Node node, Clock clock, Supplier<Space> space) {
@@ -102,10 +103,16 @@ public final class Monitor {
     return read().isDone() ? 0 : clock.steadyMillis() - askedAt;
   }
 
+  /** As of the last reading, without waiting for another. Null before the first. */
+  public @Nullable Status lastStatus() {
+    return lastStatus;
+  }
+
   private Reading take(Replica replica) {
     List<Reading.Traffic> links = new ArrayList<>();
     for (MeteredLink link : inbox.links()) links.add(link.traffic(replica.neighboursOn(link)));
     Status status = replica.status();
+    lastStatus = status;
     Reading reading =
         new Reading(
             clock.steadyMillis(),

@@ -139,7 +139,7 @@ public final class Assembly implements AutoCloseable {
           morePages.accept(routes);
           Badge badge = device.enrolment().badge();
           if (badge.role() == Role.GATEWAY || badge.role() == Role.HOME) {
-            new HostApi(badge.name(), otherHosts, sessions).addTo(routes);
+            new HostApi(badge.name(), otherHosts, sessions, monitor).addTo(routes);
             Site.addRoamingTo(routes, otherHosts);
           } else {
             Site.addTo(routes);
