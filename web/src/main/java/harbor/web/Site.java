@@ -68,6 +68,7 @@ public final class Site {
   }
 
   private void serve(Routes routes) {
+    routes.renewServiceWorkersFrom("/service-worker.js");
     routes.addDocument("/", call -> completedFuture(file("chat")));
     routes.addDocument("/:file", call -> completedFuture(file(call.path("file"))));
   }
@@ -87,6 +88,8 @@ public final class Site {
               policy,
               "Referrer-Policy",
               "no-referrer",
+              "Service-Worker-Allowed",
+              "/",
               "Cache-Control",
               keptByBrowsers && KEPT.contains(file) ? KEPT_FOR_A_WEEK : "no-cache");
       return new Document(type, Streams.readAll(in), true, headers);

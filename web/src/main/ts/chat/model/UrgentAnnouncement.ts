@@ -6,15 +6,25 @@ import type { Room } from "./Room";
 
 /** A message and then its urgent pin. However often it is sent, it is one message, as last worded. */
 export class UrgentAnnouncement {
-  /** Whether some wording of the message is on its way, and cannot be taken back. */
+  /** Whether a try has failed with some wording on its way, which cannot be taken back. */
   readonly isHalfSent = signal(false);
   private readonly transaction = crypto.getRandomValues(new Uint32Array(3)).join("-");
   private readonly wordings = new Set<string>();
   private edits = 0;
+  private isSigned = false;
 
   constructor(private readonly room: Room) {}
 
   async send(body: string) {
+    try {
+      await this.postAndPin(body);
+    } catch (failure) {
+      this.isHalfSent.value = this.isSigned;
+      throw failure;
+    }
+  }
+
+  private async postAndPin(body: string) {
     const content = { msgtype: "m.text", body };
     this.wordings.add(body);
     const id = await this.post(this.transaction, content);
@@ -41,11 +51,11 @@ export class UrgentAnnouncement {
     const path = roomPath(id, "send", "m.room.message", transaction);
     try {
       const { event_id } = await session.request<{ event_id: string }>("PUT", path, content);
-      this.isHalfSent.value = true;
+      this.isSigned = true;
       return event_id;
     } catch (failure) {
       if (!(failure instanceof Unconfirmed)) throw failure;
-      this.isHalfSent.value = true;
+      this.isSigned = true;
       // Without its pin it is not what was asked for, so the form must stay.
       throw new Error("The host is gone.");
     }

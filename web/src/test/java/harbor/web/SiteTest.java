@@ -63,6 +63,14 @@ class SiteTest {
   }
 
   @Test
+  void aServiceWorkerFromAnyAddressIsRenewedWithTheTrueOne() throws Exception {
+    assertThat(get("/a/thief.js", "Service-Worker", "script").body())
+        .isEqualTo(get("/service-worker.js", "Service-Worker", "script").body())
+        .asString()
+        .contains("skipWaiting");
+  }
+
+  @Test
   void theChatAppNamesNoOtherHost() throws Exception {
     for (String file : filesOfTheChatApp()) {
       // Those of the W3C are the names of XML namespaces.

@@ -33,7 +33,9 @@ class MovingIT extends BrowserTest {
     east.node().join(venue.room);
     east.say(venue.room, "A question");
     Chat ana = arrive(east, "u3");
-    ana.choose(ana.message("A question"), "👍");
+    ana.openMenuOf(ana.message("A question"));
+    ana.tab().button("^👍$").click();
+    assertThat(ana.tab().button("👍 1")).isVisible();
     ana.send("One");
     ana.awaitDelivery("One", "only_on_this_device", "Only on this gateway");
     ana.page().evaluate("location.hash = '#/settings'");
@@ -74,7 +76,7 @@ class MovingIT extends BrowserTest {
   @Test
   void aBanWaitsForTheMessagesThatTheModeratorHasSeen() throws Exception {
     Chat ana = arrive(east, "u3");
-    ana.tab().button("^Back$").click();
+    ana.page().evaluate("location.hash = '#/browse'");
     ana.tab().button("New room").click();
     ana.tab().find(TEXTBOX, "^Name").fill("Side room");
     ana.tab().button("^Create$").click();
@@ -88,7 +90,7 @@ class MovingIT extends BrowserTest {
     assertThat(ana.message("A question")).isVisible();
     ana.tab().find(LINK, "^Members$").click();
     ana.tab().button("^Gateway").click();
-    ana.tab().button("^Ban$").click();
+    ana.tab().button("^\\s*Ban$").click();
     east.toBrowsers().cut();
     ana.tab().awaitNotice("Now connected through West.");
 

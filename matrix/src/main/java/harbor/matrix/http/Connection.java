@@ -117,7 +117,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     try {
       QueryStringDecoder target =
           new QueryStringDecoder(request.uri(), UTF_8, true, HttpLimits.QUERY_PARAMETERS_MAX);
-      match = routes.match(request.method().name(), target.rawPath());
+      boolean isForWorker = request.headers().contains("Service-Worker");
+      String path = isForWorker ? routes.serviceWorkerOr(target.rawPath()) : target.rawPath();
+      match = routes.match(request.method().name(), path);
       query = target.parameters();
     } catch (IllegalArgumentException e) {
       throw MatrixError.invalid("The address is badly escaped.");

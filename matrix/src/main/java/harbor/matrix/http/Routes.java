@@ -57,6 +57,7 @@ public final class Routes {
   private final List<Route> routes = new ArrayList<>();
   private BooleanSupplier mayAnswer = () -> true;
   private @Nullable Supplier<MatrixError> refusal;
+  private @Nullable String serviceWorker;
 
   /** Once this is false, a connection is closed instead of being answered, even in a long poll. */
   public void answerOnlyWhile(BooleanSupplier mayAnswer) {
@@ -70,6 +71,18 @@ public final class Routes {
   /** For what matches no route, instead of saying that it is not supported. */
   public void refuseOthersWith(Supplier<MatrixError> refusal) {
     this.refusal = refusal;
+  }
+
+  /**
+   * What a browser gets when it renews a service worker, from whatever address. It would keep a
+   * worker for good that a thief had installed from an address which no longer answers.
+   */
+  public void renewServiceWorkersFrom(String path) {
+    serviceWorker = path;
+  }
+
+  String serviceWorkerOr(String path) {
+    return serviceWorker != null ? serviceWorker : path;
   }
 
   /** In the pattern, a part such as {@code :room} matches anything. */
