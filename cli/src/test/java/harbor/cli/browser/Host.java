@@ -89,6 +89,11 @@ final class Host implements AutoCloseable {
     Shell.await("a node is alone", () -> node.status().path("neighbours").asInt(-1) == 0);
   }
 
+  /** As {@link #leaveHall}, for a node that keeps other links. */
+  void dropRadio() throws IOException {
+    hall.leave(station);
+  }
+
   void enterHall() throws IOException {
     hall.enter(station);
   }

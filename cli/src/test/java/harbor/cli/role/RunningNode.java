@@ -96,7 +96,7 @@ public final class RunningNode {
     return exitCode();
   }
 
-  long pid() {
+  public long pid() {
     return process.pid();
   }
 
