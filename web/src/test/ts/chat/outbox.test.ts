@@ -214,3 +214,22 @@ test("a target that never comes holds up no message for good", async (t) => {
   outbox.stop();
   assert.deepEqual(node.texts(), ["plain", "answer", "later"]);
 });
+
+test("a page that is closed before the durable write ends sends the message when it is opened again", async (t) => {
+  const [wait, node, storage] = [virtualTime(t), fakeNode(), new Shelf(memoryStorage(), "")];
+  const [shelf, durable] = [storage.within("outbox"), memoryTable<Kept>("id")];
+  const request = (async (_, path, body) => node.take(path, body)) as Request;
+  const closed = new Outbox(shelf, request, {
+    durable: { ...durable, put: () => new Promise(() => {}) },
+  });
+  const draft = new Draft(storage, (deed) => closed.add("!room", deed));
+  draft.type("hello");
+  void draft.submit();
+  await wait();
+  assert.deepEqual([node.texts(), closed.entries.value], [[], []]);
+
+  new Outbox(shelf, request, { durable });
+  await wait();
+  assert.deepEqual(node.texts(), ["hello"]);
+  assert.equal(new Draft(storage, async () => true).now.value.text, "");
+});

@@ -13,7 +13,7 @@ export interface Login {
 }
 
 const KEY = "harbor.login";
-const REVISION_KEY = "harbor.login.revision";
+const REVISION_KEY = "harbor.revision";
 
 const durable = tableOf<{ key: string; login?: Login; revision: number }>("harbor/login", "key");
 

@@ -30,6 +30,7 @@ export class Draft {
   }
 
   reload() {
+    if (this.storing.length > 0) return;
     const stored = this.shelf.get<Writing>("draft") ?? BLANK;
     if (JSON.stringify(stored) !== JSON.stringify(this.now.peek())) this.now.value = stored;
   }
@@ -77,6 +78,7 @@ export class Draft {
       : { kind: "post", text, replyTo };
     this.storing.push(part);
     this.become({ text: writing.text });
+    if (aside) this.shelf.put("draft", aside);
 
     const stored = await this.send(deed);
     const now = this.now.value;
@@ -107,6 +109,7 @@ export class Draft {
   private become(writing: Writing) {
     this.now.value = writing;
     if (writing === BLANK) this.shelf.remove("draft");
-    else this.shelf.put("draft", writing);
+    // What is submitted is on the outbox's shelf, so it must not come back here after a reload.
+    else this.shelf.put("draft", { ...writing, text: this.unsubmitted() });
   }
 }

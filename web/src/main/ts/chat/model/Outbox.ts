@@ -1,7 +1,15 @@
 import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import type { RoomEvent } from "./events";
-import { BEHIND, isFinal, pauseAfter, roomPath, SEEN, type Request } from "./requests";
+import {
+  BEHIND,
+  browserIsFull,
+  isFinal,
+  pauseAfter,
+  roomPath,
+  SEEN,
+  type Request,
+} from "./requests";
 import type { Shelf } from "./Shelf";
 import { isUnavailable, type Table } from "./Table";
 
@@ -28,6 +36,8 @@ export interface Outgoing {
   deed: Deed;
   /** The state events that let the user write it. A host that lacks one cannot refuse for good. */
   seen?: string[];
+  /** Until it is known to be on the disk. It is neither shown nor sent before. */
+  tentative?: boolean;
   refusal?: Objection;
   /** Set once the node has it. It is then only waiting to be seen in a sync. */
   eventId?: string;
@@ -78,16 +88,18 @@ export class Outbox {
   }
 
   /** False if the browser could not store it. It is then not sent either. */
-  add(room: string, deed: Deed, seen?: string[]): Promise<boolean> {
+  async add(room: string, deed: Deed, seen?: string[]): Promise<boolean> {
+    const time = Date.now();
+    // The clock may stand still, or be set back.
+    const last = [this.shelf.all<Outgoing>().pop(), this.entries.value.slice(-1)[0]];
+    const turn = Math.max(time, ...last.map((entry) => parseInt(entry?.id ?? "0") + 1));
+    const id = `${String(turn).padStart(15, "0")}-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
+    const entry: Outgoing = { id, room, time, deed, seen, tentative: true };
+    // At once, since a page that is closed now would not see the durable write through.
+    if (!this.shelf.put(id, entry)) return false;
     return this.inTurn(async () => {
-      const time = Date.now();
-      // The clock may stand still, or be set back.
-      const last = [this.shelf.all<Outgoing>().pop(), this.entries.value.slice(-1)[0]];
-      const turn = Math.max(time, ...last.map((entry) => parseInt(entry?.id ?? "0") + 1));
-      const id = `${String(turn).padStart(15, "0")}-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
-      const entry: Outgoing = { id, room, time, deed, seen };
-      const stored = (await this.keep(entry)) && this.shelf.put(id, entry);
-      if (!stored) await this.forget(id);
+      const stored = await this.confirm(entry);
+      if (!stored) this.shelf.remove(id);
       this.reload();
       return stored;
     });
@@ -142,7 +154,10 @@ export class Outbox {
   /** Reads the storage, which another tab may have changed, and sends what is there. */
   reload() {
     const stored = this.shelf.all<Outgoing>().filter(({ id }) => !this.taken.has(id));
-    this.entries.value = [...this.taken.values(), ...stored];
+    this.entries.value = [
+      ...this.taken.values(),
+      ...stored.filter((entry) => !entry.tentative || entry.refusal),
+    ];
     if (!this.isRestored) return;
     for (const queue of stored.map((entry) => this.queueOf(entry)))
       if (!this.sending.has(queue)) void this.drain(queue);
@@ -169,6 +184,11 @@ export class Outbox {
       const entry = this.shelf.all<Outgoing>().find((each) => this.queueOf(each) === queue);
       if (!entry || entry.refusal) break;
       try {
+        if (entry.tentative) {
+          // Whichever tab wrote it may be gone, or may take it back in its turn.
+          if (await this.inTurn(() => this.confirm(entry))) continue;
+          throw browserIsFull();
+        }
         const { event_id } = await this.put(entry);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
         this.remove(entry.id);
@@ -232,6 +252,16 @@ export class Outbox {
     const result = this.writing.then(write);
     this.writing = result;
     return result;
+  }
+
+  /** Puts a tentative entry on the disk. False if there is no room. */
+  private async confirm(entry: Outgoing): Promise<boolean> {
+    const isTentative = () => this.shelf.get<Outgoing>(entry.id)?.tentative;
+    const confirmed = { ...entry, tentative: undefined };
+    if (isTentative() && !(await this.keep(confirmed))) return !isTentative();
+    if (isTentative()) return this.shelf.put(entry.id, confirmed);
+    if (!this.shelf.get(entry.id)) await this.forget(entry.id);
+    return true;
   }
 
   /** A browser that has no IndexedDB must make do with the shelf. */

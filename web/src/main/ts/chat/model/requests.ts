@@ -15,6 +15,7 @@ export const SEEN = "chat.harbor.seen";
 export const BEHIND = "CHAT.HARBOR_BEHIND";
 
 export const NOT_STORED = "This browser has no room to store it, so it was not sent.";
+export const browserIsFull = () => new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", NOT_STORED);
 
 /** The browser has signed it, and no host has said that it has it. It goes to the next that will. */
 export class Unconfirmed extends Error {

@@ -2,7 +2,7 @@ import { signal } from "@preact/signals";
 import { HARBOR, Refusal } from "../../common/api";
 import { Deliveries } from "../model/Deliveries";
 import type { Delivery, Status } from "../model/events";
-import { BEHIND, isFinal, NOT_STORED, type Request, Unconfirmed } from "../model/requests";
+import { BEHIND, browserIsFull, isFinal, type Request, Unconfirmed } from "../model/requests";
 import { expect, hashOf, idOf, parse } from "./drafts";
 import { check, hexOf, type Intent, intentsOf, numberOf } from "./intents";
 import { needsIn, type NeedsPage, newNeeds } from "./needs";
@@ -213,7 +213,7 @@ export class Signer {
       if (needs.length > 0) await this.log.needs.put(needs);
       return await this.log.events.addIfAbsent(signed);
     } catch {
-      throw new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", NOT_STORED);
+      throw browserIsFull();
     }
   }
 
