@@ -1,0 +1,11 @@
+# H5. A gateway whose disk hung held its pages
+
+- **Status:** fixed
+- **Test:** `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …"
+- **Cost:** the client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s
+
+**How it showed.** Her message was still only in the browser after 180 s.
+
+**Cause.** `/host` answers without the node, so each search chose the same host again.
+
+**Fix.** A host says how fit it is: hung, full, alone, offline or well. A page asks the others, without signing in, and goes to one that is strictly fitter: within seconds from a hung or full host, and after 15 to 30 s from one that is cut off. A home server with no gateway counts as alone, so that it draws nobody away from the venue. The reproduction passed when it was run again.

@@ -1,0 +1,11 @@
+# W10. Signing out left every other tab signed in
+
+- **Status:** fixed
+- **Test:** `BrowserStorageIT.signingOutInOneTabSignsOutTheOtherAndAnotherBadgeSaysWhomItReplaces`
+- **Cost:** none measured
+
+**How it showed.** Another tab posted as the organiser ten seconds later.
+
+**Cause.** It had the key in memory, and signed in again when its token ended.
+
+**Fix.** A tab leaves when the kept login is no longer its own. The reproduction passed when it was run again. A link with a badge, opened while signed in, now also says that it ends that login.

@@ -1,0 +1,11 @@
+# W13. A backdated edit was hidden from the app, but shown by the node and the export
+
+- **Status:** fixed
+- **Test:** `session.test.ts`: "an edit counts even if a false clock puts it before its message"
+- **Cost:** none measured
+
+**How it showed.** The node said "abuse", and the moderator's app "harmless".
+
+**Cause.** The app folded events in one pass, and skipped an edit that came before its target.
+
+**Fix.** It folds in two passes, counts edits that lie before what is shown, and uses the edit that the node bundles if that is not loaded. The reproduction passed when it was run again.

@@ -1,0 +1,13 @@
+# W3 (P1). A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards
+
+- **Status:** fixed
+- **Test:** `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `RandomFaultsIT`
+- **Cost:** the client API gains `needs`, `more_needs` and `POST /needs`; a draft that cites others brings up to 16 of their events (64 while offline), or more if more may be lost; a deleted text that has not reached the home server can be among them
+
+**How it showed.** Her later messages reached the next gateway, where they waited for ever.
+
+**Cause.** Each event needs the one before, and the reaction needs its target. The browser kept only its own events, and a host took no others from it.
+
+**Fix.** With a draft, a host gives all that it needs of other devices which came in at this host and has not reached the home server, in pages, and the nearest of the rest. The browser stores each once, before its signature leaves it. It uploads them, in requests of 48 kB, only to a host at which one of its events waits. That host passes them on as its own. What is left out has been held by two nodes, so it takes the loss of both to strand a message.
+
+W3's reproduction passed when it was run again. P1's has its own model of the old browser, and so still fails as it is; with that model taught to carry `needs`, it passed. The audit's model now carries them too, and `browsers_lose_nothing` no longer excuses a reply.

@@ -1,0 +1,11 @@
+# W4. A browser that was out of storage refused nothing, lost the message, and stopped receiving
+
+- **Status:** fixed
+- **Test:** `BrowserStorageIT.onAFullDiskTheTextStaysInTheComposerAndReadingGoesOn`, `roaming.test.ts`
+- **Cost:** none measured
+
+**How it showed.** The composer cleared, the row said "Still trying" for ever, and after a moment without Wi-Fi no host could be joined.
+
+**Cause.** `localStorage` succeeds in memory. A failed write of the signed log passed for a failure of the network, and reading the log wrote to it.
+
+**Fix.** The durable write of W2 fails openly, and the text stays in the composer. A failed write of the log is a refusal. No failure of the log keeps the page from joining a host. The reproduction passed when it was run again.
