@@ -177,10 +177,10 @@ test("the composer clears only once the text is stored, and keeps what is typed 
 });
 
 /** A node that lacks every target until it is told otherwise. */
-function nodeThatLacksTargets() {
+function nodeThatLacksTargets(refusal = new Refusal(404, "M_NOT_FOUND", "")) {
   const node = { ...fakeNode(), lacks: true };
   const request = (async (_, path, content: any) => {
-    if (node.lacks && content["m.relates_to"]) throw new Refusal(404, "M_NOT_FOUND", "");
+    if (node.lacks && content["m.relates_to"]) throw refusal;
     return node.take(path, { body: content["m.relates_to"] ? `${content.body}*` : content.body });
   }) as Request;
   return { node, outbox: new Outbox(new Shelf(memoryStorage(), ""), request) };
@@ -198,22 +198,24 @@ test("a reply whose target a node lacks goes once it has come, with no tap", asy
   assert.deepEqual(node.texts(), ["answer*", "later"]);
 });
 
-test("a target that never comes holds up no message for good", async (t) => {
-  const [wait, { node, outbox }] = [virtualTime(t), nodeThatLacksTargets()];
-  let now = 1_000_000;
-  t.mock.method(Date, "now", () => now);
-  outbox.add("!room", { kind: "react", key: "+", target: "$1" });
-  post(outbox, "plain");
-  outbox.add("!room", { kind: "post", text: "answer", replyTo: "$2" });
-  post(outbox, "later");
-  await wait();
-  assert.deepEqual(node.texts(), ["plain"]);
+for (const refusal of [undefined, new Refusal(503, "CHAT.HARBOR_CATCHING_UP", "")]) {
+  test(`a target that never comes holds up no message for good (${refusal?.status ?? 404})`, async (t) => {
+    const [wait, { node, outbox }] = [virtualTime(t), nodeThatLacksTargets(refusal)];
+    let now = 1_000_000;
+    t.mock.method(Date, "now", () => now);
+    outbox.add("!room", { kind: "react", key: "+", target: "$1" });
+    post(outbox, "plain");
+    outbox.add("!room", { kind: "post", text: "answer", replyTo: "$2" });
+    post(outbox, "later");
+    await wait();
+    assert.deepEqual(node.texts(), ["plain"]);
 
-  now += 60_000;
-  await wait();
-  outbox.stop();
-  assert.deepEqual(node.texts(), ["plain", "answer", "later"]);
-});
+    now += 60_000;
+    await wait();
+    outbox.stop();
+    assert.deepEqual(node.texts(), ["plain", "answer", "later"]);
+  });
+}
 
 test("a page that is closed before the durable write ends sends the message when it is opened again", async (t) => {
   const [wait, node, storage] = [virtualTime(t), fakeNode(), new Shelf(memoryStorage(), "")];

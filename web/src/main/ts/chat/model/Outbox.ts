@@ -197,6 +197,7 @@ export class Outbox {
         const obstacle = this.mayPass(failure) ? failure : undefined;
         const refused = !obstacle && isFinal(failure) && this.amend(entry.id, objectionIn(failure));
         this.note(entry, obstacle);
+        if (mayLackTarget(failure)) this.noteMissing(entry.deed);
         failures = refused || this.queueOf(entry) !== queue ? 0 : failures + 1;
         this.show(queue, failures > 0);
         if (failures > 0) await pauseAfter(failure, failures);
@@ -216,10 +217,12 @@ export class Outbox {
     return failure.status === 404 || failure.errcode === BEHIND;
   }
 
-  private note({ id, deed }: Outgoing, obstacle: Refusal | undefined) {
+  private noteMissing(deed: Deed) {
     const target = deed.kind === "post" ? deed.replyTo : deed.target;
-    if (target && obstacle?.status === 404 && !this.missingSince.has(target))
-      this.missingSince.set(target, Date.now());
+    if (target && !this.missingSince.has(target)) this.missingSince.set(target, Date.now());
+  }
+
+  private note({ id }: Outgoing, obstacle: Refusal | undefined) {
     const obstacles = new Map(this.obstacles.value);
     if (obstacle) obstacles.set(id, objectionIn(obstacle));
     else if (!obstacles.delete(id)) return;
@@ -282,14 +285,18 @@ export class Outbox {
     try {
       return await send(path, contentOf(deed));
     } catch (failure) {
-      if (deed.kind !== "post" || !(failure instanceof Refusal && failure.status === 404))
-        throw failure;
+      if (deed.kind !== "post" || !mayLackTarget(failure)) throw failure;
       const since = this.missingSince.get(deed.replyTo ?? "") ?? Infinity;
       if (Date.now() - since < TARGET_PATIENCE_MILLIS) throw failure;
       return send(path, contentOf({ ...deed, replyTo: undefined }));
     }
   }
 }
+
+/** A node that has lost its disk says that it is catching up, for as long as it is alone. */
+const mayLackTarget = (failure: unknown) =>
+  failure instanceof Refusal &&
+  (failure.status === 404 || failure.errcode === "CHAT.HARBOR_CATCHING_UP");
 
 const objectionIn = ({ errcode, message, verdict }: Refusal): Objection => ({
   errcode,

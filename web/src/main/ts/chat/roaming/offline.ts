@@ -1,19 +1,19 @@
 /** Has the browser keep a fresh copy of the app, to open when its host cannot be reached. */
 export function keepAppOffline() {
+  // Otherwise a browser that is short of space may delete the key and the outbox.
+  if (location.protocol === "https:") navigator.storage?.persist?.().catch(() => {});
+  renewCopy().catch(() => {});
+}
+
+/** The host lets the browser cache the app for days, so nothing else would renew it. */
+async function renewCopy() {
+  const renew = async (file: string) => (await fetch(file, { cache: "no-cache" })).blob();
+  // This shows that the host answers: a request to a silent one would lock the cached copy.
+  await renew("/_matrix/client/versions");
   if (location.protocol === "https:") {
     // Under a new address, so that it is fetched anew. Chromium takes a page to be as public or as
     // local as the server that its worker came from, and lets no public one call the gateways.
     navigator.serviceWorker?.register(`/service-worker.js?${Date.now()}`).catch(() => {});
-    // Otherwise a browser that is short of space may delete the key and the outbox.
-    navigator.storage?.persist?.().catch(() => {});
   }
-  renewCache().catch(() => {});
-}
-
-/** The host lets the browser cache the app for days, so nothing else would renew it. */
-async function renewCache() {
-  // The first shows that the host answers: a request to a silent one would lock the cached copy.
-  for (const file of ["/_matrix/client/versions", "/", "/chat.js", "/chat.css"]) {
-    await (await fetch(file, { cache: "no-cache" })).blob();
-  }
+  for (const file of ["/", "/chat.js", "/chat.css"]) await renew(file);
 }

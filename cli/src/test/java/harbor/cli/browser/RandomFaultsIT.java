@@ -126,7 +126,7 @@ class RandomFaultsIT extends BrowserTest {
             .chat()
             .page()
             .evaluate(
-                "Object.keys(localStorage).filter(key => /outbox|login/.test(key))"
+                "Object.keys(localStorage).filter(key => /outbox|login|revision/.test(key))"
                     + ".forEach(key => localStorage.removeItem(key))");
         person.chat().page().navigate("about:blank");
         for (Host each : gateways) each.toBrowsers().mend();
