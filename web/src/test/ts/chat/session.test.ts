@@ -6,6 +6,7 @@ import {
   type RoomSync,
   type Sync,
 } from "../../../main/ts/chat/model/events";
+import { gistOf } from "../../../main/ts/chat/conversation/useMessage";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { Session } from "../../../main/ts/chat/model/Session";
 import { chooseInterest } from "../../../main/ts/chat/roaming/sharedSettings";
@@ -179,4 +180,11 @@ test("a choice of notifications is later than the last, even if the clock was ah
   });
 
   assert.ok(stamps[1]! > stamps[0]!);
+});
+
+test("a message that the next node only lacks is not called withdrawn", async () => {
+  const { room, sync } = await open([eventAt(10), eventAt(11)]);
+  await sync(whole([eventAt(10)]), { "chat.harbor.afresh": true });
+
+  assert.equal(gistOf(room.message(idAt(11)), room), "Not available");
 });

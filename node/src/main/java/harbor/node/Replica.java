@@ -413,7 +413,9 @@ public final class Replica {
     return deliveries.underway();
   }
 
-  /** Whether the event came in at this node, and is not known to be at home and on a second node. */
+  /**
+   * Whether the event came in at this node, and is not known to be at home and on a second node.
+   */
   public boolean isUnderway(EventId id) {
     return deliveries.isUnderway(id);
   }

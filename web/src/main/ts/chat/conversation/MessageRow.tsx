@@ -1,12 +1,13 @@
 import { isReadable, type Message } from "../model/messages";
 import type { Room } from "../model/Room";
+import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar, tintOf } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
 import { DeliveryMark } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { Text } from "./Text";
-import { clockOf, whyWithdrawn } from "./words";
+import { clockOf, NOT_HERE, whyWithdrawn } from "./words";
 import { StaffMark } from "../members/StaffMark";
 
 interface Props {
@@ -103,7 +104,7 @@ function Content({ room, message }: { room: Room; message: Message }) {
     return (
       <p class="text">
         {words && <s dir="auto">{words}</s>}
-        Withdrawn: {whyWithdrawn(withdrawn)}.
+        {withdrawn === UNEXPLAINED ? `It is ${NOT_HERE}` : `Withdrawn: ${whyWithdrawn(withdrawn)}`}.
       </p>
     );
   }

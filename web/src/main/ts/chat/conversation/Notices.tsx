@@ -2,9 +2,10 @@
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
+import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
-import { counted, whyWithdrawn } from "./words";
+import { counted, NOT_HERE, whyWithdrawn } from "./words";
 
 export function Start({ room }: { room: Room }) {
   const name = room.state.name.value;
@@ -37,8 +38,11 @@ export function Withdrawn({
       data-withdrawn={message.withdrawn}
       tabIndex={-1}
     >
-      <Icon name="ban" size={15} /> {count === 1 ? "Message" : counted(count, "message")} withdrawn:{" "}
-      {whyWithdrawn(message.withdrawn!, `\u2068${room.state.nameOf(message.sender)}\u2069`)}.
+      <Icon name="ban" size={15} /> {count === 1 ? "Message" : counted(count, "message")}{" "}
+      {message.withdrawn === UNEXPLAINED
+        ? NOT_HERE
+        : `withdrawn: ${whyWithdrawn(message.withdrawn!, `\u2068${room.state.nameOf(message.sender)}\u2069`)}`}
+      .
     </article>
   );
 }

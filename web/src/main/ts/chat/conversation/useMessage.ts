@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { loneMessage, type Message } from "../model/messages";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
+import { UNEXPLAINED } from "../model/Timeline";
 import { whyWithdrawn } from "./words";
 
 const GIST_MAX = 200;
@@ -38,7 +39,7 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
 
 export function gistOf(message: Message | "missing" | undefined, room: Room): string {
   if (!message) return "…";
-  if (message === "missing") return "Not available";
+  if (message === "missing" || message.withdrawn === UNEXPLAINED) return "Not available";
   if (room.session.blocked.has(message.sender)) return "Blocked";
   if (message.withdrawn) return `Withdrawn: ${whyWithdrawn(message.withdrawn, "its sender")}`;
   return message.deletion ? "Deleted" : message.text.slice(0, GIST_MAX);

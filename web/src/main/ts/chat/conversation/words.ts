@@ -21,6 +21,9 @@ export function dayOf(time: number): string {
 export const counted = (count: number, thing: string) =>
   `${count.toLocaleString()} ${thing}${count === 1 ? "" : "s"}`;
 
+/** For a message that has gone from the history, while the node has not said why: it may lack it. */
+export const NOT_HERE = "not available here just now";
+
 /** Why a message does not count. `who` is its sender, or undefined for the user. */
 export function whyWithdrawn(verdict: string, who?: string): string {
   const [was, whose] = who ? [`${who} was`, `${who}’s`] : ["you were", "your"];

@@ -67,7 +67,9 @@ class RandomFaultsIT extends BrowserTest {
     people.get(0).chat().page().waitForCondition(() -> textsAt(home).size() >= count);
     List<String> history = textsAt(home);
     for (Person person : people) {
-      assertThat(history).filteredOn(text -> text.startsWith(person.name())).isEqualTo(person.typed());
+      assertThat(history)
+          .filteredOn(text -> text.startsWith(person.name()))
+          .isEqualTo(person.typed());
       // So tall that every row is drawn.
       person.chat().page().setViewportSize(390, 200 * count);
       assertThat(person.chat().timeline().locator("[data-event-id] .words .text"))

@@ -42,6 +42,7 @@ public final class DataFolder implements Closeable {
 
   /** Beside {@link #RESTORED}: those of the backup's events that had never left its node. */
   public static final String RESTORED_UNSENT = "restored-unsent.events";
+
   public static final String DATABASE = STORE + "/harbor.db";
   public static final String LOG = DATABASE + "-wal";
   static final String WITNESS = DATABASE + "-witness";
