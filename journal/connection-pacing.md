@@ -28,5 +28,4 @@ Much of the load was not events: every peer named, counted and asked for what ev
 ## Known weaknesses
 
 - The queue is the median of three peers' delays. A stranger with two connections is that median, and can hold the radio at its lowest rate, 100 B/s.
-- A lasting step of 300 to 500 ms in the delay of a radio's only peer passes for a queue for up to half an hour. Wanted talk passes, and catch-up crawls.
 - About one fuzz seed in 300 exceeds the limit on idle traffic, on lossy Wi-Fi without multicast or a gateway. No message is lost in those runs.

@@ -19,7 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** One link, with its stations: one if it broadcasts, and otherwise one for each peer. */
 final class Port {
   private static final long KEEP_ALIVE_MILLIS = 2_000;
-  private static final long STALL_MILLIS = 6_500;
+  private static final long STALL_MIN_MILLIS = 6_500;
+
+  /** A keep-alive's gap and a frame's time on a thin line, and then a segment lost twice. */
+  private static final long STALL_BASE_MILLIS = 4_500;
+
+  private static final int STALL_ROUND_TRIPS = 4;
+
+  /** The longest round trip that must work. */
+  private static final int UNKNOWN_ROUND_TRIP_MILLIS = 5_000;
+
   private static final long WATCH_MILLIS = 500;
 
   final Link link;
@@ -116,7 +125,7 @@ final class Port {
   private void watchStreams() {
     for (Station station : new ArrayList<>(stations.values())) {
       Lane lane = station.lane;
-      if (lane.silentMillis() > STALL_MILLIS) {
+      if (lane.silentMillis() > stallMillis(lane)) {
         peerLeft(lane.peer);
         link.hangUp(lane.peer);
       } else if (lane.idleMillis() >= KEEP_ALIVE_MILLIS) {
@@ -125,5 +134,10 @@ final class Port {
     }
     if (stations.isEmpty()) link.dial();
     watch.after(WATCH_MILLIS);
+  }
+
+  private static long stallMillis(Lane lane) {
+    long roundTrip = lane.knowsRoundTrip() ? lane.roundTripMillis() : UNKNOWN_ROUND_TRIP_MILLIS;
+    return Math.max(STALL_MIN_MILLIS, STALL_BASE_MILLIS + STALL_ROUND_TRIPS * roundTrip);
   }
 }

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's internet link: the streams that it dialled, or on the home server, those it took. */
 final class Modem extends Radio {
-  private static final long DIAL_MICROS = 5 * Micros.SECOND;
+  /** As on a real link: a slow attempt goes on while later ones start beside it. */
+  private static final long DIAL_GAP_MICROS = 5 * Micros.SECOND;
+
+  private static final long DIAL_MICROS = 30 * Micros.SECOND;
 
   /**
    * The bytes of each flight of a handshake, from the caller and the home server in turn: a round
@@ -36,6 +39,9 @@ final class Modem extends Radio {
   private long numbersUsed;
   private long diallingUntilMicros = Long.MIN_VALUE;
 
+  /** Attempts with a lower number than this have been given up. */
+  private long firstLiveAttempt;
+
   Modem(Station station, CellSpec kind, Agenda agenda, @Nullable String home) {
     super(station, kind, agenda);
     this.home = home;
@@ -45,13 +51,13 @@ final class Modem extends Radio {
   public void dial() {
     if (home == null || home.equals(station.id) || agenda.nowMicros() < diallingUntilMicros) return;
     // Leaving a cell is silent, so a call from outside takes the whole time to fail.
-    diallingUntilMicros = agenda.nowMicros() + DIAL_MICROS;
+    diallingUntilMicros = agenda.nowMicros() + DIAL_GAP_MICROS;
     Circuit circuit = circuitHome();
     if (circuit == null) return;
     Modem server = (Modem) circuit.out().to.radio;
     End caller = new End(circuit.out(), numbersUsed++, server.numbersUsed++);
     End callee = new End(circuit.farEnd().out(), caller.farNumber, caller.number);
-    shakeHands(0, caller, callee, diallingUntilMicros);
+    shakeHands(0, caller, callee, agenda.nowMicros() + DIAL_MICROS);
   }
 
   /** Null if this node is in no internet cell, or the home server is off. */
@@ -68,6 +74,8 @@ final class Modem extends Radio {
         Load.of(Traffic.UPKEEP, FLIGHT_BYTES[flight]),
         () -> {
           if (agenda.nowMicros() >= deadlineMicros || hearer.near().station.isPaused()) return;
+          boolean toCaller = flight % 2 == 1;
+          if (toCaller && hearer.number < hearer.near().firstLiveAttempt) return;
           int flightsLeft = FLIGHT_BYTES.length - 1 - flight;
           if (flightsLeft > 0) shakeHands(flight + 1, hearer, sender, deadlineMicros);
           if (flightsLeft <= 1) hearer.near().opened(hearer);
@@ -75,7 +83,7 @@ final class Modem extends Radio {
   }
 
   private void opened(End end) {
-    diallingUntilMicros = Long.MIN_VALUE;
+    endAttempts();
     open.put(end.number, end);
     end.out.from.receiver.peerCame(this, end.number);
   }
@@ -108,6 +116,11 @@ final class Modem extends Radio {
   @Override
   void reset() {
     open.clear();
+    endAttempts();
+  }
+
+  private void endAttempts() {
     diallingUntilMicros = Long.MIN_VALUE;
+    firstLiveAttempt = numbersUsed;
   }
 }

@@ -26,6 +26,12 @@ public final class Fragments {
    */
   public static final int FRAME_BYTES_MIN = 224;
 
+  /**
+   * A stream shows that it lives only by whole frames. One of this size takes 2 s on the slowest
+   * line that must work.
+   */
+  private static final int STREAM_FRAME_BYTES_MAX = 4_000;
+
   private static final int MARKER = 0x40;
   private static final int HASH_BYTES = 2;
   private static final int HEADER_BYTES = 1 + HASH_BYTES;
@@ -40,6 +46,8 @@ public final class Fragments {
 
   /** The largest frame to build for a link: its MTU, or else what fills the fewest fragments. */
   public static int frameBytesMax(Link link) {
+    if (link.medium() == Link.Medium.INTERNET && link.mtu() > STREAM_FRAME_BYTES_MAX)
+      return STREAM_FRAME_BYTES_MAX;
     if (link.mtu() >= FRAME_BYTES_MIN) return link.mtu();
     int partBytes = link.mtu() - HEADER_BYTES;
     return (FRAME_BYTES_MIN + partBytes - 1) / partBytes * partBytes;

@@ -72,6 +72,10 @@ public final class Lane {
   private final Local local;
   private final Outbox outbox = new Outbox();
   private final Pacer pacer;
+
+  /** Null unless the lane is a stream. */
+  private final @Nullable StreamWindow window;
+
   private final Train train;
   private final Restraint restraint;
   private final Spell catchUp;
@@ -117,7 +121,7 @@ public final class Lane {
     this.catchUp = new Spell(local.timers);
     this.traffic = new Fading(local.timers, 15_000);
     this.pacer = new Pacer(link.medium(), local.timers);
-
+    this.window = isStream() ? new StreamWindow(local.timers) : null;
     this.train = new Train(local.timers);
     this.restraint = new Restraint(this, local);
     this.ownTalk = new OwnTalk(restraint.rota, local.timers);
@@ -158,6 +162,11 @@ public final class Lane {
   /** How long an answer may take. Every timer is a multiple of this. */
   public int roundTripMillis() {
     return channel.allowFor(pacer.roundTripMillis());
+  }
+
+  /** Until a pong has come, {@link #roundTripMillis} is a guess. */
+  public boolean knowsRoundTrip() {
+    return pacer.hasMeasured();
   }
 
   /**
@@ -364,6 +373,11 @@ public final class Lane {
     fragments.clear();
   }
 
+  /** How long what is now added to the live talk would wait for its frame. */
+  public int liveQueueMillis() {
+    return pacer.millisFor(queuedBytes(Priority.CONTROL) + queuedBytes(Priority.LIVE));
+  }
+
   public void drain(Backlog backlog) {
     this.backlog = backlog;
     flush.within(0);
@@ -373,7 +387,9 @@ public final class Lane {
   public void ping() {
     Neighbour target = crowd.someone(local.random);
     if (target == null && isBroadcast()) return;
-    sendTimed(new Item.Ping(target == null ? null : target.address(), pacer.ping(local.random)));
+    int serial = pacer.ping(local.random);
+    if (window != null) window.pinged(serial);
+    sendTimed(new Item.Ping(target == null ? null : target.address(), serial));
   }
 
   /** Whether the radio broadcasts far more slowly than its connections send. */
@@ -446,6 +462,10 @@ public final class Lane {
           .ageOf(serial)
           .ifPresent(millis -> restraint.expectQueue(channel.measuredRoundTrip(millis)));
     if (pacer.pong(serial, othersQueue, from.distance)) from.wasLate();
+    if (window != null) {
+      window.pong(serial, from.isBacklogged());
+      flush.within(0);
+    }
   }
 
   public boolean isOpen() {
@@ -464,7 +484,12 @@ public final class Lane {
         Objects.requireNonNull(backlog).refill();
         continue;
       }
-      long dueAt = trailer != null && trailer.isDue() ? Timers.LONG_AGO : outbox.dueAt(room);
+      if (window != null && outbox.catchUpBytes() > 0) {
+        if (window.wantsPing()) ping();
+        if (!window.isOpen()) flush.within(StreamWindow.PING_AGAIN_MILLIS);
+      }
+      long dueAt =
+          trailer != null && trailer.isDue() ? Timers.LONG_AGO : outbox.dueAt(room, takesCatchUp());
       if (dueAt == Timers.NEVER) return;
       long wait = dueAt > local.timers.now() ? dueAt - local.timers.now() : pacer.waitMillis();
       if (wait > 0) {
@@ -482,7 +507,9 @@ public final class Lane {
         || outbox.queuedBytes(Priority.LIVE) + outbox.queuedBytes(Priority.RECONCILIATION)
             > 4 * room) pingIfDue();
     WireWriter frame = new WireWriter().bytes(header(backlogged));
-    outbox.pack(frame, Fragments.frameBytesMax(link), local.timers.now());
+    int catchUpBytes = outbox.catchUpBytes();
+    outbox.pack(frame, Fragments.frameBytesMax(link), local.timers.now(), takesCatchUp());
+    if (window != null) window.sent(catchUpBytes - outbox.catchUpBytes());
     restraint.addPulse(frame, hub);
     Item last = trailer == null ? null : trailer.take(Fragments.frameBytesMax(link) - frame.size());
     if (last != null) frame.bytes(Frame.encode(last));
@@ -505,6 +532,10 @@ public final class Lane {
     pacer.sent(airBytes);
     sentAt = local.timers.now();
     for (byte[] part : parts) link.send(peer, part);
+  }
+
+  private boolean takesCatchUp() {
+    return window == null || window.isOpen();
   }
 
   private boolean hasBacklog() {

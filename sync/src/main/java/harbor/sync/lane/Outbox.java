@@ -19,17 +19,19 @@ final class Outbox {
   /** Beyond this an item is dropped, as the air might have dropped it. */
   private static final int QUEUE_BYTES_MAX = 512 * 1024;
 
-  private static final int FRAMES_WITHOUT_LIVE_MAX = 3;
+  private static final Priority[] PRIORITIES = Priority.values();
 
   private final List<ArrayDeque<byte[]>> queues = new ArrayList<>();
-  private final int[] queuedBytes = new int[Priority.values().length];
+  private final int[] queuedBytes = new int[PRIORITIES.length];
+
+  /** For each priority, how many frames have left since one took any of what it has waiting. */
+  private final int[] passedOver = new int[PRIORITIES.length];
 
   /** Small items that wait a while for a frame to share, since a frame costs more than they do. */
   private ArrayDeque<byte[]> riders = new ArrayDeque<>();
 
   private final Map<Item.Tone, Set<Integer>> mentions = new EnumMap<>(Item.Tone.class);
   private int riderBytes;
-  private int framesWithoutLive;
   private long ridersDueAt = Timers.NEVER;
 
   Outbox() {
@@ -77,28 +79,52 @@ final class Outbox {
     ridersDueAt = Timers.NEVER;
   }
 
+  int catchUpBytes() {
+    return queuedBytes(Priority.RECONCILIATION) + queuedBytes(Priority.BULK);
+  }
+
   /** When a frame should next go, if the pace allows. */
-  long dueAt(int room) {
-    for (int bytes : queuedBytes) if (bytes > 0) return Timers.LONG_AGO;
+  long dueAt(int room, boolean withCatchUp) {
+    for (Priority each : PRIORITIES) if (isWaiting(each, withCatchUp)) return Timers.LONG_AGO;
     return riderBytes >= room ? Timers.LONG_AGO : ridersDueAt;
   }
 
   /** Fills a frame up to {@code mtu}, but for riders that can wait. */
-  void pack(WireWriter frame, int mtu, long now) {
-    // A stranger can call for any number of pongs and receipts, which must not shut out talk.
-    int liveBefore = queuedBytes(Priority.LIVE);
-    if (framesWithoutLive >= FRAMES_WITHOUT_LIVE_MAX) pack(Priority.LIVE, frame, mtu);
+  void pack(WireWriter frame, int mtu, long now, boolean withCatchUp) {
+    for (Priority each : PRIORITIES) {
+      if (isWaiting(each, withCatchUp) && passedOver[each.ordinal()]++ >= framesToWait(each))
+        pack(each, frame, mtu);
+    }
     pack(Priority.CONTROL, frame, mtu);
     if (ridersDueAt <= now) packRiders(frame, mtu);
     pack(Priority.LIVE, frame, mtu);
-    boolean passedOver = liveBefore > 0 && queuedBytes(Priority.LIVE) == liveBefore;
-    framesWithoutLive = passedOver ? framesWithoutLive + 1 : 0;
+    if (!withCatchUp) return;
     pack(Priority.RECONCILIATION, frame, mtu);
     pack(Priority.BULK, frame, mtu);
   }
 
+  private boolean isWaiting(Priority priority, boolean withCatchUp) {
+    return queuedBytes(priority) > 0 && (withCatchUp || !priority.isCatchUp());
+  }
+
+  /**
+   * After so many frames a priority goes first, so that each has a share. A stranger can call for
+   * any number of pongs and receipts, which must not shut out talk. Nor may talk shut out catch-up,
+   * without which the talk cannot be shown.
+   */
+  private static int framesToWait(Priority priority) {
+    return switch (priority) {
+      case CONTROL -> Integer.MAX_VALUE;
+      case LIVE -> 3;
+      case RECONCILIATION -> 7;
+      case BULK -> 4;
+    };
+  }
+
   private void pack(Priority priority, WireWriter frame, int mtu) {
-    queuedBytes[priority.ordinal()] -= move(queues.get(priority.ordinal()), frame, mtu);
+    int moved = move(queues.get(priority.ordinal()), frame, mtu);
+    queuedBytes[priority.ordinal()] -= moved;
+    if (moved > 0) passedOver[priority.ordinal()] = 0;
   }
 
   void packRiders(WireWriter frame, int mtu) {

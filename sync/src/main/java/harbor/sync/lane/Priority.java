@@ -5,5 +5,10 @@ public enum Priority {
   CONTROL,
   LIVE,
   RECONCILIATION,
-  BULK
+  BULK;
+
+  /** Whether it is about the past, so that nobody is waiting for it this very second. */
+  boolean isCatchUp() {
+    return this == RECONCILIATION || this == BULK;
+  }
 }

@@ -13,7 +13,8 @@ import java.util.Map;
  * <p>Hundreds of connections share one channel, and none overhears another. Loss says nothing on a
  * radio that loses a tenth of its frames anyway, but every frame that comes shows the channel's
  * queue in its {@link OneWayDelay}. So each node sets one rate for all that it sends, by a
- * proportional and derivative rule that keeps that queue short.
+ * proportional and derivative rule that keeps that queue short. Delay that no rate cures is set
+ * apart as {@link PathDelay}.
  */
 public final class SharedChannel {
   /** The median of three, so that no one peer decides, whether it is slow or lies. */
@@ -49,6 +50,9 @@ public final class SharedChannel {
   /** In bytes a second. */
   private static final double RATE_MIN = 100;
 
+  /** Half of what the slowest link that must work carries. */
+  private static final double HARMLESS_RATE = 1_000;
+
   private static final long BURST_MILLIS = 100;
 
   private record Sample(long queueMillis, long atMillis) {}
@@ -56,7 +60,8 @@ public final class SharedChannel {
   private final Timers timers;
   private final Map<Lane, Sample> samples = new Latest<>(PEERS_SAMPLED);
   private final Fading sentLately;
-  private long roundTripMillis;
+  private final PathDelay pathDelay;
+  private long usualRoundTripMillis;
   private int roundTripSamples;
   private double rate;
   private boolean slowStart = true;
@@ -79,9 +84,10 @@ public final class SharedChannel {
   public SharedChannel(Link.Medium medium, Timers timers) {
     this.timers = timers;
     this.sentLately = new Fading(timers, 3_000);
+    this.pathDelay = new PathDelay(timers);
     // First guesses only, and low enough for a crowd that all starts at once.
     this.rate = medium == Link.Medium.BLUETOOTH ? 1_000 : 50_000;
-    this.roundTripMillis = medium == Link.Medium.BLUETOOTH ? 2_000 : 120;
+    this.usualRoundTripMillis = medium == Link.Medium.BLUETOOTH ? 2_000 : 120;
     this.emptyAt = timers.now();
   }
 
@@ -92,7 +98,7 @@ public final class SharedChannel {
 
   /** Whether a queue has been standing, so that what is late is most likely waiting its turn. */
   public boolean isFull() {
-    return timers.since(fullAt) < 5_000 + 5 * roundTripMillis;
+    return timers.since(fullAt) < 5_000 + 5 * roundTripMillis();
   }
 
   /** Whether frames have just shown that the queue is short. */
@@ -130,7 +136,7 @@ public final class SharedChannel {
   }
 
   public long stepMillis() {
-    return 100 + roundTripMillis * 3 / 4 + queueMillis;
+    return 100 + roundTripMillis() * 3 / 4 + queueMillis;
   }
 
   boolean isRegulating() {
@@ -139,21 +145,21 @@ public final class SharedChannel {
 
   /** A lane's round trip is measured seldom, and a queue that has formed since adds to it. */
   int allowFor(int measuredMillis) {
-    if (!isCongested() && !isFull() && (queueMillis < roundTripMillis / 2 || isBlind()))
-      return measuredMillis;
-    return (int) Math.max(measuredMillis, roundTripMillis + 2 * queueMillis);
+    boolean queued =
+        isCongested() || isFull() || (queueMillis >= roundTripMillis() / 2 && !isBlind());
+    if (!queued && pathDelay.millis() == 0) return measuredMillis;
+    return (int) Math.max(measuredMillis, roundTripMillis() + (queued ? 2 * queueMillis : 0));
   }
 
   /** Returns how much of it was spent in a queue, each way. */
   long measuredRoundTrip(long millis) {
     // Queues only ever add to it, and it changes seldom.
     boolean first = roundTripSamples++ == 0;
-    if (first || millis < roundTripMillis)
-      roundTripMillis = first ? millis : (roundTripMillis + millis) / 2;
-    else if (!isFull())
-      roundTripMillis += Math.min(millis - roundTripMillis, roundTripMillis / 4) / 16;
-    roundTripMillis = Math.max(Pacer.ROUND_TRIP_MIN_MILLIS, roundTripMillis);
-    return Math.max(0, (millis - roundTripMillis * 6 / 5) / 2);
+    long usual = usualRoundTripMillis;
+    if (first || millis < usual) usual = first ? millis : (usual + millis) / 2;
+    else if (!isFull()) usual += Math.min(Math.max(0, millis - roundTripMillis()), usual / 4) / 16;
+    usualRoundTripMillis = Math.max(Pacer.ROUND_TRIP_MIN_MILLIS, usual);
+    return Math.max(0, (millis - usualRoundTripMillis * 6 / 5) / 2);
   }
 
   void measured(Lane lane, long millis) {
@@ -162,15 +168,18 @@ public final class SharedChannel {
     samples.put(lane, new Sample(millis, timers.now()));
     long[] queues = samples.values().stream().mapToLong(Sample::queueMillis).toArray();
     Arrays.sort(queues);
-    queueMillis = queues[(queues.length - 1) / 2];
+    long delayMillis = queues[(queues.length - 1) / 2];
+    boolean pressing = rate > HARMLESS_RATE && timers.since(limitedAt) < 2 * stepMillis();
+    pathDelay.note(delayMillis, aimMillis(), pressing);
+    queueMillis = Math.max(0, delayMillis - pathDelay.millis());
 
     if (timers.since(measuredAt) > 8 * stepMillis()) emptyAt = timers.now();
     measuredAt = timers.now();
     // On Bluetooth, one peer's queue may be that of its own slow connection.
     boolean shared = queues.length > 1 || lane.link.medium() == Link.Medium.WIFI;
     if (!shared || queueMillis < FULL_SHARE * aimMillis()) emptyAt = timers.now();
-    if (timers.since(emptyAt) > 1_000 + 2 * roundTripMillis) fullAt = timers.now();
-    if (shared && queueMillis > CONGESTED_MIN_MILLIS + roundTripMillis / 5)
+    if (timers.since(emptyAt) > 1_000 + 2 * roundTripMillis()) fullAt = timers.now();
+    if (shared && queueMillis > CONGESTED_MIN_MILLIS + roundTripMillis() / 5)
       congestedAt = timers.now();
     if (isCongested()) adjust();
   }
@@ -196,7 +205,14 @@ public final class SharedChannel {
   }
 
   private double aimMillis() {
-    return AIM_BASE_MILLIS + AIM_SHARE * roundTripMillis;
+    return AIM_BASE_MILLIS
+        + AIM_SHARE * usualRoundTripMillis
+        + Math.min(AIM_BASE_MILLIS, AIM_SHARE * 2 * pathDelay.millis());
+  }
+
+  /** With no queue. */
+  private long roundTripMillis() {
+    return usualRoundTripMillis + 2 * pathDelay.millis();
   }
 
   private void adjust() {

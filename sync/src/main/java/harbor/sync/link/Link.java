@@ -72,8 +72,9 @@ public interface Link {
 
   /**
    * Tries once to reach the home server; success is reported as a new peer, under a new number.
-   * While an attempt is under way (5 s at most) another call does nothing. Only for the dialling
-   * end of an internet link.
+   * Within 5 s of an attempt that is still under way, another call does nothing. A later one starts
+   * an attempt beside it, and the first to succeed ends the others. Only for the dialling end of an
+   * internet link.
    */
   default void dial() {}
 

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,11 @@ class PacerTest {
   private final Distance distance = new Distance();
   private final Random random = new Random(1);
   private final Random serials = new Random(2);
-  private final ArrayDeque<Pong> pongs = new ArrayDeque<>();
+  private final PriorityQueue<Pong> pongs =
+      new PriorityQueue<>(Comparator.comparingLong(Pong::atMillis));
+  private final Random jitter = new Random(3);
+  private int addedMillis;
+  private int jitterMillis;
   private double drainedAt;
   private double longestWaitMillis;
 
@@ -46,6 +51,41 @@ class PacerTest {
     assertThat(send(60_000, 3)).isLessThan(1.1);
     send(60_000, 12);
     assertThat(send(60_000, 12)).isGreaterThan(0.75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_500, 3_000})
+  void jitterIsNotTakenForAQueue(int millis) {
+    jitterMillis = millis;
+    send(180_000, 12);
+    assertThat(send(600_000, 12)).isBetween(0.5, 1.05);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {800, 3_000})
+  void thePaceComesBackAfterThePathHasGrownLonger(int millis) {
+    send(60_000, 12);
+    addedMillis = millis;
+    send(180_000, 12);
+    assertThat(send(600_000, 12)).isBetween(0.6, 1.05);
+  }
+
+  @Test
+  void whenThePathIsShortAgainSoIsTheQueue() {
+    send(60_000, 12);
+    addedMillis = 3_000;
+    send(180_000, 12);
+    addedMillis = 0;
+    send(60_000, 12);
+    assertThat(send(240_000, 12)).isBetween(0.75, 1.05);
+    assertThat(longestWaitMillis).as("less than the delay that has gone").isLessThan(3_000);
+  }
+
+  @Test
+  void itsOwnQueueOnTheSlowestLinkIsNotTakenForThePath() {
+    send(300_000, 2);
+    assertThat(send(600_000, 2)).isBetween(0.6, 1.05);
+    assertThat(longestWaitMillis).isLessThan(2 * ROUND_TRIP_MILLIS);
   }
 
   @Test
@@ -102,7 +142,8 @@ class PacerTest {
         drainedAt = Math.max(drainedAt, (double) timers.now()) + FRAME_BYTES / bytesPerMilli;
         longestWaitMillis = Math.max(longestWaitMillis, drainedAt - timers.now());
         if (pacer.wantsPing()) {
-          Pong pong = new Pong((long) drainedAt + ROUND_TRIP_MILLIS, pacer.ping(serials));
+          int delayMillis = ROUND_TRIP_MILLIS + addedMillis + jitter.nextInt(jitterMillis + 1);
+          Pong pong = new Pong((long) drainedAt + delayMillis, pacer.ping(serials));
           if (random.nextInt(5) > 0) pongs.add(pong);
         }
         pacer.sent(FRAME_BYTES);

@@ -29,6 +29,8 @@ class SharedChannelTest {
   private final List<Sender> senders = new ArrayList<>();
   private final ArrayDeque<Report> reports = new ArrayDeque<>();
   private double bytesPerSecond = 20_000;
+  private int addedMillis;
+  private int jitterMillis;
   private double freeAt;
   private long longestQueueMillis;
 
@@ -53,6 +55,27 @@ class SharedChannelTest {
       assertThat(sender.share()).isBetween(0.8, 1.02);
       assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 4);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 0", "600, 0", "2500, 0", "0, 600", "0, 1000", "0, 3000"})
+  void delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile(int added, int jitter) {
+    Sender sender = new Sender(Link.Medium.WIFI);
+    run(60);
+    addedMillis = added;
+    jitterMillis = jitter;
+    run(100);
+    assertThat(sender.channel.isCongested()).isFalse();
+    run(200);
+    run(300);
+    assertThat(sender.share()).isBetween(0.5, 1.1);
+
+    addedMillis = 0;
+    jitterMillis = 0;
+    run(60);
+    run(60);
+    assertThat(sender.share()).isBetween(0.8, 1.02);
+    assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 2);
   }
 
   @Test
@@ -160,7 +183,9 @@ class SharedChannelTest {
 
     void learn(long queueMillis) {
       turn = (turn + 1) % PEERS;
-      if (!deaf) channel.measured(peers.get(turn), turn < liars ? DROP_MILLIS : queueMillis);
+      long delayMillis = queueMillis + addedMillis;
+      if (jitterMillis > 0) delayMillis += bench.local.random.nextInt(jitterMillis);
+      if (!deaf) channel.measured(peers.get(turn), turn < liars ? DROP_MILLIS : delayMillis);
     }
   }
 }

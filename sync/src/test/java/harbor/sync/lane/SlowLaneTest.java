@@ -11,6 +11,7 @@ import harbor.sync.frame.Range;
 import harbor.sync.held.Local;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,18 @@ class SlowLaneTest {
       pass(500);
     }
     assertThat(tap.sent(Item.Share.class)).as("the pace was low").hasSizeBetween(25, 50);
+  }
+
+  @Test
+  void catchUpHasAShareHoweverMuchTalkWaits() {
+    int before = tap.sent(Item.Share.class).size();
+    for (int i = 0; i < 200; i++)
+      lane.send(Priority.LIVE, new Item.Have(Item.Tone.BULK, Collections.nCopies(100, i)));
+    pass(30_000);
+
+    int talk = tap.sent(Item.Have.class).size();
+    assertThat(talk).isLessThan(200);
+    assertThat(tap.sent(Item.Share.class).size() - before).isBetween(talk / 5, talk / 3);
   }
 
   @Test

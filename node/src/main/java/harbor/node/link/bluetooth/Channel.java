@@ -5,11 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection, from the dial to its end. Its other end is a neighbour once it has greeted. */
 final class Channel {
-  /** To connect and greet. Android itself would try for 30 s. */
+  /** To connect. Android itself would try for 30 s. */
   static final long DIAL_MILLIS = 10_000;
 
-  /** For a caller, who may be a stranger that stands in the door. */
-  static final long FIRST_GREETING_MILLIS = 5_000;
+  /**
+   * From when the connection opens. It covers a round trip of 5 s, and little more, since a caller
+   * may be a stranger that stands in the door.
+   */
+  static final long FIRST_GREETING_MILLIS = 8_000;
 
   /** Only greetings count: a connection that has lost bytes yields frames, but none of those. */
   static final long SILENCE_MILLIS = 20_000;
@@ -32,6 +35,7 @@ final class Channel {
   private @Nullable Greeting told;
   private long toldAtMillis;
   private boolean open;
+  private long openedAtMillis;
   private boolean writing;
   private long wroteAtMillis;
 
@@ -43,7 +47,8 @@ final class Channel {
     this.missedSinceMillis = nowMillis;
   }
 
-  void opened() {
+  void opened(long nowMillis) {
+    openedAtMillis = nowMillis;
     open = true;
   }
 
@@ -105,7 +110,8 @@ final class Channel {
   boolean isDead(long nowMillis) {
     if (writing && nowMillis - wroteAtMillis >= SILENCE_MILLIS) return true;
     if (isNeighbour()) return nowMillis - heardAtMillis >= SILENCE_MILLIS;
-    return nowMillis - beganAtMillis >= (dialled != null ? DIAL_MILLIS : FIRST_GREETING_MILLIS);
+    if (open) return nowMillis - openedAtMillis >= FIRST_GREETING_MILLIS;
+    return nowMillis - beganAtMillis >= DIAL_MILLIS;
   }
 
   /** Two listeners learn all that they need from advertisements, so their connection is silent. */

@@ -132,7 +132,7 @@ final class Neighbourhood {
       return;
     }
     if (channel == null) channel = add(connection, null, nowMillis);
-    channel.opened();
+    channel.opened(nowMillis);
     greet(channel, nowMillis);
   }
 

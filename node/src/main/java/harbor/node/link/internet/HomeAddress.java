@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -22,18 +23,32 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One name and port that the home server may be at, and the one attempt on it. On the loop. */
+/**
+ * One name and port that the home server may be at, and the attempts on it. On the loop.
+ *
+ * <p>An attempt without an answer may be on a slow line, or may have been lost in an outage that is
+ * now over. So it is given long to finish, while later attempts start beside it.
+ */
 final class HomeAddress {
   private static final Logger LOG = LoggerFactory.getLogger(HomeDialler.class);
-  private static final long ATTEMPT_MILLIS_MAX = 5_000;
+  private static final long ATTEMPT_GAP_MILLIS = 5_000;
+
+  /** The name, TCP and TLS 1.2 take four round trips, of up to 5 s, and some may be repeated. */
+  private static final long ATTEMPT_MILLIS_MAX = 30_000;
 
   private final EventLoop loop;
   private final InetSocketAddress home;
   private final Tls tls;
   private final Lookup lookup;
   private final BiConsumer<Channel, DeviceId> onReached;
-  private @Nullable Promise<Channel> underway;
+  private final List<Promise<Channel>> underway = new ArrayList<>();
+
+  /** The attempt that keeps the next from starting. */
+  private @Nullable Promise<Channel> fresh;
+
+  /** Attempts that failed or were slow. Each moves on to the name's next address. */
   private int failures;
+
   private @Nullable String lastComplaint;
 
   /** The home server's name is looked up anew for each attempt. */
@@ -47,13 +62,16 @@ final class HomeAddress {
   }
 
   void giveUp() {
-    if (underway != null) underway.cancel(false);
+    for (Promise<Channel> each : List.copyOf(underway)) each.cancel(false);
   }
 
   void attempt() {
-    if (underway != null) return;
+    if (fresh != null) return;
     Promise<Channel> attempt = loop.newPromise();
-    underway = attempt;
+    underway.add(attempt);
+    fresh = attempt;
+    Future<?> gap =
+        loop.schedule(() -> makeWay(attempt, true), ATTEMPT_GAP_MILLIS, TimeUnit.MILLISECONDS);
     Future<?> limit =
         loop.schedule(
             () -> attempt.tryFailure(new TimeoutException("no answer")),
@@ -62,11 +80,19 @@ final class HomeAddress {
     attempt.addListener(
         over -> {
           limit.cancel(false);
-          underway = null;
+          gap.cancel(false);
+          underway.remove(attempt);
+          makeWay(attempt, !over.isSuccess() && !over.isCancelled());
           if (over.isSuccess()) reached();
           else if (!over.isCancelled()) failed(over.cause());
         });
     lookup.find(addresses -> connect(addresses, attempt), attempt::tryFailure);
+  }
+
+  private void makeWay(Promise<Channel> attempt, boolean failing) {
+    if (!attempt.equals(fresh)) return;
+    fresh = null;
+    if (failing) failures++;
   }
 
   private void connect(List<InetAddress> addresses, Promise<Channel> attempt) {
@@ -76,11 +102,13 @@ final class HomeAddress {
             .group(loop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .handler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     SslHandler handler = tls.client();
+                    handler.setHandshakeTimeoutMillis(ATTEMPT_MILLIS_MAX);
                     Runnable succeeded =
                         () -> {
                           if (attempt.trySuccess(channel))
@@ -109,7 +137,6 @@ final class HomeAddress {
 
   /** An outage is told once, not at every attempt. */
   private void failed(Throwable cause) {
-    failures++;
     String complaint = cause.getMessage() == null ? "it hung up" : cause.getMessage();
     if (complaint.equals(lastComplaint)) return;
     lastComplaint = complaint;

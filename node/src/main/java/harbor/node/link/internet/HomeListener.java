@@ -21,7 +21,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +32,25 @@ public final class HomeListener extends InternetLink {
   static final int STREAMS_PER_BADGE_MAX = 8;
   private static final Logger LOG = LoggerFactory.getLogger(HomeListener.class);
   private static final int STREAMS_MAX = 4_096;
-  private static final long HANDSHAKE_MILLIS_MAX = 5_000;
+
+  /** Two round trips of 5 s under TLS 1.2, with time for a lost segment or a thin line. */
+  private static final long HANDSHAKE_MILLIS_MAX = 20_000;
+
+  /** A caller sends its hello as soon as it is connected, however long the round trip. */
+  private static final long HELLO_MILLIS_MAX = 5_000;
+
+  /** The turnstile takes 5 s to let so many in, so no flood leaves a caller less time than that. */
+  static final int HANDSHAKES_MAX = 500;
 
   private final Tls tls;
   private final Channel socket;
   private final Turnstile<SocketChannel> turnstile =
       new Turnstile<>(new SecureRandom(), Stream::cut);
   private final Crowd<UserId> guests = new Crowd<>();
+
+  /** Handshakes under way, the oldest first. */
+  private final Set<Channel> greeting = new LinkedHashSet<>();
+
   private boolean turnIsDue;
 
   public HomeListener(Network network, Inbox inbox, Device device, InetSocketAddress address)
@@ -90,11 +104,14 @@ public final class HomeListener extends InternetLink {
     return NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  /** The turnstile's rate and this time limit together bound the handshakes under way. */
   private void greet(SocketChannel channel) {
+    if (greeting.size() >= HANDSHAKES_MAX) Stream.cut(greeting.iterator().next());
+    greeting.add(channel);
+    channel.closeFuture().addListener(closed -> greeting.remove(channel));
     InetAddress address = channel.remoteAddress().getAddress();
     SslHandler handler = tls.server();
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS_MAX);
+    channel.pipeline().addLast(new FirstBytes(HELLO_MILLIS_MAX));
     Handshake.begin(
         channel,
         handler,
@@ -104,6 +121,7 @@ public final class HomeListener extends InternetLink {
   }
 
   private void admit(Channel channel, Origin origin, Enrolment enrolment) {
+    greeting.remove(channel);
     DeviceId device = enrolment.device();
     UserId user = device.user();
     if (enrolment.badge().role() == Role.GATEWAY) turnstile.sawGateway(user, origin);

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 final class Lobby<T> {
   static final int CALLERS_MAX = 256;
 
-  /** A dialler gives up after 5 s, and must still have time for its handshake. */
+  /** A dialler calls again after 5 s, so a long wait would only hold a socket. */
   static final long WAIT_MILLIS_MAX = 2_000;
 
   private record Waiting<T>(T caller, long sinceMillis) {}

@@ -76,7 +76,7 @@ class HomeDiallerTest {
   }
 
   @Test
-  void anAttemptThatGetsNoAnswerEndsAndOnlyThenIsThereAnother() throws Exception {
+  void anAttemptThatGetsNoAnswerEndsAndACallAtItsStartDoesNothing() throws Exception {
     try (ServerSocket mute = new ServerSocket(0, 5, HERE)) {
       HomeDialler dialler = diallerOf(mute.getLocalPort());
       dialler.dial();
@@ -92,6 +92,32 @@ class HomeDiallerTest {
       mute.accept().close();
     }
     assertThat(atGateway.unread()).isEmpty();
+  }
+
+  @Test
+  void aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt() throws Exception {
+    try (ServerSocket server = Impostor.honestAs(home).listen()) {
+      HomeDialler dialler = diallerOf(server.getLocalPort());
+      dialler.dial();
+      try (SSLSocket slow = (SSLSocket) server.accept();
+          Socket next = dialUntilAccepted(dialler, server)) {
+        slow.startHandshake();
+        assertThat(atGateway.next()).isEqualTo("0 came");
+        assertThatIOException().isThrownBy(((SSLSocket) next)::startHandshake);
+      }
+    }
+  }
+
+  private static Socket dialUntilAccepted(HomeDialler dialler, ServerSocket server)
+      throws IOException {
+    server.setSoTimeout(500);
+    while (true) {
+      try {
+        return server.accept();
+      } catch (SocketTimeoutException notYet) {
+        dialler.dial();
+      }
+    }
   }
 
   @Test

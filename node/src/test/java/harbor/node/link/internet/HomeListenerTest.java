@@ -12,7 +12,9 @@ import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
 import java.io.DataOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +204,40 @@ class HomeListenerTest {
                 Thread.sleep(100);
               }
             });
+  }
+
+  @Test
+  void aHandshakeMayTakeLongerThanTheLongestRoundTrip() throws Exception {
+    long answerArrivesNanos = System.nanoTime() + Duration.ofSeconds(7).toNanos();
+    Socket slow =
+        new Socket(HERE, home.port()) {
+          @Override
+          public InputStream getInputStream() throws IOException {
+            return new FilterInputStream(super.getInputStream()) {
+              @Override
+              public int read(byte[] bytes, int offset, int length) throws IOException {
+                while (System.nanoTime() < answerArrivesNanos) LockSupport.parkNanos(50_000_000);
+                return super.read(bytes, offset, length);
+              }
+            };
+          }
+        };
+    sockets.add(slow);
+    send(Impostor.honestAs(ana).over(slow), new byte[0]);
+    assertThat(node.next()).isEqualTo("0 came");
+  }
+
+  @Test
+  void beyondTheMostHandshakesAtOnceTheOldestIsCutOff() throws Exception {
+    byte[] startOfAHello = {22, 3, 3, 16, 0};
+    Socket oldest = connect(HERE);
+    oldest.getOutputStream().write(startOfAHello);
+    for (int i = 0; i < HomeListener.HANDSHAKES_MAX + 50; i++) {
+      connect(HERE).getOutputStream().write(startOfAHello);
+      Thread.sleep(Turnstile.TURN_MILLIS);
+    }
+    oldest.setSoTimeout(10_000);
+    assertHungUp(oldest);
   }
 
   @Test

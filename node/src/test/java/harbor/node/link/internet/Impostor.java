@@ -4,6 +4,7 @@ import harbor.room.event.Device;
 import harbor.room.identity.Venue;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PublicKey;
@@ -58,6 +59,12 @@ record Impostor(SSLContext context) {
     socket.setEnabledProtocols(new String[] {protocol});
     socket.setSoTimeout(30_000);
     return socket;
+  }
+
+  /** TLS over a connection that the caller has made. */
+  SSLSocket over(Socket connected) throws IOException {
+    return (SSLSocket)
+        context.getSocketFactory().createSocket(connected, null, connected.getPort(), true);
   }
 
   SSLServerSocket listen() throws IOException {

@@ -1,0 +1,94 @@
+package harbor.lab.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links that are slow, jittery or changing. Messages must be shown while the talk goes on. */
+@Execution(CONCURRENT)
+class UnevenLinksTest {
+  private static final String QUICK_WIFI = GatewayHall.WIFI + ", 'mode': 'broadcast', 'rtt_ms': 20";
+  private static final String ANDROID =
+      GatewayHall.BLUETOOTH
+          + ", 'mode': 'both', 'range_m': 15, 'fringe_m': 20, 'broadcast_kbit': 18, 'rtt_ms': 300";
+
+  @Test
+  void jitterAndALatecomerDoNotStallABluetoothHall() {
+    GatewayHall hall =
+        new GatewayHall(
+                8,
+                GatewayHall.BLUETOOTH + ", 'mode': 'broadcast', 'rtt_ms': 1300, 'jitter_ms': 700")
+            .talk("talk", 5, 800, 4)
+            .away("p0", "hall", 1, 300)
+            .expectCaughtUp(650, 60);
+    assertThat(hall.brokenPromisesAfter(860)).isEmpty();
+  }
+
+  @Test
+  void aRowOfSlowRadiosKeepsUpWithLongMessages() {
+    GatewayHall hall =
+        new GatewayHall(3, ANDROID)
+            .withLongMessages(0.15)
+            .talk("talk", 5, 700, 1)
+            .expectCaughtUp(550, 120);
+    assertThat(hall.brokenPromisesAfter(820)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'rtt_ms': 1200", "'jitter_ms': 1000", "'jitter_ms': 2500"})
+  void wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays(String change) {
+    GatewayHall hall =
+        new GatewayHall(20, GatewayHall.WIFI + ", 'mode': 'unicast', 'rtt_ms': 20")
+            .tune(60, "hall", change)
+            .talk("talk", 5, 400, 1)
+            .expectCaughtUp(300, 60);
+    assertThat(hall.brokenPromisesAfter(460)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'rtt_ms': 5000",
+        "'link_kbit': 16",
+        "'link_kbit': 25, 'rtt_ms': 2000",
+        "'link_kbit': 16, 'rtt_ms': 5000, 'loss': 0.1"
+      })
+  void aGatewayCatchesUpOverASlowLine(String line) {
+    GatewayHall hall =
+        new GatewayHall(2, QUICK_WIFI)
+            .away("gateway", "uplink", 20, 220)
+            .tune(30, "uplink", line)
+            .talk("talk", 20, 220, 8)
+            .talk("talk", 220, 520, 0.5)
+            .expectCaughtUp(220, 300);
+    assertThat(hall.brokenPromisesAfter(600)).isEmpty();
+  }
+
+  @Test
+  void newTalkDoesNotWaitBehindTheBacklogOfAThinLine() {
+    GatewayHall hall =
+        new GatewayHall(2, QUICK_WIFI)
+            .away("gateway", "uplink", 20, 420)
+            .tune(30, "uplink", "'link_kbit': 64")
+            .talk("talk", 20, 420, 10)
+            .talk("news", 440, 500, 1)
+            .expectCaughtUp(420, 120)
+            .expect("'check': 'latency', 'from': 440");
+    assertThat(hall.brokenPromisesAfter(600)).isEmpty();
+  }
+
+  @Test
+  void phonesConnectByBluetoothAtTheLongestRoundTripAndTheLowestRate() {
+    GatewayHall hall =
+        new GatewayHall(2, ANDROID)
+            .tune(0, "hall", "'rtt_ms': 5000, 'link_kbit': 16")
+            .step(0, "'do': 'pocket', 'nodes': ['p0', 'p1']")
+            .talk("talk", 5, 400, 0.3)
+            .expectCaughtUp(300, 60);
+    assertThat(hall.brokenPromisesAfter(500)).isEmpty();
+  }
+}
