@@ -8,6 +8,10 @@ before the commit, so a step that disagrees with `Schema` changes nothing. `Save
 PostgreSQL. Since the current schema has one too, changing a table without a step now fails a test.
 The folder `1-without-weights` is the saved folder of schema 1 with that table dropped, which gives the layout from before the table was added.
 
+**What follows from the events is computed again.** After the last step, in the same transaction, `DerivedRows` weighs every event, lists its citations and checks its place under the current rules.
+It rewrites only the places that differ, and makes an event wait again if it can no longer be placed. Verdicts are never stored. So a change of the rules needs only a step that does nothing, whose
+number keeps an older Harbor out. `OldHistoryContract` opens a history written under older rules, in SQLite, in PostgreSQL and on Android, and compares it with a new node that is given the same events.
+
 **Considered, and not tried.**
 - Flyway or Liquibase. Both need JDBC, which the store on Android does not use, and the runner is twenty lines.
 - Building new stores by replaying the steps. The tables could then be read in no one place, and nothing would check the steps.

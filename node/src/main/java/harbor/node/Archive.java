@@ -6,12 +6,15 @@ import harbor.room.Change;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Venue;
 import harbor.sync.lane.Arrival;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class Archive implements History.Observer {
   private final DeviceId self;
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
+  private final RefusedEvents refused = new RefusedEvents();
   private History history;
   private Group group = new Group();
 
@@ -51,17 +55,37 @@ final class Archive implements History.Observer {
   }
 
   Admission add(Arrival arrival) {
+    Admission admission = offer(arrival);
+    if (admission == Admission.STORED && !refused.isEmpty()) addRetainedBy(arrival.event());
+    return admission;
+  }
+
+  private Admission offer(Arrival arrival) {
     Admission admission = history.addUnsettled(arrival.event());
     if (admission == Admission.STORED) group.stored.add(arrival);
     else if (admission == Admission.UNKNOWN_DEVICE) group.orphans.add(arrival);
-    else if (admission == Admission.OVERDRAWN) group.refused.add(arrival.event());
+    else if (admission == Admission.OVERDRAWN) {
+      group.refused.add(arrival.event());
+      if (arrival.from() != null) refused.add(arrival);
+    }
     return admission;
+  }
+
+  private void addRetainedBy(Event stored) {
+    for (Deque<EventId> named = new ArrayDeque<>(stored.authEvents()); !named.isEmpty(); ) {
+      EventId id = named.remove();
+      Arrival early = history.isVoid(id) ? null : refused.take(id);
+      if (early != null && offer(early) == Admission.STORED)
+        named.addAll(early.event().ownAuthEvents());
+    }
   }
 
   Group commit() {
     history.settle();
     group.backlog = history.hasBacklog();
     for (Placed placed : group.placed) if (movesOrderClock(placed)) orderClock.follow(placed);
+    if (!group.retained.isEmpty())
+      for (Arrival each : group.stored) group.retained.remove(each.event().id());
     store.commit();
     Group committed = group;
     group = new Group();
@@ -98,6 +122,11 @@ final class Archive implements History.Observer {
   @Override
   public void overdrawn() {
     group.overdrawn = true;
+  }
+
+  @Override
+  public void retained(EventId id) {
+    group.retained.add(id);
   }
 
   @Override

@@ -7,7 +7,9 @@ import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What one commit brings about. None of it is told to anyone before that commit has returned. */
 final class Group {
@@ -20,9 +22,16 @@ final class Group {
   final List<OwnEvent> deliveries = new ArrayList<>();
   final List<Runnable> answers = new ArrayList<>();
 
-  /** Whether a badge went over its allowance. */
+  /** The events that were held before, and have stopped being void. */
+  final Set<EventId> retained = new LinkedHashSet<>();
+
+  /** Whether a badge went over its allowance, or over its budget for retention. */
   boolean overdrawn;
 
   /** Whether it left held events for a later commit to place. */
   boolean backlog;
+
+  boolean changesWhatIsVoid() {
+    return overdrawn || !retained.isEmpty();
+  }
 }

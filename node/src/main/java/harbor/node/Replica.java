@@ -260,13 +260,14 @@ public final class Replica {
     sync.stored(group.stored);
     group.refused.forEach(sync::refused);
     if (group.overdrawn) sync.overdrawn();
+    else group.retained.forEach(sync::retained);
     for (Placed placed : group.placed) sync.placed(placed.id());
     group.deliveries.forEach(this::track);
     readiness.note(group);
     group.answers.forEach(readers::run);
     if (!group.stored.isEmpty())
       readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));
-    if (group.placed.isEmpty() && group.deliveries.isEmpty() && !group.overdrawn) return;
+    if (group.placed.isEmpty() && group.deliveries.isEmpty() && !group.changesWhatIsVoid()) return;
     readers.forEachListener(listener -> tell(listener, group));
   }
 

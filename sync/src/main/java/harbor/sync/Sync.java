@@ -339,7 +339,7 @@ public final class Sync {
       arrivals.add(!each.bulk() && local.rates.exceededBy(each.event()) ? each.asBulk() : each);
     }
     for (Arrival arrival : arrivals) {
-      if (local.holdings.isOverdrawn(arrival.event())) local.proofs.add(arrival.event().id());
+      if (local.holdings.isVoid(arrival.event().id())) local.proofs.add(arrival.event().id());
       else local.held.add(arrival.event(), !arrival.bulk());
       local.rooms.add(arrival.event());
       gatherer.fetcher.got(arrival.event().id().hint());
@@ -380,7 +380,16 @@ public final class Sync {
     local.spurned.add(event.id());
   }
 
-  /** A badge has gone over its allowance. */
+  /** A held event has stopped being void, so comparisons must list it. */
+  public void retained(EventId id) {
+    for (Event event : local.holdings.withHint(id.hint())) {
+      if (!event.id().equals(id)) continue;
+      local.held.list(event);
+      local.rooms.add(event);
+    }
+  }
+
+  /** A badge has gone over its allowance, or over its budget for retention. */
   public void overdrawn() {
     local.proofs.reload();
     local.rooms.clear();

@@ -64,7 +64,7 @@ public final class Shelf implements Holdings {
   public void forEachOverdrawn(Consumer<EventId> action) {}
 
   @Override
-  public boolean isOverdrawn(Event event) {
+  public boolean isVoid(EventId id) {
     return false;
   }
 

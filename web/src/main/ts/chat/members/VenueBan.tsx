@@ -24,8 +24,8 @@ export function VenueBan({ room, user, onClose }: Props) {
       onClose={onClose}
     >
       <p>
-        All their messages go, in every room. So do the rooms that they made, with what others said
-        there, and their invitations. Their badge stops working. <b>You cannot undo this.</b>
+        All their messages go, in every room. Rooms that they made leave the directory, but what
+        others said there stays. Their badge stops working. <b>You cannot undo this.</b>
       </p>
       <label class="field">
         Type their badge number, {badge}

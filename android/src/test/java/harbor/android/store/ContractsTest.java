@@ -5,6 +5,7 @@ import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass
 
 import harbor.node.store.DamagedFileContract;
 import harbor.node.store.DamagedLogContract;
+import harbor.node.store.OldHistoryContract;
 import harbor.node.store.Sqlite;
 import harbor.node.store.SqliteDriver;
 import harbor.node.store.Store;
@@ -48,6 +49,11 @@ public class ContractsTest {
     assertPasses(WithWitness.class);
   }
 
+  @Test
+  public void anOldHistoryIsMigrated() {
+    assertPasses(WithOldHistory.class);
+  }
+
   private static void assertPasses(Class<?> contract) {
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
     LauncherFactory.create()
@@ -72,6 +78,13 @@ public class ContractsTest {
     @Override
     protected Store open() {
       return Sqlite.open(new AndroidDriver(), folder.resolve("store.db"), Sqlite.NO_QUOTA);
+    }
+  }
+
+  static class WithOldHistory extends OldHistoryContract {
+    @Override
+    protected Store open(Path file) {
+      return Sqlite.open(new AndroidDriver(), file, Sqlite.NO_QUOTA);
     }
   }
 

@@ -82,8 +82,18 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
 
   /**
    * @param share of an allowance; the phases' shares may add up to more than 1
+   * @param everyOther whether only the second badge, the fourth and so on take part. The others are
+   *     then left with enough of their allowances to retain what these sign
    */
-  record Phase(double share, List<Step> steps) {}
+  record Phase(double share, List<Step> steps, boolean everyOther) {
+    Phase(double share, List<Step> steps) {
+      this(share, steps, false);
+    }
+
+    Phase ofEveryOther() {
+      return new Phase(share, steps, true);
+    }
+  }
 
   /** The worst that were found, by hand or by the fuzzer. */
   static final Map<String, HostileGraph> KNOWN = known();
@@ -132,6 +142,26 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
     known.put("rooms", of(phase(0.99, step(CREATE))));
     known.put("backwards", new HostileGraph(List.of(phase(0.99, step(MESSAGE))), true));
     known.put("overdrawn", of(phase(1.01, step(MESSAGE, FOLLOWS))));
+    Phase overdraft = phase(0.1, step(SETTING, LARGE, IN_VENUE)).ofEveryOther();
+    known.put(
+        "retained-talk", of(phase(0.97, step(MESSAGE)), phase(0.01, step(KICK, KEEPS)), overdraft));
+    known.put(
+        "retained-levels", of(phase(0.97, step(MESSAGE)), phase(0.01, step(SET_POWER)), overdraft));
+    // The cuts come first, so all that they keep is stored, although it is nearly two allowances.
+    known.put(
+        "retained-flood",
+        new HostileGraph(
+            List.of(phase(1.95, step(MESSAGE)).ofEveryOther(), phase(0.01, step(KICK, KEEPS))),
+            true));
+    known.put(
+        "retained-state",
+        new HostileGraph(
+            List.of(
+                deepJoins,
+                phase(1.3, step(KICK, KEEPS), step(SET_JOIN_RULE, KEEPS), step(SET_POWER, KEEPS))
+                    .ofEveryOther(),
+                phase(0.1, step(KICK, KEEPS))),
+            true));
     return Collections.unmodifiableMap(known);
   }
 

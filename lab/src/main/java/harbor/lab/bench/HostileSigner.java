@@ -71,20 +71,22 @@ final class HostileSigner {
   /** In the order of delivery. The enrolments come first, and then the attackers' room. */
   static List<Event> sign(HostileGraph graph, List<Device> badges, Victim victim, long nowMillis) {
     HostileSigner signer = new HostileSigner(badges, victim, nowMillis);
-    double share = 0;
+    double[] shares = new double[badges.size()];
     for (Phase phase : graph.phases()) {
-      share += phase.share();
-      signer.repeat(phase.steps(), (long) (share * Allowance.USUAL.weightMax()));
+      for (int i = 0; i < shares.length; i++)
+        if (!phase.everyOther() || i % 2 == 1) shares[i] += phase.share();
+      signer.repeat(phase.steps(), shares);
     }
     List<Event> events = signer.events;
     if (graph.backwards()) Collections.reverse(events.subList(badges.size() + 1, events.size()));
     return events;
   }
 
-  private void repeat(List<Step> steps, long weightMax) {
+  private void repeat(List<Step> steps, double[] shares) {
     for (boolean any = true; any; turns++) {
       any = false;
       for (int badge = 0; badge < badges.size(); badge++) {
+        long weightMax = (long) (shares[badge] * Allowance.USUAL.weightMax());
         for (Step step : steps) {
           if (spent.getOrDefault(badges.get(badge).user(), 0L) >= weightMax) break;
           sign(badge, step);

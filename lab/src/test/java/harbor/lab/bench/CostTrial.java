@@ -11,13 +11,18 @@ import harbor.room.Entry;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.MemoryEventStore;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -32,6 +37,7 @@ public final class CostTrial implements Function<String, String> {
   private static final int STEPS_PER_ROW = 500;
 
   private static final int BATCH_EVENTS = 256;
+  private static final int CROWD = 3_000;
 
   private static final long BATCH_STEPS_MAX = 20_000_000L * BADGES;
   private static final long START_STEPS_MAX = 60_000_000L * BADGES;
@@ -57,6 +63,7 @@ public final class CostTrial implements Function<String, String> {
     List<Device> badges = Stream.generate(conference::newDevice).limit(BADGES).toList();
     var victim = new HostileSigner.Victim(hall.id(), people.get(0).user(), hall.recent().get(0));
     List<Event> events = HostileSigner.sign(graph, badges, victim, Conference.START_MILLIS);
+    if (name.equals("retained-levels")) addACrowdThatCitesTheLevelsOf(badges.get(1), events);
 
     long batchSteps = 0;
     int last = events.size() - (graph.backwards() ? 0 : 1);
@@ -77,6 +84,22 @@ public final class CostTrial implements Function<String, String> {
     return String.format(
         "%,d events; steps: batch %,d, first read %,d, read %,d, start %,d",
         events.size(), batchSteps, firstReadSteps, readSteps, startSteps);
+  }
+
+  /** Each of them then retains all that the badge had signed before its levels. */
+  private void addACrowdThatCitesTheLevelsOf(Device badge, List<Event> events) {
+    int levels = events.size() - 1;
+    while (events.get(levels).kind() != Kind.SET_POWER
+        || !badge.user().equals(events.get(levels).author())) levels--;
+    Citations cited = new Citations(events.get(levels).id(), null, List.of());
+    Draft join =
+        new Draft(events.get(BADGES).id(), 0, null, 0, null, cited, List.of(), new Body.Join(null));
+    List<Event> crowd = new ArrayList<>();
+    for (Device member : Stream.generate(conference::newDevice).limit(CROWD).toList()) {
+      crowd.add(member.enrolment());
+      crowd.add(member.sign(join));
+    }
+    events.addAll(levels + 1, crowd);
   }
 
   private void takeIn(List<Event> batch) {
@@ -114,12 +137,22 @@ public final class CostTrial implements Function<String, String> {
         Conference.VENUE, charging(store), new CredulousNotary(), new History.Observer() {});
   }
 
+  private static <T> Consumer<T> charging(Consumer<T> visitor) {
+    return row -> {
+      Steps.add(STEPS_PER_ROW);
+      visitor.accept(row);
+    };
+  }
+
   private static EventStore charging(EventStore store) {
     return (EventStore)
         Proxy.newProxyInstance(
             CostTrial.class.getClassLoader(),
             new Class<?>[] {EventStore.class},
             (proxy, method, arguments) -> {
+              int last = arguments == null ? -1 : arguments.length - 1;
+              if (last >= 0 && arguments[last] instanceof Consumer<?> visitor)
+                arguments[last] = charging(visitor);
               Object result = method.invoke(store, arguments);
               Steps.add(STEPS_PER_ROW * (1 + (result instanceof List<?> rows ? rows.size() : 0)));
               return result;

@@ -28,6 +28,13 @@ final class CommitGroup {
     this.database = database;
   }
 
+  /** Joins a transaction that the caller has begun, and will commit. */
+  static CommitGroup within(Database database) {
+    CommitGroup group = new CommitGroup(database);
+    group.phase = Phase.WRITING;
+    return group;
+  }
+
   int update(String sql, @Nullable Object... arguments) {
     return guarded(
         () -> {

@@ -1,16 +1,15 @@
 package harbor.node.store;
 
-import harbor.room.event.Event;
-import harbor.room.identity.UserId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
  * The steps that bring an older store's tables up to date. To change a table, edit {@link Schema}
  * and append a step here. A step has its own SQL and is never edited, since it must go on producing
  * the tables of its day.
+ *
+ * <p>After the last step, {@link DerivedRows} computes again all that follows from the events. So a
+ * change in how events are weighed, placed or judged needs only a step that does nothing.
  */
 final class Migrations {
   /**
@@ -21,27 +20,12 @@ final class Migrations {
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
   static final List<Consumer<Database>> STEPS =
-      List.of(Migrations::reweigh, Migrations::numberArrivals);
+      List.of(Migrations::changeNoTable, Migrations::numberArrivals, Migrations::addCitations);
 
   private Migrations() {}
 
-  /** Reactions and messages in threads have come to weigh more. */
-  private static void reweigh(Database database) {
-    Map<Integer, Long> weights = new HashMap<>();
-    database.scan(
-        "events",
-        "id, bytes",
-        row -> {
-          Event event = EventRows.event(row);
-          UserId author = event.author();
-          if (author != null) weights.merge(author.number(), (long) event.weight(), Long::sum);
-        });
-    database.update("DELETE FROM weights");
-    weights.forEach(
-        (author, weight) ->
-            database.update(
-                "INSERT INTO weights VALUES (?, ?, ?)", author, weight, author - weight));
-  }
+  /** For a change of the rules alone. In schema 5, reactions and threads came to weigh more. */
+  private static void changeNoTable(Database database) {}
 
   /** Events that are there already get no number: their order of arrival is not known. */
   private static void numberArrivals(Database database) {
@@ -49,5 +33,11 @@ final class Migrations {
     database.update("CREATE INDEX events_by_arrival ON events (arrival) WHERE arrival IS NOT NULL");
     database.update(
         "CREATE INDEX events_by_room_arrival ON events (room, arrival) WHERE arrival IS NOT NULL");
+  }
+
+  /** What other users rely on has come to outlast an overdraft, and a ban from the venue. */
+  private static void addCitations(Database database) {
+    database.update("CREATE TABLE citations (author INTEGER NOT NULL, id BYTEA NOT NULL)");
+    database.update("CREATE INDEX citations_by_author ON citations (author)");
   }
 }

@@ -3,6 +3,7 @@ package harbor.node.store;
 import static java.util.stream.Collectors.toSet;
 
 import harbor.node.store.StorageException.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ final class Schema {
           CREATE TABLE weights (
             author INTEGER PRIMARY KEY, weight BIGINT NOT NULL, balance BIGINT NOT NULL)
           """,
+          // For each event, the other badges that it relies on: read when one of them is overdrawn.
+          "CREATE TABLE citations (author INTEGER NOT NULL, id BYTEA NOT NULL)",
+          "CREATE INDEX citations_by_author ON citations (author)",
           "CREATE TABLE waits (id BYTEA NOT NULL, hint INTEGER NOT NULL, PRIMARY KEY (id, hint))",
           "CREATE INDEX waits_by_hint ON waits (hint)",
           """
@@ -86,7 +90,9 @@ final class Schema {
    * @param verify runs on the final tables, before any commit, and throws to refuse them
    */
   static void migrate(Database database, Runnable verify) {
-    migrate(database, Migrations.STEPS, verify);
+    List<Consumer<Database>> steps = new ArrayList<>(Migrations.STEPS);
+    steps.add(steps.remove(steps.size() - 1).andThen(DerivedRows::recompute));
+    migrate(database, steps, verify);
   }
 
   /** The last of the steps leads to the current version. */

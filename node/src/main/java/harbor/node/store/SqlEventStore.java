@@ -14,6 +14,7 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.sync.tour.Visitor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,7 +51,7 @@ final class SqlEventStore implements EventStore {
     }
     group.update(
         "INSERT INTO events (id, clock, bytes) VALUES (?, ?, ?)", id, event.clock(), event.bytes());
-    weights.add(event);
+    account(event);
     group.update("INSERT INTO waits (id, hint) VALUES (?, ?)", id, key);
   }
 
@@ -71,7 +72,7 @@ final class SqlEventStore implements EventStore {
     if (group.update("DELETE FROM events WHERE id = ?", id) > 0) {
       group.update("DELETE FROM waits WHERE id = ?", id);
     } else {
-      weights.add(event);
+      account(event);
     }
     long arrival = latestArrival() + ArrivalOrder.step(event.id());
     Kind kind = event.kind();
@@ -99,6 +100,30 @@ final class SqlEventStore implements EventStore {
     latestArrival = arrival;
   }
 
+  /** For an event that was not held before. */
+  private void account(Event event) {
+    weights.add(event);
+    for (UserId author : event.citedAuthors()) addCitation(author, event.id());
+  }
+
+  void addCitation(UserId author, EventId citing) {
+    group.update(
+        "INSERT INTO citations (author, id) VALUES (?, ?)", author.number(), citing.toBytes());
+  }
+
+  /** Makes a placed event wait again, under no particular key. */
+  void unplace(EventId id) {
+    group.update(
+        """
+        UPDATE events SET room = NULL, time = NULL, links = NULL, sender = NULL, device_tag = NULL,
+          state_room_hint = NULL, subject = NULL, annotated_hint = NULL, listing = NULL,
+          arrival = NULL
+        WHERE id = ?
+        """,
+        id.toBytes());
+    group.update("INSERT INTO waits (id, hint) VALUES (?, 0)", id.toBytes());
+  }
+
   /** An event is in one relation at most, so one index serves them all. */
   private static @Nullable Integer annotatedHint(Placed placed) {
     for (Relation relation : Relation.values()) {
@@ -116,6 +141,11 @@ final class SqlEventStore implements EventStore {
   @Override
   public boolean holds(EventId id) {
     return !group.list("SELECT 1 FROM events WHERE id = ?", row -> true, id.toBytes()).isEmpty();
+  }
+
+  @Override
+  public @Nullable Event held(EventId id) {
+    return group.first(EVENTS + "id = ?", EventRows::event, id.toBytes());
   }
 
   @Override
@@ -145,6 +175,18 @@ final class SqlEventStore implements EventStore {
   public void forEachWaiting(Consumer<Event> action) {
     group.visit(
         EVENTS + "id IN (SELECT id FROM waits)", row -> action.accept(EventRows.event(row)));
+  }
+
+  @Override
+  public void forEachCiting(UserId author, Consumer<Event> action) {
+    String sql = "SELECT id FROM citations WHERE author = ?";
+    List<EventId> ids = group.list(sql, row -> EventRows.id(row, 0), author.number());
+    Collections.sort(ids);
+    for (EventId id : ids) {
+      Event event = held(id);
+      if (event == null) throw StorageException.damaged("a citation names no event");
+      action.accept(event);
+    }
   }
 
   @Override

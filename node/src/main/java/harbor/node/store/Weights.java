@@ -18,8 +18,10 @@ final class Weights {
   /** For an event that was not held before. */
   void add(Event event) {
     UserId author = event.author();
-    if (author == null) return;
-    long weight = event.weight();
+    if (author != null) add(author, event.weight());
+  }
+
+  void add(UserId author, long weight) {
     String raise = "UPDATE weights SET weight = weight + ?, balance = balance - ? WHERE author = ?";
     if (group.update(raise, weight, weight, author.number()) > 0) return;
     group.update(

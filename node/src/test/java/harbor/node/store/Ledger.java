@@ -4,10 +4,12 @@ import static harbor.node.store.Samples.HALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Numbered groups of writes that touch every table, so that a test can tell exactly what a store
@@ -48,6 +50,32 @@ public final class Ledger {
     assertThat(held).hasSize(placed.size() + waiting.size());
     assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.event().weight());
     assertThat(store.ownUnderway()).isEqualTo(own);
+    return groups;
+  }
+
+  /**
+   * As {@link #audit}, after a migration of the first groups. That places events by the rules, and
+   * these follow an event that does not exist, so they must all be waiting.
+   */
+  static int auditMigrated(Store store, int groupsMigrated) {
+    int groups = groups(store);
+    List<Placed> placed = new ArrayList<>();
+    List<Event> waiting = new ArrayList<>(List.of(event(groups * GROUP_EVENTS).event()));
+    for (int i = 0; i < groups * GROUP_EVENTS; i++) {
+      if (i < groupsMigrated * GROUP_EVENTS) waiting.add(event(i).event());
+      else placed.add(event(i));
+    }
+    List<Event> found = new ArrayList<>();
+    store.events().forEachWaiting(found::add);
+    List<EventId> held = new ArrayList<>();
+    store.events().forEachHeld((clock, id) -> held.add(id));
+
+    assertThat(store.events().pageAfter(HALL, null, Integer.MAX_VALUE)).isEqualTo(placed);
+    assertThat(found).containsExactlyInAnyOrderElementsOf(waiting);
+    assertThat(held).hasSize(placed.size() + waiting.size());
+    assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.event().weight());
+    assertThat(store.ownUnderway())
+        .isEqualTo(IntStream.range(0, groups).mapToObj(Ledger::own).toList());
     return groups;
   }
 

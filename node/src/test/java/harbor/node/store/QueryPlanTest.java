@@ -46,6 +46,7 @@ class QueryPlanTest {
       assertPlan("events_by_arrival", events::latestArrival);
       assertPlan("events_by_arrival (arrival=?)", () -> events.hasArrival(1));
       assertPlan("(room=? AND arrival>?)", () -> events.arrivedAfter(HALL, 1, 1));
+      assertPlan("(author=?)", () -> events.forEachCiting(ANA.user(), event -> {}));
       assertPlan("own_underway", store::ownUnderway);
       assertPlan("(request=?)", () -> store.ownByTransaction("t1"));
     }

@@ -35,6 +35,11 @@ record SavedFolder(Path zip) {
     return Integer.parseInt(zip.getFileName().toString().replaceAll("\\D.*", ""));
   }
 
+  /** As {@link Ledger#audit}, of the store that this folder has become. */
+  int audit(Store store) {
+    return schema() == Schema.VERSION ? Ledger.audit(store) : Ledger.auditMigrated(store, GROUPS);
+  }
+
   /** Returns the database's file. */
   Path unpackInto(Path folder) throws IOException {
     try (FileSystem saved = FileSystems.newFileSystem(zip)) {

@@ -23,7 +23,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +65,7 @@ class SavedStoresTest {
       try (DataFolder data = new DataFolder(folder);
           Store store = data.openStore(Sqlite.NO_QUOTA)) {
         assertThat(requireNonNull(data.device()).id()).isEqualTo(Samples.ANA.id());
-        assertThat(Ledger.audit(store)).isEqualTo(SavedFolder.GROUPS + start);
+        assertThat(saved.audit(store)).isEqualTo(SavedFolder.GROUPS + start);
         Ledger.append(store);
       }
     }
@@ -89,14 +91,51 @@ class SavedStoresTest {
     try (Postgres old = new Postgres(database.url(), KEYS);
         Postgres upgraded = new Postgres(database.url(), KEYS)) {
       try (Tenure unused = requireNonNull(old.claim())) {
-        load(saved, database);
+        load(saved.unpackInto(folder), saved.schema(), database);
         assertThat(upgraded.claim()).isNull();
         assertThat(database.run("SELECT number FROM version")).isEqualTo("" + saved.schema());
       }
       try (Tenure tenure = requireNonNull(upgraded.claim())) {
-        assertThat(Ledger.audit(tenure.store())).isEqualTo(SavedFolder.GROUPS);
+        assertThat(saved.audit(tenure.store())).isEqualTo(SavedFolder.GROUPS);
         Ledger.append(tenure.store());
       }
+    }
+  }
+
+  @Nested
+  class AnOldHistoryInSqlite extends OldHistoryContract {
+    @Override
+    protected Store open(Path file) {
+      return Sqlite.open(file, Sqlite.NO_QUOTA);
+    }
+  }
+
+  @Nested
+  class AnOldHistoryInPostgres extends OldHistoryContract {
+    private final ScratchPostgres database = new ScratchPostgres();
+    private final Postgres server = new Postgres(database.url(), KEYS);
+    private final List<Tenure> tenures = new ArrayList<>();
+
+    @Override
+    protected Store open(Path file) throws SQLException, InterruptedException {
+      try (Tenure unused = awaitLease()) {
+        load(file, 5, database);
+      }
+      tenures.add(awaitLease());
+      return tenures.get(0).store();
+    }
+
+    /** On a busy machine the last holder may have left it to run out. */
+    private Tenure awaitLease() throws InterruptedException {
+      Tenure tenure;
+      while ((tenure = server.claim()) == null) Thread.sleep(100);
+      return tenure;
+    }
+
+    @AfterEach
+    void disconnect() {
+      tenures.forEach(Tenure::close);
+      server.close();
     }
   }
 
@@ -147,8 +186,7 @@ class SavedStoresTest {
   }
 
   /** Replaces Harbor's tables in PostgreSQL with the saved ones: the two engines share the SQL. */
-  private void load(SavedFolder saved, ScratchPostgres database) throws IOException, SQLException {
-    Path file = saved.unpackInto(folder);
+  private static void load(Path file, int schema, ScratchPostgres database) throws SQLException {
     database.run(
         "DROP TABLE "
             + database.run(
@@ -156,7 +194,7 @@ class SavedStoresTest {
                 SELECT string_agg(tablename, ',') FROM pg_tables
                 WHERE schemaname = 'public' AND tablename NOT IN ('lease', 'version')
                 """));
-    database.run("UPDATE version SET number = " + saved.schema());
+    database.run("UPDATE version SET number = " + schema);
     try (Connection from = DriverManager.getConnection("jdbc:sqlite:" + file);
         Connection to = database.connect()) {
       for (List<Object> item :

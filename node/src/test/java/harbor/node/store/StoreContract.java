@@ -92,12 +92,33 @@ public abstract class StoreContract {
   }
 
   @Test
+  void theEventsThatRelyOnABadgeAreEachVisitedOnce() {
+    List<Event> expected = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      Placed each = Ledger.event(i);
+      expected.add(each.event());
+      if (i % 3 != 0) events.putWaiting(each.event(), i);
+      if (i % 3 != 1) events.putPlaced(each);
+    }
+    store.commit();
+    events.putPlaced(Ledger.event(30));
+    store.rollback();
+
+    List<Event> visited = new ArrayList<>();
+    events.forEachCiting(Samples.id("previous").author(), visited::add);
+    events.forEachCiting(Samples.ANA.user(), visited::add);
+
+    assertThat(visited).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
   void anEventWaitsAndIsThenPlaced() {
     Placed note = message(1);
     events.putWaiting(note.event(), 5);
     events.putWaiting(note.event(), 5);
 
     assertThat(events.holds(note.id())).isTrue();
+    assertThat(events.held(note.id())).isEqualTo(note.event());
     assertThat(events.heldWithHint(note.id().hint())).containsExactly(note.event());
     assertThat(events.waitingUnder(5, 99)).containsExactly(note.event());
     assertThat(events.waitingUnder(7, 99)).isEmpty();

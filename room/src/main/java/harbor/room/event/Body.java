@@ -22,6 +22,11 @@ public sealed interface Body {
     return List.of();
   }
 
+  /** Those that it cannot be placed without. A ban does not wait for the flood that it ends. */
+  default List<EventId> blockingNeeds() {
+    return needs();
+  }
+
   /** Why its author did it, for people to read. Empty if none is given, or the kind has none. */
   default String reason() {
     return "";
@@ -98,6 +103,12 @@ public sealed interface Body {
       List<EventId> needs = new ArrayList<>(cut.tips());
       if (prior != null) needs.add(prior);
       return needs;
+    }
+
+    @Override
+    public List<EventId> blockingNeeds() {
+      if (kind != Kind.BAN) return needs();
+      return prior == null ? List.of() : List.of(prior);
     }
   }
 

@@ -47,9 +47,9 @@ public record Draft(
     this(room, sequence, previous, clock, 0, target, citations, parents, body);
   }
 
-  public List<EventId> needs() {
+  public List<EventId> blockingNeeds() {
     List<EventId> needs = citations.all();
-    needs.addAll(body.needs());
+    needs.addAll(body.blockingNeeds());
     needs.add(previous != null ? previous : room);
     if (target != null) needs.add(target);
     return needs;

@@ -1,12 +1,11 @@
 package harbor.room.graph;
 
-import static java.util.Objects.requireNonNull;
-
 import harbor.room.event.EventId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,19 +51,19 @@ final class Ancestry {
     }
   }
 
-  private final EventStore store;
+  private final Function<EventId, @Nullable EventId> previousOf;
   private final Node root = new Node();
   private final Map<EventId, Node> nodes = new HashMap<>();
 
-  Ancestry(EventStore store) {
-    this.store = store;
+  Ancestry(Function<EventId, @Nullable EventId> previousOf) {
+    this.previousOf = previousOf;
   }
 
   /** Reads a placed event's chain, back to the first event that is known already. */
   Node load(EventId tip) {
     Deque<EventId> unknown = new ArrayDeque<>();
     EventId id = tip;
-    for (; id != null && !nodes.containsKey(id); id = requireNonNull(store.placed(id)).previous()) {
+    for (; id != null && !nodes.containsKey(id); id = previousOf.apply(id)) {
       unknown.push(id);
     }
     Node node = nodes.getOrDefault(id, root);

@@ -35,6 +35,9 @@ public interface EventStore extends ArrivalOrder {
   /** Whether it is waiting or placed. */
   boolean holds(EventId id);
 
+  /** The event with this id, waiting or placed. */
+  @Nullable Event held(EventId id);
+
   /** The waiting and placed events whose id starts with this hint. */
   List<Event> heldWithHint(int hint);
 
@@ -49,6 +52,12 @@ public interface EventStore extends ArrivalOrder {
 
   /** As {@link #forEachEvent}, of the waiting ones. */
   void forEachWaiting(Consumer<Event> action);
+
+  /**
+   * As {@link #forEachEvent}, of those with this badge among their {@link Event#citedAuthors}. A
+   * store on disk reads no others.
+   */
+  void forEachCiting(UserId author, Consumer<Event> action);
 
   interface Visitor {
     void visit(long clock, EventId id);

@@ -173,6 +173,12 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
+  public @Nullable Event held(EventId id) {
+    for (Event each : heldWithHint(id.hint())) if (each.id().equals(id)) return each;
+    return null;
+  }
+
+  @Override
   public List<Event> heldWithHint(int hint) {
     List<Event> held = waiting.withHint(hint);
     for (Placed each : placed.withHint(hint)) held.add(each.event());
@@ -202,6 +208,15 @@ public final class MemoryEventStore implements EventStore {
   @Override
   public void forEachWaiting(Consumer<Event> action) {
     waiting.forEach(action);
+  }
+
+  /** Overdrafts are rare, so an index is not worth its memory in each node of a simulation. */
+  @Override
+  public void forEachCiting(UserId author, Consumer<Event> action) {
+    forEachEvent(
+        event -> {
+          if (event.citedAuthors().contains(author)) action.accept(event);
+        });
   }
 
   @Override

@@ -47,7 +47,11 @@ final class StateGraph {
   }
 
   boolean contains(Placed event) {
-    return events.containsKey(event.id());
+    return contains(event.id());
+  }
+
+  boolean contains(EventId id) {
+    return events.containsKey(id);
   }
 
   /** Each after what it cites. */

@@ -4,7 +4,8 @@ package harbor.room.state;
 public enum Verdict {
   ACCEPTED,
   /**
-   * Beyond the cut of a revoked badge or device, or signed by an overdrawn badge or in its room.
+   * Beyond the cut of a revoked badge or device, withdrawn by a ban from the venue, or void since
+   * its badge is overdrawn.
    */
   REVOKED,
   /** Its kind does not belong in this room, or its target is in another. */

@@ -15,12 +15,14 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.graph.OrderKey;
+import harbor.room.limit.Allowance;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -75,6 +77,56 @@ class LimitsTest extends Story {
 
     assertRefused(Verdict.OVERRULED, () -> hall.act(ana, new Action.SetJoinRule(JoinRule.PUBLIC)));
     assertThat(hall.texts()).containsExactly("first");
+  }
+
+  @Test
+  void aRemovalKeepsWhatTheModeratorHadSeenOfAHundredDevices() throws Refused {
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    for (int i = 0; i < 100; i++) {
+      hall.post(conference.newDeviceOf(ben.user()), "Ben");
+      hall.post(conference.newDeviceOf(cy.user()), "Cy");
+    }
+
+    hall.act(mod, new Action.Kick(ben.user()));
+    hall.act(mod, new Action.Ban(cy.user()));
+
+    assertThat(hall.texts()).hasSize(200);
+  }
+
+  @Test
+  void aThousandForksCostTheModeratorLittleAndHideNeitherTheJoinNorAnotherDevice() throws Refused {
+    hall.post(conference.newDeviceOf(ben.user()), "From his tablet");
+    Citations joined =
+        new Citations(null, requireNonNull(hall.room.member(ben.user())).since().id(), List.of());
+    for (int i = 0; i < 1_000; i++) {
+      long late = Event.CLOCK_MAX - i;
+      Body fork = new Body.Message("Fork");
+      hall.add(ben.sign(new Draft(hall.roomId, 0, null, late, null, joined, List.of(), fork)));
+    }
+
+    RoomEvent ban = hall.act(mod, new Action.Ban(ben.user()));
+
+    assertThat(hall.texts()).startsWith("From his tablet", "Fork");
+    assertThat(ban.weight()).isLessThan(Allowance.USUAL.weightMax() / 3 / 25);
+  }
+
+  @Test
+  void aBanThatReachesItsTimeOnlyByWayOfItsTipWaitsForThat() {
+    Site annex = hall.split();
+    long far = OrderKey.reachFrom(0, 0);
+    Body leave = new Body.Leave();
+    Event tip =
+        ben.sign(
+            new Draft(hall.roomId, 0, null, 0, far, null, Citations.INHERITED, List.of(), leave));
+    Body body = new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.at(List.of(tip.id())));
+    Citations joined =
+        new Citations(null, requireNonNull(hall.room.member(mod.user())).since().id(), List.of());
+
+    annex.add(mod.sign(new Draft(hall.roomId, 0, null, 0, far + 1, null, joined, List.of(), body)));
+    assertThat(annex.membership(ben)).isEqualTo(Membership.JOINED);
+    annex.add(tip);
+
+    assertThat(annex.membership(ben)).isEqualTo(Membership.BANNED);
   }
 
   /** Each of these stands only once the one before it is struck, so each would take a walk. */

@@ -98,6 +98,18 @@ final class Site implements History.Observer {
     return forge(author, Citations.INHERITED, null, body);
   }
 
+  /** Signs long settings, which need not be accepted anywhere, until the badge is overdrawn. */
+  void overdraw(Device device) {
+    history.add(device.enrolment());
+    Body heavy = new Body.Setting("", "x".repeat(Body.TEXT_BYTES_MAX));
+    for (int clock = 0; !history.isOverdrawn(device.enrolment().id()); clock++) {
+      history.add(
+          device.sign(
+              new Draft(
+                  EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), heavy)));
+    }
+  }
+
   <E extends Event> E add(E event) {
     conference.enrolments.forEach(history::add);
     Admission admission = history.add(event);

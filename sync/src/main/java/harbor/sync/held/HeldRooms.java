@@ -79,12 +79,12 @@ public final class HeldRooms {
     return hints;
   }
 
-  /** For an event that has just been stored. */
+  /** For an event that has just been stored, or has stopped being void. */
   public void add(Event event) {
     if (event.kind() == Kind.CREATE) idsByRoom = null;
     RoomHints hints = ready.get(roomOf(event));
     Reading reading = readings.get(roomOf(event));
-    if ((hints == null && reading == null) || holdings.isOverdrawn(event)) return;
+    if ((hints == null && reading == null) || holdings.isVoid(event.id())) return;
     if (hints != null) hints.add(event.id().hint());
     else if (reading != null) reading.unpaged.add(event.id());
   }
@@ -144,6 +144,6 @@ public final class HeldRooms {
   }
 
   private boolean counts(Event event, int room) {
-    return roomOf(event) == room && !holdings.isOverdrawn(event);
+    return roomOf(event) == room && !holdings.isVoid(event.id());
   }
 }

@@ -102,6 +102,12 @@ public final class HeldSet {
     }
   }
 
+  /** For an event that was {@link #addUnlisted left out} until now. */
+  public void list(Event event) {
+    long position = Range.positionOf(event.clock(), event.id().hint());
+    insertListing(indexAfter(position), position, event.id());
+  }
+
   /** Lists something that is no event, ahead of all that have a clock. */
   void addMarker(EventId id) {
     long position = Range.positionOf(0, id.hint());
@@ -251,6 +257,11 @@ public final class HeldSet {
   }
 
   private void insert(int index, long position, EventId id) {
+    insertListing(index, position, id);
+    addUnlisted(id.hint());
+  }
+
+  private void insertListing(int index, long position, EventId id) {
     if (size == positions.length) {
       int capacity = size + size / 4 + 64;
       positions = Arrays.copyOf(positions, capacity);
@@ -266,7 +277,5 @@ public final class HeldSet {
     size++;
     if (sketch != null) sketch.add(id.hint());
     blocksSummed = Math.min(blocksSummed, index / BLOCK);
-    if (hintSet.contains(id.hint())) sharedHints.add(id.hint());
-    hintSet.add(id.hint());
   }
 }

@@ -1,0 +1,209 @@
+package harbor.room.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.event.Cut;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the tips of one honest cut: section 7 of the protocol.
+ *
+ * <p>The last event of each of the subject's chains is enough to keep all that is placed. Other
+ * tips are for two cases. A ban takes effect before its tips have come, so it also names what other
+ * users depend on, which then counts without the talk after it. And a hostile subject can sign more
+ * chains than a cut can name, so then the tips are ranked.
+ */
+public final class CutBuilder {
+  /** How many of its subject's latest actions on others a ban names, besides the cited ones. */
+  private static final int ACTIONS_NAMED = 32;
+
+  /** The last event of a chain, and the last in it that is an {@link #isActionOnOthers action}. */
+  private record Chain(Placed end, @Nullable Placed lastAction) {}
+
+  private record DeviceInRoom(DeviceId device, EventId room) {}
+
+  private final EventStore store;
+  private final List<Chain> chains = new ArrayList<>();
+  private final List<Placed> actions = new ArrayList<>();
+  private final Map<EventId, Placed> ownMemberships = new HashMap<>();
+
+  /** Reads what these users have placed in these rooms, less the events that are to be skipped. */
+  public CutBuilder(
+      EventStore store, Collection<UserId> users, List<EventId> rooms, Predicate<EventId> skips) {
+    this.store = store;
+    for (EventId room : rooms) for (UserId user : users) read(room, user, skips);
+  }
+
+  /** The ids of the venue's own room and of all the others. */
+  public static List<EventId> everyRoom(EventStore store) {
+    List<EventId> rooms = new ArrayList<>(List.of(EventId.VENUE));
+    for (Placed creation : store.creations()) rooms.add(creation.id());
+    return rooms;
+  }
+
+  private void read(EventId room, UserId user, Predicate<EventId> skips) {
+    Map<EventId, Chain> byEnd = new LinkedHashMap<>();
+    for (Placed each : Pages.ofSender(store, room, user)) {
+      if (skips.test(each.id())) continue;
+      Chain before = byEnd.remove(each.previous());
+      Placed lastAction = before == null ? null : before.lastAction();
+      if (isActionOnOthers(each)) {
+        actions.add(each);
+        lastAction = each;
+      } else if (each.kind() == Kind.JOIN || each.kind() == Kind.LEAVE) {
+        ownMemberships.put(each.id(), each);
+      }
+      byEnd.put(each.id(), new Chain(each, lastAction));
+    }
+    chains.addAll(byEnd.values());
+  }
+
+  /** An invitation, a power event other than a creation, or a redaction of another user's event. */
+  private static boolean isActionOnOthers(Placed placed) {
+    if (placed.room().equals(EventId.VENUE)) return placed.kind() == Kind.BAN;
+    return switch (placed.kind()) {
+      case CREATE, JOIN, LEAVE -> false;
+      case REDACTION -> !requireNonNull(placed.target()).author().equals(placed.id().author());
+      default -> placed.kind().affectsOthers();
+    };
+  }
+
+  /** For a kick or a demotion. */
+  public Cut keepingAll(int tipsMax) {
+    return cutOf(keeping(Chain::end, tipsMax), tipsMax);
+  }
+
+  /** For a ban from a room. */
+  public Cut forBan(int tipsMax) {
+    Set<EventId> tips = keeping(Chain::end, tipsMax);
+    nameActions(tips);
+    return cutOf(tips, tipsMax);
+  }
+
+  /** A ban from the venue withdraws all talk, so its cut names none. */
+  public Cut forVenueBan(int tipsMax) {
+    Set<EventId> tips = keeping(Chain::lastAction, tipsMax);
+    // Unlike the ends of chains, these may leave out a join that came on another device.
+    for (Placed action : actions) addMembershipsOf(action, tips);
+    nameActions(tips);
+    nameGrantsByOthers(tips);
+    return cutOf(tips, tipsMax);
+  }
+
+  public Cut forRevocation() {
+    Set<EventId> tips = keeping(Chain::end, Cut.TIPS_MAX);
+    nameGrantsByOthers(tips);
+    return cutOf(tips, Cut.TIPS_MAX);
+  }
+
+  /** One tip for each chain. If they are too many, what others depend on goes first. */
+  private Set<EventId> keeping(Function<Chain, @Nullable Placed> tipOf, int tipsMax) {
+    List<Placed> ends = new ArrayList<>();
+    for (Chain chain : chains) {
+      Placed tip = tipOf.apply(chain);
+      if (tip != null) ends.add(tip);
+    }
+    Set<EventId> tips = new LinkedHashSet<>();
+    boolean areTooMany = ends.size() > tipsMax;
+    if (areTooMany) {
+      for (Placed action : citedByOthers()) if (tips.size() < tipsMax / 2) add(action, tips);
+    }
+    for (Placed end : inTurn(ends)) {
+      if (areTooMany) addMembershipsOf(end, tips);
+      tips.add(end.id());
+    }
+    return tips;
+  }
+
+  private void nameActions(Set<EventId> tips) {
+    for (Placed action : citedByOthers()) add(action, tips);
+    inTurn(actions).stream().limit(ACTIONS_NAMED).forEach(action -> add(action, tips));
+  }
+
+  /**
+   * Such a tip keeps nothing. But the cut retains it, so the subject's own events do not lose their
+   * authority if both the subject and whoever granted it are overdrawn.
+   */
+  private void nameGrantsByOthers(Set<EventId> tips) {
+    Set<EventId> seen = new HashSet<>();
+    for (Placed action : inTurn(actions)) {
+      for (EventId grant : Grants.behind(action, store, seen))
+        if (!grant.author().equals(action.id().author())) tips.add(grant);
+    }
+  }
+
+  /** The actions that another user's state event names. A badge cannot make these up alone. */
+  private List<Placed> citedByOthers() {
+    Set<EventId> rooms = new HashSet<>();
+    Set<EventId> cited = new HashSet<>();
+    for (Placed action : actions) {
+      if (!rooms.add(action.room())) continue;
+      for (Placed each : store.stateEvents(action.room())) {
+        for (EventId id : each.event().namedNeeds())
+          if (!id.author().equals(each.id().author())) cited.add(id);
+      }
+    }
+    List<Placed> found = new ArrayList<>(actions);
+    found.removeIf(action -> !cited.contains(action.id()));
+    return inTurn(found);
+  }
+
+  private void add(Placed event, Set<EventId> tips) {
+    addMembershipsOf(event, tips);
+    tips.add(event.id());
+  }
+
+  /** An event that is kept without its sender's join is still rejected. */
+  private void addMembershipsOf(Placed event, Set<EventId> tips) {
+    Placed own = ownMemberships.get(event.membership());
+    while (own != null && own.kind() == Kind.JOIN && tips.add(own.id())) {
+      own = ownMemberships.get(own.membership());
+    }
+  }
+
+  /** A cut at these tips, or at as many as it can have. */
+  public static Cut atLatest(Collection<Placed> tips) {
+    return cutOf(inTurn(tips).stream().map(Placed::id).collect(Collectors.toList()), Cut.TIPS_MAX);
+  }
+
+  private static Cut cutOf(Collection<EventId> mostImportantFirst, int tipsMax) {
+    return Cut.at(mostImportantFirst.stream().limit(tipsMax).collect(Collectors.toList()));
+  }
+
+  /**
+   * The latest first, but taking turns: by user, and within a user's by device and room. So whoever
+   * signs hundreds crowds out no other user's, and no other device's.
+   */
+  private static List<Placed> inTurn(Collection<Placed> events) {
+    List<Placed> sorted = new ArrayList<>(events);
+    sorted.sort(Comparator.comparing(Placed::key).reversed());
+    takeTurns(sorted, each -> new DeviceInRoom(each.roomEvent().device(), each.room()));
+    takeTurns(sorted, each -> each.roomEvent().sender());
+    return sorted;
+  }
+
+  private static void takeTurns(List<Placed> events, Function<Placed, Object> groupOf) {
+    Map<Object, Integer> turnsTaken = new HashMap<>();
+    Map<EventId, Integer> turns = new HashMap<>();
+    for (Placed each : events)
+      turns.put(each.id(), turnsTaken.merge(groupOf.apply(each), 1, Integer::sum));
+    events.sort(Comparator.comparing(each -> turns.get(each.id())));
+  }
+}

@@ -1,0 +1,363 @@
+package harbor.room.story;
+
+import static harbor.room.event.Citations.INHERITED;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.Admission;
+import harbor.room.Refused;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Cut;
+import harbor.room.event.Device;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import harbor.room.limit.Allowance;
+import harbor.room.state.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An overdrawn badge's events stay while someone relies on them, within a bounded disk. */
+class RetentionTest extends Story {
+  private static final long ALLOWANCE = Allowance.USUAL.weightMax();
+  private static final Body HEAVY = new Body.Setting("", "x".repeat(8_000));
+  private static final long HEAVY_WEIGHT = 540_000;
+
+  private long clock;
+
+  @Test
+  void aCreatorWhoOverdrawsDoesNotEraseWhatOthersSaidInTheRoom() throws Refused {
+    Site workshop = Site.founding(conference, ben, JoinRule.PUBLIC, PowerLevels.USUAL);
+    workshop.join(cy);
+    workshop.post(cy, "Notes");
+
+    workshop.overdraw(ben);
+
+    assertThat(workshop.texts()).containsExactly("Notes");
+    workshop.checkAgainstRestart();
+  }
+
+  @Test
+  void aBannedInviterCannotEraseWhatAGuestSaid() throws Refused {
+    benInvitesAGuestWhoTalks();
+    hall.act(admin, new Action.Ban(ben.user()));
+
+    hall.overdraw(ben);
+
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void aMemberCannotEraseSomeoneByInvitingHerAgain() throws Refused {
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.act(ana, new Action.Invite(stranger.user()));
+    hall.act(ben, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.post(stranger, "Thanks");
+
+    hall.overdraw(ben);
+
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void aBannedModeratorCannotUndoWhatSheDidBefore() throws Refused {
+    hall.act(mod, new Action.Redact(hall.post(cy, "Abuse").id()));
+    hall.act(mod, new Action.Ban(cy.user()));
+    hall.forge(cy, new Body.Message("More abuse"));
+    hall.act(admin, new Action.Ban(mod.user()));
+
+    hall.overdraw(mod);
+
+    assertThat(hall.texts()).containsExactly("(redacted)");
+    assertThat(hall.membership(cy)).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void aThiefCannotEraseWhatARevocationKept() throws Refused {
+    hall.post(ben, "Before he lost his badge");
+    revokeKeepingAll(ben);
+
+    hall.overdraw(conference.newDeviceOf(ben.user()));
+
+    assertThat(hall.texts()).containsExactly("Before he lost his badge");
+  }
+
+  @Test
+  void aRevocationBringsBackWhatAThiefHasErased() throws Refused {
+    hall.post(ben, "Before he lost his badge");
+    Device thief = conference.newDeviceOf(ben.user());
+    hall.add(thief.enrolment());
+    for (int i = 0; i < 600; i++) {
+      Body decoy = new Body.Message("Decoy");
+      long late = Event.CLOCK_MAX - i;
+      hall.add(
+          thief.sign(new Draft(hall.roomId, 0, null, late, null, INHERITED, List.of(), decoy)));
+    }
+    hall.overdraw(thief);
+    assertThat(hall.texts()).isEmpty();
+
+    revokeKeepingAll(ben);
+
+    assertThat(hall.texts()).containsExactly("Before he lost his badge");
+  }
+
+  @Test
+  void aThiefCannotLiftTheVenueBansThatARevocationKept() throws Refused {
+    Device olga = conference.admit("Olga", Role.ORGANISER);
+    hall.post(cy, "Abuse");
+    hall.actIn(EventId.VENUE, olga, new Action.Ban(cy.user()));
+    revokeKeepingAll(olga);
+
+    hall.overdraw(conference.newDeviceOf(olga.user()));
+
+    assertThat(hall.history.isBanned(cy.user())).isTrue();
+    assertThat(hall.texts()).isEmpty();
+  }
+
+  @Test
+  void whoeverIsBannedFromTheVenueStaysShutOut() throws Refused {
+    hall.actIn(EventId.VENUE, ana, new Action.Ban(cy.user()));
+
+    hall.overdraw(cy);
+
+    // This is all that a host asks before it gives a session.
+    assertThat(hall.history.isRevoked(cy.id())).isTrue();
+  }
+
+  @Test
+  void anAccompliceAddsOneBudgetHoweverManyChainsItNames() {
+    hall.overdraw(ben);
+    for (int i = 0; i < 10; i++) feed(cy, chainOf(ben, 40));
+
+    assertThat(weightOf(ben)).isBetween(3 * ALLOWANCE, 3 * ALLOWANCE + 2 * HEAVY_WEIGHT);
+  }
+
+  @Test
+  void anAccompliceThatOverdrawsAfterwardsAddsNoMore() {
+    hall.overdraw(ben);
+    feed(cy, chainOf(ben, 60));
+    hall.overdraw(cy);
+    long before = weightOf(ben);
+
+    feed(cy, chainOf(ben, 60));
+
+    assertThat(weightOf(ben)).isEqualTo(before);
+  }
+
+  @Test
+  void anAccompliceWhoExceedsItsBudgetTakesNothingFromAGuest() throws Refused {
+    benInvitesAGuestWhoTalks();
+    hall.overdraw(ben);
+
+    feed(cy, chainOf(ben, 70));
+
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void aTipThatNobodyHeldDoesNotLeadAGuestIntoAFlood() throws Refused {
+    List<Event> flood = chainOf(ben, 70);
+    Cut trap = Cut.at(List.of(flood.get(0).id()));
+    hall.forge(ben, new Body.SetMembership(Kind.BAN, cy.user(), null, trap));
+    benInvitesAGuestWhoTalks();
+    hall.overdraw(ben);
+
+    assertThat(flood).extracting(hall.history::add).containsOnly(Admission.OVERDRAWN);
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void forksDoNotHideAnInvitationFromTheCutOfABan() throws Refused {
+    Citations own = new Citations(null, latestOf(ben), List.of());
+    benInvitesAGuestWhoTalks();
+    Body decoy = new Body.SetMembership(Kind.INVITE, cy.user(), null, Cut.KEEPS_NOTHING);
+    for (long at : List.of(0L, Event.CLOCK_MAX - 99)) {
+      for (int i = 0; i < 40; i++) {
+        hall.add(ben.sign(new Draft(hall.roomId, 0, null, at + i, null, own, List.of(), decoy)));
+        Body join = new Body.Join(null);
+        hall.add(ben.sign(new Draft(hall.roomId, 0, null, at + i, null, own, List.of(), join)));
+      }
+    }
+
+    hall.act(mod, new Action.Ban(ben.user()));
+    hall.actIn(EventId.VENUE, ana, new Action.Ban(ben.user()));
+    hall.overdraw(ben);
+
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void aBanThatComesBeforeItsLastTipTakesNothingFromAGuest() throws Refused {
+    benInvitesAGuestWhoTalks();
+    Site annex = hall.split();
+    hall.post(ben, "Spam");
+
+    annex.add(hall.act(mod, new Action.Ban(ben.user())));
+
+    assertThat(annex.membership(ben)).isEqualTo(Membership.BANNED);
+    assertThat(annex.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void nobodyCanForgeAnOverdrawnModeratorsActByRetainingIt() {
+    Citations hers = new Citations(null, latestOf(mod), List.of());
+    hall.overdraw(mod);
+    Device forger = new Device(conference.venue, mod.enrolment(), cy.key());
+    Body ban = new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.KEEPS_NOTHING);
+    Event forged = forger.sign(new Draft(hall.roomId, 0, null, 0, null, hers, List.of(), ban));
+
+    feed(cy, List.of(forged));
+
+    assertThat(hall.store.holds(forged.id())).isFalse();
+    assertThat(hall.history.add(conference.newDeviceOf(mod.user()).enrolment()))
+        .isEqualTo(Admission.OVERDRAWN);
+  }
+
+  @Test
+  void aGuestStaysIfHerInviterAndHisInviterBothOverdraw() throws Refused {
+    Device guest = conference.attendee("Guest");
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.act(ben, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.act(stranger, new Action.Invite(guest.user()));
+    hall.join(guest);
+    hall.post(guest, "Thanks");
+
+    hall.overdraw(ben);
+    hall.overdraw(stranger);
+
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
+  void aRevokedModeratorsDeletionStaysIfSheAndHerInviterBothOverdraw() throws Refused {
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.act(ben, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.setLevel(ana, stranger, 50);
+    hall.act(stranger, new Action.Redact(hall.post(cy, "Abuse").id()));
+    revokeKeepingAll(stranger);
+
+    hall.overdraw(ben);
+    hall.overdraw(stranger);
+
+    assertThat(hall.texts()).containsExactly("(redacted)");
+  }
+
+  @Test
+  void noNumberOfFloodersExceedsTheBudgetOfTheOrganiserWhoBannedThem() throws Refused {
+    hall.act(mod, new Action.Redact(hall.post(cy, "Abuse").id()));
+    hall.actIn(EventId.VENUE, ana, new Action.Ban(mod.user()));
+    hall.overdraw(mod);
+
+    for (int i = 0; i < 20; i++) {
+      Device flooder = conference.attendee("Flooder");
+      hall.join(flooder);
+      for (int j = 0; j < 30; j++) hall.forge(flooder, HEAVY);
+      hall.forge(flooder, new Body.SetMembership(Kind.INVITE, cy.user(), null, Cut.KEEPS_NOTHING));
+      hall.actIn(EventId.VENUE, ana, new Action.Ban(flooder.user()));
+      hall.overdraw(flooder);
+    }
+
+    assertThat(hall.texts()).containsExactly("(redacted)");
+  }
+
+  /** No rule that bounds a disk can keep them all: see section 9.2 of the protocol. */
+  @Test
+  @ExpectedToFail("an overdraft voids what nobody else relies on")
+  void aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion() throws Refused {
+    hall.act(mod, new Action.Redact(hall.post(cy, "Abuse").id()));
+
+    hall.overdraw(mod);
+
+    assertThat(hall.texts()).containsExactly("(redacted)");
+  }
+
+  /** Nor these, if what badges cost is to grow no faster than their number. */
+  @Test
+  @ExpectedToFail("an attendee's budget holds two floods")
+  void threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem() throws Refused {
+    threeBannedFloodersOfWhomTwoOverdraw();
+
+    hall.overdraw(cy);
+
+    assertThat(hall.texts()).containsExactly("(redacted)");
+  }
+
+  @Test
+  void twoFloodersFitTheBudgetOfTheModeratorWhoBannedThemAndAThirdLiftsNoBan() throws Refused {
+    threeBannedFloodersOfWhomTwoOverdraw();
+    assertThat(hall.texts()).containsExactly("(redacted)");
+
+    hall.overdraw(cy);
+
+    assertThat(List.of(mod, ben, cy)).extracting(hall::membership).containsOnly(Membership.BANNED);
+  }
+
+  private void threeBannedFloodersOfWhomTwoOverdraw() throws Refused {
+    hall.act(mod, new Action.Redact(hall.post(admin, "Abuse").id()));
+    for (Device each : List.of(mod, ben, cy)) {
+      for (int i = 0; i < 30; i++) hall.forge(each, HEAVY);
+      hall.act(admin, new Action.Ban(each.user()));
+    }
+    hall.overdraw(mod);
+    hall.overdraw(ben);
+  }
+
+  private void revokeKeepingAll(Device device) {
+    Cut cut = hall.history.cutOf(device.user());
+    hall.add(Revocation.ofBadge(conference.organiser, device.user(), cut, 0));
+  }
+
+  private void benInvitesAGuestWhoTalks() throws Refused {
+    hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.act(ben, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.post(stranger, "Thanks");
+  }
+
+  /** The accomplice names the first of these as its power, and they are offered in order. */
+  private void feed(Device accomplice, List<Event> events) {
+    Citations tip = new Citations(events.get(0).id(), null, List.of());
+    Body body = new Body.Leave();
+    hall.history.add(
+        accomplice.sign(new Draft(EventId.VENUE, 0, null, clock++, null, tip, List.of(), body)));
+    events.forEach(hall.history::add);
+  }
+
+  /** The last first. */
+  private List<Event> chainOf(Device author, int length) {
+    List<Event> chain = new ArrayList<>();
+    EventId tip = null;
+    for (int i = 0; i < length; i++) {
+      RoomEvent event =
+          author.sign(new Draft(hall.roomId, i, tip, clock++, null, INHERITED, List.of(), HEAVY));
+      chain.add(event);
+      tip = event.id();
+    }
+    Collections.reverse(chain);
+    return chain;
+  }
+
+  private EventId latestOf(Device device) {
+    return requireNonNull(hall.store.latestOf(hall.roomId, device.id())).id();
+  }
+
+  private long weightOf(Device device) {
+    long[] sum = {0};
+    hall.store.weigh((author, weight) -> sum[0] += author.equals(device.user()) ? weight : 0);
+    return sum[0];
+  }
+}
