@@ -10,4 +10,4 @@
 
 **Fix.** With a draft, a host gives all that it needs of other devices which came in at this host and has not reached the home server, in pages, and the nearest of the rest. The browser stores each once, before its signature leaves it. It uploads them, in requests of 48 kB, only to a host at which one of its events waits. That host passes them on as its own. What is left out has been held by two nodes, so it takes the loss of both to strand a message.
 
-W3's reproduction passed when it was run again. P1's has its own model of the old browser, and so still fails as it is; with that model taught to carry `needs`, it passed. The audit's model now carries them too, and `browsers_lose_nothing` no longer excuses a reply.
+W3's reproduction passed when it was run again. P1's has its own model of the old browser, and so still fails as it is; with that model taught to carry `needs`, it passed. The audit's model now carries them too, and `browsers_lose_nothing` no longer excuses a reply. `RandomFaultsIT` passed on 21 fresh seeds: 100 to 106, 200 to 206 and 300 to 306.

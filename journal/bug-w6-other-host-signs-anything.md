@@ -1,7 +1,7 @@
 # W6. Whatever answered at a listed host's address could have the browser sign anything
 
 - **Status:** fixed
-- **Test:** `MovingIT.aDraftOfSomethingElseIsNotSigned`, `intents.test.ts`
+- **Test:** `MovingIT.aDraftOfSomethingElseIsNotSigned`, `intents.test.ts`, `DraftsIT`
 - **Cost:** the app reads the event format, so a change to that format must be made in the app too
 
 **How it showed.** An organiser's "Good morning" became a ban from the venue.

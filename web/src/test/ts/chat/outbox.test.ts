@@ -196,6 +196,15 @@ test("a reply whose target a node lacks goes once it has come, with no tap", asy
   node.lacks = false;
   await wait();
   assert.deepEqual(node.texts(), ["answer*", "later"]);
+
+  // That wait does not count against a reply that is written much later, at another node.
+  const later = Date.now() + 600_000;
+  t.mock.method(Date, "now", () => later);
+  node.lacks = true;
+  outbox.add("!room", { kind: "post", text: "again", replyTo: "$1" });
+  await wait();
+  outbox.stop();
+  assert.deepEqual(node.texts(), ["answer*", "later"]);
 });
 
 for (const refusal of [undefined, new Refusal(503, "CHAT.HARBOR_CATCHING_UP", "")]) {

@@ -72,7 +72,9 @@ export class Outbox {
   readonly obstacles = signal<ReadonlyMap<string, Objection>>(new Map());
   private readonly taken = new Map<string, Outgoing>();
   private readonly sending = new Set<string>();
-  /** The targets that a node was found to lack, and since when. */
+  /** The targets that a node was found to lack. */
+  private readonly missed = new Set<string>();
+  /** For the targets of replies, since when no node has taken an answer to each. */
   private readonly missingSince = new Map<string, number>();
   /** The last write to the durable table. They take turns, so that they land in order. */
   private writing: Promise<unknown>;
@@ -140,7 +142,7 @@ export class Outbox {
    * whose target a node lacks waits in that target's, so that it holds up no message.
    */
   queueOf({ room, deed }: Outgoing): string {
-    return deed.kind !== "post" && this.missingSince.has(deed.target) ? deed.target : room;
+    return deed.kind !== "post" && this.missed.has(deed.target) ? deed.target : room;
   }
 
   /** What the node has taken so far. A sync that is asked for after this call accounts for it. */
@@ -218,8 +220,9 @@ export class Outbox {
   }
 
   private noteMissing(deed: Deed) {
-    const target = deed.kind === "post" ? deed.replyTo : deed.target;
-    if (target && !this.missingSince.has(target)) this.missingSince.set(target, Date.now());
+    if (deed.kind !== "post") this.missed.add(deed.target);
+    else if (deed.replyTo && !this.missingSince.has(deed.replyTo))
+      this.missingSince.set(deed.replyTo, Date.now());
   }
 
   private note({ id }: Outgoing, obstacle: Refusal | undefined) {
@@ -283,7 +286,9 @@ export class Outbox {
     const type = deed.kind === "react" ? "m.reaction" : "m.room.message";
     const path = roomPath(room, "send", type, id);
     try {
-      return await send(path, contentOf(deed));
+      const receipt = await send(path, contentOf(deed));
+      if (deed.kind === "post" && deed.replyTo) this.missingSince.delete(deed.replyTo);
+      return receipt;
     } catch (failure) {
       if (deed.kind !== "post" || !mayLackTarget(failure)) throw failure;
       const since = this.missingSince.get(deed.replyTo ?? "") ?? Infinity;
