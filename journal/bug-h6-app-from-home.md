@@ -1,7 +1,7 @@
 # H6. An app that was first opened from home could not call the other gateways
 
 - **Status:** fixed
-- **Test:** `RoamingIT.underOneNameWithHttpsSheGoesHomeAndBackAndOpensTheAppWithNoNetwork`
+- **Test:** `worker.test.ts`: "each start has the worker fetched anew"
 - **Cost:** the service worker is installed anew at each start, and a page under HTTPS calls each host once on reaching a gateway
 
 **How it showed.** Her page took a minute to leave a frozen gateway.

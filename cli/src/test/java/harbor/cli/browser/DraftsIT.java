@@ -11,7 +11,9 @@ import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import harbor.cli.role.SmallVenue;
 import org.junit.jupiter.api.Test;
 
-/** The app reads each draft before it signs, so it and the node must agree on every kind's bytes. */
+/**
+ * The app reads each draft before it signs, so it and the node must agree on every kind's bytes.
+ */
 class DraftsIT extends BrowserTest {
   @Test
   void aBrowserSignsAnHonestHostsDraftOfEveryActOfTheApp() throws Exception {
