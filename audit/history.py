@@ -156,13 +156,11 @@ class History:
                      and self.users[write["node"]] == removal["subject"]), NEVER)
 
     def may_be_withdrawn(self, id, room):
-        """Only what the moderator had not been shown, of someone whom they then removed."""
+        """Only what the moderator had not been shown, of someone whom they then banned. The room is public, so a kick withdraws nothing."""
         write = self.confirmed.get(id)
         sender = self.users[write["node"]] if write else self.events.get(id, {}).get("sender")
         removal = self.removals.get(sender)
-        if not removal or removal["room"] != room:
-            return False
-        if write and write["began"] > self.rejoined_at(removal):
+        if not removal or removal["room"] != room or removal["verb"] == "kick":
             return False
         asked = next(each["began"] for each in self.writes if each.get("subject") == sender)
         return self.shown_at(removal["node"], room, id) > asked

@@ -350,12 +350,12 @@ def repeats_are_harmless(h):
 
 @promise
 def moderation_holds(h):
-    """Nothing said after a ban or kick stays, from any device; nor an attendee's news, nor redacted text."""
+    """Nothing said after a ban stays, from any device; nor an attendee's news, nor redacted text."""
     finals = [(view, {event["id"]: event for event in view["events"]}) for view in h.finals]
     for write, *later in h.attempts.values():
         id, room = next((each["id"] for each in (write, *later) if each["id"]), None), write["room"]
         removal = h.removals.get(h.users[write["node"]])
-        if id and removal and removal["room"] == room and removal["t"] <= write["began"] and h.confirmed[id]["t"] < h.rejoined_at(removal):
+        if id and h.is_banned(write["node"], room) and removal["t"] <= write["began"]:
             showing = [view["node"] for view, shown in finals if id in shown and view["node"] != write["node"]]
             yield showing and f"{at(write)} {id} came after a {removal['verb']}, and stays on {showing}"
         if room == h.rooms["news"] and write["node"] != h.venue["moderator"]:

@@ -16,6 +16,8 @@ import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import harbor.room.event.Body;
+import harbor.room.event.Draft;
 import java.util.List;
 
 /** Someone on another device. Events pass to and from it only when a test carries them. */
@@ -68,6 +70,18 @@ final class Attendee {
 
   String says(String room, String text) {
     return does(room, new Action.Post(text, null));
+  }
+
+  /** Signs this in place of its next message, whether or not the rules allow it. */
+  void forges(String room, Body body) {
+    EventId id = Ids.parseRoom(room);
+    try {
+      RoomEvent honest = history.compose(device, id, new Action.Post("", null), clockMillis++);
+      Draft draft = new Draft(id, honest.sequence(), honest.previous(), honest.clock(), null, honest.citations(), List.of(), body);
+      take(device.sign(draft.advancedBy(honest.advance())));
+    } catch (Refused e) {
+      throw new AssertionError(e);
+    }
   }
 
   void bansFromTheVenue(UserId user) {

@@ -11,6 +11,7 @@ import harbor.room.event.MessageOptions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import harbor.room.event.Body;
 import org.junit.jupiter.api.Test;
 
 class ThreadsTest {
@@ -95,7 +96,8 @@ class ThreadsTest {
     String inThread = reply(ana.say(room, "root"), "one").ok().path("event_id").asText();
     String secretRoom = ben.creates(JoinRule.INVITE);
     String secret = ben.says(secretRoom, "a secret");
-    benReplies(secret, "look");
+    ben.hears(phone, room);
+    ben.forges(room, new Body.Message("look", new MessageOptions(MessageOptions.Type.TEXT, Ids.parseEvent(secret), List.of(), false)));
     ben.tells(phone);
 
     assertThat(reply(inThread, "two").status()).isEqualTo(400);

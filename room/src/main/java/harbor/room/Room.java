@@ -20,7 +20,10 @@ public interface Room {
 
   PowerLevels levels();
 
-  /** The event that set {@link #levels}: the creation at first. */
+  /**
+   * The last event that changed {@link #levels}: the creation at first. Its own table lacks any
+   * change that its author had not seen.
+   */
   Placed levelsEvent();
 
   JoinRule joinRule();

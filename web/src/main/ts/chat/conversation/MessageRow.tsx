@@ -99,8 +99,10 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
 function Content({ room, message }: { room: Room; message: Message }) {
   const { id, sender, text, deletion, withdrawn } = message;
   if (withdrawn) {
-    // Only the user's own come here. They may want the words, while this page still has them.
-    const words = !deletion && room.timeline.get(id)?.content.body;
+    // Only the user's own come here. They may want the words, to say them again.
+    const event = room.timeline.get(id);
+    const words =
+      !deletion && (event?.content.body ?? event?.unsigned["chat.harbor.withdrawn_text"]);
     return (
       <p class="text">
         {words && <s dir="auto">{words}</s>}

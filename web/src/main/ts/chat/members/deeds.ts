@@ -82,7 +82,10 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     label: "Kick",
     icon: "leave",
     question: `Kick ${name}?`,
-    consequence: `They can come back${state.joinRule.value === "public" ? "" : " if invited"}. Anything of theirs ${UNSEEN}.`,
+    consequence:
+      state.joinRule.value === "public"
+        ? "They can come back, and their messages stay."
+        : `They can come back if invited. Anything of theirs ${UNSEEN}.`,
     verb: "Kick",
     danger: true,
     perform: ask("kick"),

@@ -25,6 +25,7 @@ export interface RoomEvent {
     "chat.harbor.order": string;
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
+    "chat.harbor.withdrawn_text"?: string;
     "chat.harbor.edits"?: string;
     transaction_id?: string;
     redacted_because?: RoomEvent;

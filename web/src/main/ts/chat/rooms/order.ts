@@ -1,7 +1,7 @@
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 
-/** Anyone may give a room that setting, and would then be pinned and heard by all in it. */
+/** Anyone may give their own room that setting. In an official one, only an organiser can. */
 export const isAnnouncements = (room: Room) =>
   room.official.value && room.state.setting("announcements") === "true";
 

@@ -63,7 +63,8 @@ function Banner({ room, id, onDismiss }: { room: Room; id: string; onDismiss(): 
 /** For the staff, in the bar of the announcements. */
 export function UrgentButton({ room }: { room: Room }) {
   const writing = useSignal<UrgentAnnouncement | undefined>(undefined);
-  if (!isAnnouncements(room) || !mayPin(room) || !room.mayPost.value) return null;
+  const isStaff = room.state.members.value.get(room.session.user)?.staff;
+  if (!isStaff || !isAnnouncements(room) || !mayPin(room) || !room.mayPost.value) return null;
   const announcement = writing.value;
   return (
     <>

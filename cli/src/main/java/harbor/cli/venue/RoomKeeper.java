@@ -43,12 +43,12 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
   private void describeVenue(Room announcements, Plan plan) throws Refused {
     set(announcements, Setting.HOME, Objects.requireNonNullElse(plan.home(), ""));
     set(announcements, Setting.GATEWAYS, String.join(",", plan.gatewayHosts()));
-    set(announcements, "event", plan.name());
-    set(announcements, "address", Objects.toString(plan.address(), ""));
+    set(announcements, Setting.EVENT, plan.name());
+    set(announcements, Setting.ADDRESS, Objects.toString(plan.address(), ""));
   }
 
   private static boolean is(Room room, RoomPlan plan) {
-    if (room.setting(RoomKind.ANNOUNCEMENTS_KEY) != null) return plan.isAnnouncements();
+    if (room.setting(Setting.ANNOUNCEMENTS) != null) return plan.isAnnouncements();
     return !plan.isAnnouncements() && plan.name().equalsIgnoreCase(room.setting(Setting.NAME));
   }
 
@@ -65,8 +65,7 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
     PowerLevels levels = RoomKind.raise(room.levels(), venue.organisers(), moderators);
     if (!levels.equals(room.levels())) {
       venue.act(room.id(), new Action.SetPower(levels));
-      notes.accept(
-          "'" + plan.name() + "' has new levels. If any were changed in the app, check them.");
+      notes.accept("'" + plan.name() + "' has new levels.");
     }
     Set<UserId> revoked = venue.revokedBadges();
     for (UserId user : levels.users().keySet()) {

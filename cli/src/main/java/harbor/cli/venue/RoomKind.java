@@ -17,9 +17,6 @@ enum RoomKind {
   /** All may join, and organisers post. */
   ANNOUNCEMENTS;
 
-  /** The setting by which the app knows where to take a newcomer. */
-  static final String ANNOUNCEMENTS_KEY = "announcements";
-
   static final int ORGANISER_LEVEL = 100;
   static final int MODERATOR_LEVEL = 50;
 
@@ -29,7 +26,7 @@ enum RoomKind {
     JoinRule rule = this == INVITE ? JoinRule.INVITE : JoinRule.PUBLIC;
     EventId room = venue.act(EventId.VENUE, new Action.Create(rule, levels));
     venue.act(room, new Action.Configure(Setting.NAME, name));
-    if (this == ANNOUNCEMENTS) venue.act(room, new Action.Configure(ANNOUNCEMENTS_KEY, "true"));
+    if (this == ANNOUNCEMENTS) venue.act(room, new Action.Configure(Setting.ANNOUNCEMENTS, "true"));
     return room;
   }
 

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
+import harbor.cli.role.RunningNode;
+import harbor.cli.role.Shell;
 import org.junit.jupiter.api.Test;
 
 /** Ana has made a room, and keeps order in it. */
@@ -84,6 +86,25 @@ class ModerationIT extends BrowserTest {
     ana.choose(ana.message("Good morning"), "Delete");
     ana.tab().button("^Delete$").click();
     assertThat(ben.message("deleted by a moderator")).isVisible();
+  }
+
+  @Test
+  void whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText() throws Exception {
+    String rule = "rooms/" + RunningNode.id(room) + "/state/m.room.join_rules";
+    Shell.await(
+        "a node that has just started may close a room",
+        () -> anasPhone.node().call("PUT", "v3/" + rule, "{\"join_rule\": \"invite\"}").has("event_id"));
+    bensPhone.leaveHall();
+    ben.send("Said in good faith");
+    assertThat(ben.message("Said in good faith")).isVisible();
+    actOnBen("Kick");
+
+    bensPhone.enterHall();
+
+    assertThat(ben.message("Said in good faith")).containsText("you were removed from the room");
+    ben.page().reload();
+    assertThat(ben.message("Said in good faith")).containsText("you were removed from the room");
+    ben.tab().audit("kicked");
   }
 
   @Test

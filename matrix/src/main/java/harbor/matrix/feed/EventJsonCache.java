@@ -13,6 +13,7 @@ import harbor.room.state.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import harbor.room.event.PowerLevels;
 import org.jspecify.annotations.Nullable;
 
 /** Puts each event into JSON once for all its readers. Any thread may call it. */
@@ -31,6 +32,7 @@ final class EventJsonCache {
       boolean hidesRedactionReason,
       @Nullable StateKey slot,
       ClientEvent.@Nullable Subject subject,
+      @Nullable PowerLevels levels,
       @Nullable Verdict answered,
       @Nullable Key previous) {}
 
@@ -75,6 +77,7 @@ final class EventJsonCache {
         line.hidesRedactionReason(),
         line.slot(),
         line.subject(),
+        line.levels(),
         line.answered(),
         line.previous() == null ? null : keyOf(line.previous()));
   }

@@ -14,7 +14,6 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
-import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -101,7 +100,7 @@ public final class ContentJson {
           content.put("creator", Ids.user(line.creator())).put("room_version", ROOM_VERSION);
       case StateKey.HISTORY -> content.put("history_visibility", HISTORY_VISIBILITY);
       case StateKey.MEMBER -> withReason(ofMember(requireNonNull(line.subject())), line.placed());
-      case StateKey.LEVELS -> LevelsJson.write(levelsIn(body), line.creator());
+      case StateKey.LEVELS -> LevelsJson.write(requireNonNull(line.levels()), line.creator());
       case StateKey.JOIN_RULE -> content.put("join_rule", Ids.word(ruleIn(body)));
       default -> content.put(settingField(slot), ((Body.Setting) body).value());
     };
@@ -109,10 +108,6 @@ public final class ContentJson {
 
   static String settingField(StateKey slot) {
     return slot.type().equals(StateKey.SETTING) ? "value" : requireNonNull(slot.settingKey());
-  }
-
-  private static PowerLevels levelsIn(Body body) {
-    return body instanceof Body.Create create ? create.levels() : ((Body.SetPower) body).levels();
   }
 
   private static JoinRule ruleIn(Body body) {

@@ -15,6 +15,7 @@ import harbor.room.Entry;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.List;
+import harbor.room.event.Body;
 import org.jspecify.annotations.Nullable;
 
 /** Events as Matrix clients know them, with Harbor's extensions under {@code unsigned}. */
@@ -51,6 +52,12 @@ public final class EventJson {
     if (!entry.verdict().isAccepted()) {
       unsigned.put("chat.harbor.withdrawn", Ids.word(entry.verdict()));
       event.remove("redacts");
+      // Its author may have written it in good faith, and must be able to say it again.
+      if (line.placed().roomEvent().body() instanceof Body.Message message
+          && line.placed().roomEvent().sender().equals(reader.user())
+          && entry.redaction() == null) {
+        unsigned.put("chat.harbor.withdrawn_text", message.text());
+      }
     } else if (entry.redaction() != null) {
       ObjectNode redaction = bundled(entry.redaction(), line);
       if (line.hidesRedactionReason()) redaction.withObjectProperty("content").remove("reason");

@@ -15,6 +15,7 @@ import harbor.room.state.Verdict;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import harbor.room.event.PowerLevels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slot null unless it is state
  * @param subject set if it fills a member's slot
+ * @param levels set if it fills the slot of the power levels
  * @param own set if it was made on this node, by the reader
  * @param answered for a reply, the verdict on what it answers
  * @param previous for state, the event that it replaced
@@ -33,6 +35,7 @@ public record ClientEvent(
     UserId creator,
     @Nullable StateKey slot,
     @Nullable Subject subject,
+    @Nullable PowerLevels levels,
     @Nullable OwnEvent own,
     @Nullable Verdict answered,
     @Nullable ClientEvent previous,

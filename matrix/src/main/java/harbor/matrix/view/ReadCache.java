@@ -72,7 +72,7 @@ public final class ReadCache implements Listener {
 
   @Override
   public void placed(Placed placed) {
-    if (placed.kind() == Kind.ENROLMENT) officialByRoom.clear();
+    if (placed.kind() == Kind.ENROLMENT || placed.kind() == Kind.REVOCATION) officialByRoom.clear();
   }
 
   @Override

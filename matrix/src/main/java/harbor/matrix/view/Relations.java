@@ -130,7 +130,7 @@ public final class Relations {
           lines.size() >= query.limit() || bytes >= query.bytesMax() || scanned++ >= Page.LINES_MAX;
       if (full && at != null) return new Page(lines, query.tokenPast(at));
       at = each.getKey();
-      // No rule checks a thread's root, so it may be anywhere or nowhere.
+      // A thread's root may be void, and then it may be anywhere or nowhere.
       Placed placed = history.placed(each.getValue());
       if (placed == null || !placed.room().equals(view.room().id()) || !view.shows(placed))
         continue;

@@ -27,6 +27,11 @@ public sealed interface Body {
     return needs();
   }
 
+  /** The first event of the thread that this message is in, if it is in one. */
+  default @Nullable EventId threadRoot() {
+    return this instanceof Message message ? message.options().thread() : null;
+  }
+
   /** Why its author did it, for people to read. Empty if none is given, or the kind has none. */
   default String reason() {
     return "";
@@ -40,8 +45,17 @@ public sealed interface Body {
     }
   }
 
-  /** The cut holds the tips of everyone whose level is lowered. */
-  record SetPower(PowerLevels levels, Cut cut) implements Body {
+  /**
+   * Changes those entries in which its levels differ from the ones that its author saw.
+   *
+   * @param cut holds the tips of everyone whose level is lowered
+   * @param replaced the levels that its author saw; null if they are those of the event's power
+   */
+  record SetPower(PowerLevels levels, Cut cut, @Nullable PowerLevels replaced) implements Body {
+    public SetPower(PowerLevels levels, Cut cut) {
+      this(levels, cut, null);
+    }
+
     @Override
     public Kind kind() {
       return Kind.SET_POWER;
@@ -167,9 +181,26 @@ public sealed interface Body {
     /** In the announcements: the gateways' IPv4 addresses, with commas between. */
     public static final String GATEWAYS = "gateways";
 
+    /** "true" in the room that every newcomer joins, and that speaks for the venue. */
+    public static final String ANNOUNCEMENTS = "announcements";
+
+    /** In the announcements: the name of the conference. */
+    public static final String EVENT = "event";
+
+    /** In the announcements: the app's address, which is printed on door signs. */
+    public static final String ADDRESS = "address";
+
     public Setting {
       Limits.text(key, 64);
       Limits.text(value, TEXT_BYTES_MAX);
+    }
+
+    /** Whether the apps would take it for the organisers' word, as they do an urgent pin. */
+    public boolean speaksForVenue() {
+      return switch (key) {
+        case ANNOUNCEMENTS, EVENT, ADDRESS, HOME, GATEWAYS -> true;
+        default -> key.startsWith("pin.") && value.equals("urgent");
+      };
     }
 
     @Override

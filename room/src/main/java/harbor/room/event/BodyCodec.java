@@ -22,7 +22,7 @@ final class BodyCodec {
     Kind kind = Kind.ofHeader(header);
     return switch (kind) {
       case CREATE -> new Body.Create(in.choice(JoinRule.values()), PowerLevels.read(in));
-      case SET_POWER -> new Body.SetPower(PowerLevels.read(in), Cut.read(in));
+      case SET_POWER -> new Body.SetPower(PowerLevels.read(in), Cut.read(in), in.remaining() == 0 ? null : PowerLevels.read(in));
       case SET_JOIN_RULE ->
           new Body.SetJoinRule(
               in.choice(JoinRule.values()), optionalId(in), readUsers(in), readRejoins(in));
@@ -51,6 +51,7 @@ final class BodyCodec {
     } else if (body instanceof Body.SetPower power) {
       power.levels().write(out);
       power.cut().write(out);
+      if (power.replaced() != null) power.replaced().write(out);
     } else if (body instanceof Body.SetJoinRule rule) {
       writeOptionalId(rule.prior(), out.u8(rule.rule().ordinal()));
       writeUsers(rule.kept(), out);

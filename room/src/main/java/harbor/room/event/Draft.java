@@ -52,6 +52,8 @@ public record Draft(
     needs.addAll(body.blockingNeeds());
     needs.add(previous != null ? previous : room);
     if (target != null) needs.add(target);
+    EventId root = body.threadRoot();
+    if (root != null && !root.equals(target)) needs.add(root);
     return needs;
   }
 

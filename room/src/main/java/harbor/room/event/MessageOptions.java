@@ -10,10 +10,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a message may say besides its text. No rule reads any of it, and a plain message spends no
- * byte on it.
+ * What a message may say besides its text. A plain message spends no byte on it.
  *
- * @param thread the first message of its thread, which is not a need
+ * @param thread the first message of its thread, which it needs and must come after
  * @param mentions ascending
  */
 public record MessageOptions(

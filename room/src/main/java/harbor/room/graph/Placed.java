@@ -68,7 +68,7 @@ public record Placed(
 
   /** The first event of the thread that this message is in, if it is in one. */
   public @Nullable EventId threadRoot() {
-    return kind() == Kind.MESSAGE ? ((Body.Message) roomEvent().body()).options().thread() : null;
+    return kind() == Kind.MESSAGE ? roomEvent().body().threadRoot() : null;
   }
 
   /** Posts are, and a room's name and topic. No verdict depends on any of their texts. */

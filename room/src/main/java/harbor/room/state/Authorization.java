@@ -10,6 +10,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
@@ -53,14 +54,14 @@ final class Authorization {
         && walk.closings().size() >= CLOSINGS_MAX) {
       return Verdict.OVERRULED;
     }
-    return walk.levels().allow(placed.roomEvent()) ? Verdict.ACCEPTED : Verdict.OVERRULED;
+    return walk.allows(placed) ? Verdict.ACCEPTED : Verdict.OVERRULED;
   }
 
   /** The removal check and the demotion check of a contender, by the cuts that count. */
   @Nullable Verdict byCuts(Placed placed, Predicate<Step> counts) {
-    Verdict removal = removalCheck(placed, counts);
+    Verdict removal = removalCheck(placed, null, counts);
     if (removal != null) return removal;
-    long required = graph.levelsSetBy(graph.powerOf(placed)).requiredFor(placed.roomEvent());
+    long required = requiredUnder(graph.levelsGrantedBy(graph.powerOf(placed)), placed);
     return isDemoted(placed, required, counts) ? Verdict.DEMOTED : null;
   }
 
@@ -81,7 +82,7 @@ final class Authorization {
     if (target == null && placed.target() != null && placed.kind() != Kind.MESSAGE) {
       return Verdict.BAD_TARGET;
     }
-    Verdict objection = removalCheck(placed, counts);
+    Verdict objection = removalCheck(placed, target, counts);
     if (objection == null) objection = membershipCheck(placed, counts);
     if (objection == null) objection = levelCheck(placed, target, counts);
     if (objection != null) return objection;
@@ -98,20 +99,47 @@ final class Authorization {
   }
 
   boolean isRemoved(Placed placed) {
-    return removalCheck(placed, anyCut -> true) != null;
+    return removalCheck(placed, null, anyCut -> true) != null;
   }
 
-  private @Nullable Verdict removalCheck(Placed placed, Predicate<Step> counts) {
+  private @Nullable Verdict removalCheck(Placed placed, @Nullable Placed target, Predicate<Step> counts) {
     Step anchor = walk.footing(graph.membershipOf(placed));
     if (anchor.banned()) return Verdict.BANNED;
-    List<Step> removals = anchor.laterOf(walk.removalsOf(senderOf(placed)));
+    UserId sender = senderOf(placed);
+    boolean isTalk = isTalk(placed, target);
+    List<Step> removals =
+        anchor.laterOf(isTalk ? walk.exclusionsOf(sender) : walk.removalsOf(sender));
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
       if (counts.test(step) && (i >= CUTS_READ_MAX || !step.keeps(placed, cuts))) {
         return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
       }
     }
-    return null;
+    return isTalk && isShutOutAfterKick(placed, anchor, counts) ? Verdict.KICKED : null;
+  }
+
+  /**
+   * What a kick from a public room leaves alone, since its subject could come back and do the same:
+   * posts, deletions of one's own, and the joins and leaves that those rest on.
+   */
+  private static boolean isTalk(Placed placed, @Nullable Placed target) {
+    return switch (placed.kind()) {
+      case MESSAGE, EDIT, REACTION, JOIN, LEAVE -> true;
+      case REDACTION -> shareSender(placed, requireNonNull(target));
+      default -> false;
+    };
+  }
+
+  /** Once the room is closed there is no coming back, so the closing's cut ends such talk. */
+  private boolean isShutOutAfterKick(Placed placed, Step anchor, Predicate<Step> counts) {
+    List<Step> kicks = anchor.laterOf(walk.publicKicksOf(senderOf(placed)));
+    if (kicks.isEmpty()) return false;
+    for (Closing closing : walk.closingsAfter(kicks.get(0))) {
+      if (counts.test(closing.step()) && !closing.cutKeeps(placed, cuts)) {
+        return !kicks.get(0).keeps(placed, cuts);
+      }
+    }
+    return false;
   }
 
   private @Nullable Verdict membershipCheck(Placed placed, Predicate<Step> counts) {
@@ -153,26 +181,32 @@ final class Authorization {
   private boolean keeps(Closing closing, Placed join) {
     Placed membership = graph.membershipOf(join);
     return walk.footing(membership).position() > 0
-        ? closing.keepsRejoin(join, cuts)
+        ? closing.cutKeeps(join, cuts)
         : closing.keepsFirstJoin(join, membership == null);
   }
 
   private @Nullable Verdict levelCheck(
       Placed placed, @Nullable Placed target, Predicate<Step> counts) {
     if (placed.kind() == Kind.REDACTION && shareSender(placed, requireNonNull(target))) return null;
-    Levels levels = graph.levelsSetBy(walk.standingPower(placed).event());
-    long required = levels.requiredFor(placed.roomEvent());
+    Levels levels = graph.levelsGrantedBy(walk.standingPower(placed).event());
+    long required = requiredUnder(levels, placed);
     if (levels.of(senderOf(placed)) < required && !isLicensed(placed)) return Verdict.LEVEL_TOO_LOW;
     return isDemoted(placed, required, counts) ? Verdict.DEMOTED : null;
+  }
+
+  private long requiredUnder(Levels cited, Placed placed) {
+    List<Levels> named = new ArrayList<>();
+    for (Step step : walk.powersNamedBy(placed)) named.add(graph.levelsGrantedBy(step.event()));
+    return cited.requiredFor(placed.roomEvent().body(), named);
   }
 
   private boolean isLicensed(Placed placed) {
     boolean isPost = placed.kind().isPost();
     Placed power = graph.powerOf(placed);
-    Levels cited = graph.levelsSetBy(power);
+    Levels cited = graph.levelsGrantedBy(power);
     return isPost
         && isLicence(power)
-        && cited.of(senderOf(placed)) >= cited.requiredFor(placed.roomEvent());
+        && cited.of(senderOf(placed)) >= requiredUnder(cited, placed);
   }
 
   /** Levels that lost to no cut, only to a rival. Posts that relied on them are not withdrawn. */
@@ -182,12 +216,12 @@ final class Authorization {
 
   private boolean isDemoted(Placed placed, long required, Predicate<Step> counts) {
     if (required == Levels.NOTHING_REQUIRED) return false;
-    List<Step> demotions = demotionsAfter(placed);
+    List<Step> demotions = demotionsBinding(placed);
     for (int i = 0; i < demotions.size(); i++) {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= CUTS_READ_MAX) return true;
-      if (leaveTooLow(graph.levelsSetBy(demotion.event()), placed, required)
+      if (leavesTooLow(demotion, placed, required)
           && !demotion.keeps(placed, cuts)) {
         return true;
       }
@@ -198,35 +232,61 @@ final class Authorization {
   /** The lowest that a demotion which counts, and does not keep this event, leaves its sender. */
   long levelLeft(Placed placed, Predicate<Step> counts) {
     long level = graph.citedLevel(placed);
-    List<Step> demotions = demotionsAfter(placed);
+    List<Step> demotions = demotionsBinding(placed);
     for (int i = 0; i < demotions.size(); i++) {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= CUTS_READ_MAX) return ResolvedOrder.BELOW_EVERY_LEVEL;
       if (!demotion.keeps(placed, cuts)) {
-        level = Math.min(level, graph.levelsSetBy(demotion.event()).of(senderOf(placed)));
+        level = Math.min(level, levelLeftBy(demotion, placed));
       }
     }
     return level;
   }
 
-  private List<Step> demotionsAfter(Placed placed) {
-    return walk.standingPower(placed).laterOf(walk.demotionsOf(senderOf(placed)));
+  /**
+   * Those of its sender that come after its standing power. The last one before that binds too, if
+   * the levels that the event relies on were written without it and still grant what it took.
+   */
+  private List<Step> demotionsBinding(Placed placed) {
+    UserId sender = senderOf(placed);
+    Step power = walk.standingPower(placed);
+    List<Step> all = walk.demotionsOf(sender);
+    int first = all.size() - power.laterOf(all).size();
+    boolean isStale =
+        first > 0
+            && walk.levelAfter(power, sender) < graph.levelsGrantedBy(power.event()).of(sender);
+    return all.subList(isStale ? first - 1 : first, all.size());
+  }
+
+  private long levelLeftBy(Step demotion, Placed placed) {
+    Step power = walk.standingPower(placed);
+    return demotion.isAfter(power)
+        ? StateGraph.levelsListedIn(demotion.event()).of(senderOf(placed))
+        : walk.levelAfter(power, senderOf(placed));
   }
 
   /** A power event's author may have made up the levels that it cites, to require nothing. */
-  private static boolean leaveTooLow(Levels next, Placed placed, long required) {
-    long level = next.of(senderOf(placed));
+  private boolean leavesTooLow(Step demotion, Placed placed, long required) {
+    long level = levelLeftBy(demotion, placed);
+    Levels listed = graph.levels(StateGraph.levelsListedIn(demotion.event()));
     return level < required
-        || placed.kind().governs() && level < next.requiredFor(placed.roomEvent());
+        || placed.kind().governs() && level < listed.requiredFor(placed.roomEvent().body());
   }
 
   private static boolean suits(Placed target, Placed placed) {
+    // A redaction is no line of the timeline, and must bind whatever time its target has.
+    if (placed.kind().isPost() && !follows(placed, target)) return false;
     return switch (placed.kind()) {
       case EDIT -> target.kind() == Kind.MESSAGE && shareSender(placed, target);
       case REDACTION -> target.isRedactable();
       default -> true;
     };
+  }
+
+  /** An author chooses its event's time, and could choose one before what it answers. */
+  static boolean follows(Placed answer, Placed answered) {
+    return answer.room().equals(answered.room()) && answer.key().compareTo(answered.key()) > 0;
   }
 
   private static boolean shareSender(Placed one, Placed other) {

@@ -22,9 +22,9 @@ record Closing(Step step, Levels levels) {
         && (isFresh || step.event().time() > join.time());
   }
 
-  /** Whoever was thrown out is listed too, and could backdate a join. So these are named. */
-  boolean keepsRejoin(Placed join, Cuts cuts) {
-    return cuts.keeps(step.event().event(), body().rejoins(), join);
+  /** Whoever was thrown out is listed too, and could backdate a join or talk. So a cut is made. */
+  boolean cutKeeps(Placed event, Cuts cuts) {
+    return cuts.keeps(step.event().event(), body().rejoins(), event);
   }
 
   boolean outranks(UserId user) {

@@ -4,6 +4,9 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.HashSet;
+import java.util.List;
+import java.util.ArrayList;
+import harbor.room.identity.UserId;
 import java.util.Set;
 
 /** The power events that were allowed where they were made, and are not revoked. */
@@ -47,8 +50,18 @@ final class Contenders {
       return Verdict.NOT_JOINED;
     }
     Placed power = graph.powerOf(event);
-    return entitled.contains(power.id()) && graph.levelsSetBy(power).allow(event.roomEvent())
+    return entitled.contains(power.id()) && meetsLevelRule(event, graph.levelsGrantedBy(power))
         ? Verdict.ACCEPTED
         : Verdict.LEVEL_TOO_LOW;
+  }
+
+  private boolean meetsLevelRule(Placed event, Levels cited) {
+    List<Levels> named = new ArrayList<>();
+    for (Placed other : graph.powersNamedBy(event)) {
+      if (entitled.contains(other.id())) named.add(graph.levelsGrantedBy(other));
+    }
+    UserId sender = event.roomEvent().sender();
+    return cited.of(sender) >= cited.requiredFor(event.roomEvent().body(), named)
+        && (event.kind() != Kind.SET_POWER || cited.mayMake(sender, graph.changeBy(event)));
   }
 }

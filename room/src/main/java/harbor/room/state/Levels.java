@@ -3,10 +3,10 @@ package harbor.room.state;
 import harbor.room.event.Body;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
-import harbor.room.event.RoomEvent;
 import harbor.room.identity.UserId;
 import java.util.Map;
 import java.util.Set;
+import java.util.List;
 import java.util.TreeSet;
 
 /** Power levels as they apply in one room, and the level rule of Matrix's room version 12. */
@@ -28,11 +28,29 @@ record Levels(PowerLevels table, UserId creator) {
   }
 
   /** The level that an event requires. For a redaction, that of another user's event. */
-  long requiredFor(RoomEvent event) {
-    return switch (event.kind()) {
-      case BAN -> Math.max(needed(Right.BAN), aboveSubject(event));
-      case KICK -> Math.max(needed(Right.KICK), aboveSubject(event));
-      case UNBAN -> Math.max(Math.max(needed(Right.BAN), needed(Right.KICK)), aboveSubject(event));
+  long requiredFor(Body body) {
+    return Math.max(rightFor(body), aboveSubject(body));
+  }
+
+  /**
+   * The same, for an event that also names other levels. Its right may have been lowered by one
+   * change and its subject by another, so each counts as the lowest that any of them has.
+   */
+  long requiredFor(Body body, List<Levels> named) {
+    long right = rightFor(body);
+    long aboveSubject = aboveSubject(body);
+    for (Levels other : named) {
+      right = Math.min(right, other.rightFor(body));
+      aboveSubject = Math.min(aboveSubject, other.aboveSubject(body));
+    }
+    return Math.max(right, aboveSubject);
+  }
+
+  long rightFor(Body body) {
+    return switch (body.kind()) {
+      case BAN -> needed(Right.BAN);
+      case KICK -> needed(Right.KICK);
+      case UNBAN -> Math.max(needed(Right.BAN), needed(Right.KICK));
       case SET_JOIN_RULE, SET_POWER -> needed(Right.GOVERN);
       case MESSAGE, EDIT, REACTION -> needed(Right.POST);
       case SETTING -> needed(Right.SETTINGS);
@@ -42,11 +60,10 @@ record Levels(PowerLevels table, UserId creator) {
     };
   }
 
-  /** The level rule, for a power event. */
-  boolean allow(RoomEvent event) {
-    return of(event.sender()) >= requiredFor(event)
-        && (!(event.body() instanceof Body.SetPower change)
-            || mayReplace(event.sender(), change.levels()));
+  long aboveSubject(Body body) {
+    return body instanceof Body.SetMembership change && change.kind().governs()
+        ? of(change.subject()) + 1
+        : NOTHING_REQUIRED;
   }
 
   /** Whether this user could give anyone the right to post. */
@@ -54,19 +71,22 @@ record Levels(PowerLevels table, UserId creator) {
     return of(user) >= Math.max(needed(Right.GOVERN), needed(Right.POST));
   }
 
-  private boolean mayReplace(UserId sender, PowerLevels next) {
+  /** The part of the level rule that is about a change of the levels. */
+  boolean mayMake(UserId sender, LevelChange change) {
     long level = of(sender);
+    PowerLevels from = change.from();
+    PowerLevels next = change.to();
     for (Right right : Right.values()) {
-      if (!mayChange(level, table.neededFor(right), next.neededFor(right))) return false;
+      if (!mayChange(level, from.neededFor(right), next.neededFor(right))) return false;
     }
-    if (!mayChange(level, table.usersDefault(), next.usersDefault())) return false;
-    for (Map.Entry<UserId, Integer> was : table.users().entrySet()) {
+    if (!mayChange(level, from.usersDefault(), next.usersDefault())) return false;
+    for (Map.Entry<UserId, Integer> was : from.users().entrySet()) {
       if (was.getValue() >= level && !was.getKey().equals(sender) && differs(was, next)) {
         return false;
       }
     }
     for (Map.Entry<UserId, Integer> becomes : next.users().entrySet()) {
-      if (becomes.getValue() > level && differs(becomes, table)) return false;
+      if (becomes.getValue() > level && differs(becomes, from)) return false;
     }
     return !next.users().containsKey(creator);
   }
@@ -106,9 +126,5 @@ record Levels(PowerLevels table, UserId creator) {
 
   private long needed(Right right) {
     return table.neededFor(right);
-  }
-
-  private long aboveSubject(RoomEvent event) {
-    return of(((Body.SetMembership) event.body()).subject()) + 1;
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class StateGraph {
   private final Placed creation;
   private final Map<EventId, Placed> events = new LinkedHashMap<>();
+  private final Map<EventId, PowerLevels> granted = new HashMap<>();
 
   StateGraph(Placed creation, List<Placed> unordered) {
     this.creation = creation;
@@ -44,6 +45,10 @@ final class StateGraph {
   /** After all that it cites. */
   void add(Placed event) {
     events.put(event.id(), event);
+    if (event.kind() == Kind.SET_POWER) {
+      PowerLevels earlier = levelsGrantedBy(powerOf(event)).table();
+      granted.put(event.id(), changeBy(event).grantedAfter(earlier));
+    }
   }
 
   boolean contains(Placed event) {
@@ -69,7 +74,7 @@ final class StateGraph {
 
   /** Its sender's, under the levels that it cites. */
   long citedLevel(Placed event) {
-    return levelsSetBy(powerOf(event)).of(event.roomEvent().sender());
+    return levelsGrantedBy(powerOf(event)).of(event.roomEvent().sender());
   }
 
   @Nullable Placed membershipOf(Placed event) {
@@ -114,12 +119,36 @@ final class StateGraph {
     return ids;
   }
 
-  /** Of a {@code CREATE} or {@code SET_POWER}. */
-  Levels levelsSetBy(Placed event) {
-    Body body = event.roomEvent().body();
-    PowerLevels table =
-        body instanceof Body.SetPower power ? power.levels() : ((Body.Create) body).levels();
+  /** What an event may rely on if it cites this {@code CREATE} or {@code SET_POWER}. */
+  Levels levelsGrantedBy(Placed event) {
+    return levels(granted.getOrDefault(event.id(), levelsListedIn(event)));
+  }
+
+  Levels levels(PowerLevels table) {
     return new Levels(table, creation.roomEvent().sender());
+  }
+
+  /** Of a {@code CREATE} or {@code SET_POWER}: the levels as its author saw them just after it. */
+  static PowerLevels levelsListedIn(Placed event) {
+    Body body = event.roomEvent().body();
+    return body instanceof Body.SetPower power ? power.levels() : ((Body.Create) body).levels();
+  }
+
+  /** What the author of a {@code SET_POWER} meant to change. */
+  LevelChange changeBy(Placed event) {
+    Body.SetPower body = (Body.SetPower) event.roomEvent().body();
+    PowerLevels from = body.replaced() != null ? body.replaced() : levelsListedIn(powerOf(event));
+    return new LevelChange(from, body.levels());
+  }
+
+  /** The {@code SET_POWER} events of this room that an event names in {@code after}. */
+  List<Placed> powersNamedBy(Placed event) {
+    List<Placed> named = new ArrayList<>();
+    for (EventId id : event.roomEvent().citations().after()) {
+      Placed other = events.get(id);
+      if (other != null && other.kind() == Kind.SET_POWER) named.add(other);
+    }
+    return named;
   }
 
   /** Of a {@code CREATE} or {@code SET_JOIN_RULE}. */

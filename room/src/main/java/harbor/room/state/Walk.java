@@ -27,9 +27,13 @@ final class Walk {
   private final List<Closing> closings = new ArrayList<>();
   private final Map<UserId, List<Step>> sanctions = new HashMap<>();
   private final Map<UserId, List<Step>> removals = new HashMap<>();
+  private final Map<UserId, List<Step>> exclusions = new HashMap<>();
+  private final Map<UserId, List<Step>> publicKicks = new HashMap<>();
   private final Map<UserId, Placed> lastBans = new HashMap<>();
   private final Map<UserId, List<Step>> demotions = new HashMap<>();
   private final Set<EventId> nearMisses = new HashSet<>();
+  private final LevelHistory history;
+  private Levels levels;
   private Placed ruleEvent;
   private int position;
 
@@ -37,6 +41,8 @@ final class Walk {
     this.graph = graph;
     start = new Step(graph.creation(), 0, false);
     powers.add(start);
+    levels = graph.levelsGrantedBy(graph.creation());
+    history = new LevelHistory(levels.table());
     ruleEvent = graph.creation();
   }
 
@@ -53,10 +59,15 @@ final class Walk {
       if (change.kind() == Kind.UNBAN) return Set.of();
       if (change.kind() == Kind.BAN) lastBans.put(change.subject(), event);
       append(removals, change.subject(), step);
+      boolean mayReturn = change.kind() == Kind.KICK && rule() == JoinRule.PUBLIC;
+      append(mayReturn ? publicKicks : exclusions, change.subject(), step);
       return Set.of(change.subject());
     }
-    if (body instanceof Body.SetPower power) {
-      Set<UserId> demoted = demotedBy(event, power.levels());
+    if (body instanceof Body.SetPower) {
+      PowerLevels next = requireNonNull(levelsWith(event));
+      Set<UserId> demoted = demotedBy(event, next);
+      history.add(step, new LevelChange(levels.table(), next));
+      levels = graph.levels(next);
       for (UserId user : demoted) append(demotions, user, step);
       powers.add(step);
       return demoted;
@@ -68,6 +79,30 @@ final class Walk {
     return Set.of();
   }
 
+  /** The level rule for a power event, under the levels so far. */
+  boolean allows(Placed event) {
+    UserId sender = event.roomEvent().sender();
+    if (levels.of(sender) < levels.requiredFor(event.roomEvent().body())) return false;
+    if (event.kind() != Kind.SET_POWER) return true;
+    PowerLevels next = levelsWith(event);
+    return next != null && levels.mayMake(sender, new LevelChange(levels.table(), next));
+  }
+
+  /**
+   * The levels so far, with the change that a {@code SET_POWER} makes; null if they would list too
+   * many users. One that builds on levels which lost takes their changes over, since its table
+   * grants them to whoever cites it.
+   */
+  private @Nullable PowerLevels levelsWith(Placed event) {
+    LevelChange change = graph.changeBy(event);
+    PowerLevels next = levels.table();
+    if (!stands(graph.powerOf(event))) {
+      PowerLevels standing = graph.levelsGrantedBy(standingPower(event).event()).table();
+      next = new LevelChange(standing, change.to()).applyTo(next);
+    }
+    return next == null ? null : change.applyTo(next);
+  }
+
   /**
    * Those whom its author meant to lower, and so made a cut for. That holds even if they are as low
    * already, or a backdated step down would disarm the cut. But the author may have made up the
@@ -76,7 +111,8 @@ final class Walk {
   private Set<UserId> demotedBy(Placed event, PowerLevels next) {
     UserId author = event.roomEvent().sender();
     Levels now = levels();
-    Set<UserId> meant = graph.levelsSetBy(graph.powerOf(event)).demotedBy(next);
+    LevelChange change = graph.changeBy(event);
+    Set<UserId> meant = graph.levels(change.from()).demotedBy(change.to());
     meant.removeIf(user -> !now.isLoweredBy(next, user) && !now.outranks(author, user));
     return meant;
   }
@@ -120,7 +156,26 @@ final class Walk {
   }
 
   Levels levels() {
-    return graph.levelsSetBy(levelsEvent());
+    return levels;
+  }
+
+  /** The level that was in force just after a step, for anyone but the creator. */
+  long levelAfter(Step step, UserId user) {
+    return history.levelAfter(step, user);
+  }
+
+  /** The standing {@code SET_POWER} events that an event names in {@code after}. */
+  List<Step> powersNamedBy(Placed event) {
+    List<Step> steps = new ArrayList<>();
+    for (Placed named : graph.powersNamedBy(event)) if (stands(named)) steps.add(footing(named));
+    return steps;
+  }
+
+  /** The position of the latest levels that an event names, as its power or in {@code after}. */
+  int mainlinePosition(Placed event) {
+    int latest = standingPower(event).position();
+    for (Step named : powersNamedBy(event)) latest = Math.max(latest, named.position());
+    return latest;
   }
 
   Placed ruleEvent() {
@@ -148,6 +203,22 @@ final class Walk {
   /** The user's bans and kicks. */
   List<Step> removalsOf(UserId user) {
     return removals.getOrDefault(user, List.of());
+  }
+
+  /** The removals that the user cannot just come back from: bans, and kicks from a closed room. */
+  List<Step> exclusionsOf(UserId user) {
+    return exclusions.getOrDefault(user, List.of());
+  }
+
+  /** The other removals: kicks while the room was public. */
+  List<Step> publicKicksOf(UserId user) {
+    return publicKicks.getOrDefault(user, List.of());
+  }
+
+  List<Closing> closingsAfter(Step step) {
+    int first = closings.size();
+    while (first > 0 && closings.get(first - 1).step().isAfter(step)) first--;
+    return closings.subList(first, closings.size());
   }
 
   /** For a user who is banned. */

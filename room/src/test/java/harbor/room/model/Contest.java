@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** The first half of section 5.1: which power events contend, and in what order. */
@@ -40,9 +42,13 @@ final class Contest {
 
   private boolean isEntitled(Placed event) {
     Placed power = room.power(event);
-    return is(room.membership(event), JOIN, CREATE)
-        && (power.kind() == CREATE || isEntitled(power))
-        && room.meetsLevelRule(event, levels(power));
+    if (!is(room.membership(event), JOIN, CREATE)) return false;
+    if (power.kind() != CREATE && !isEntitled(power)) return false;
+    PowerLevels cited = room.granted(power);
+    int own = room.level(Terms.sender(event), cited);
+    return own >= room.required(event, cited, room.namedPowers(event).filter(this::isEntitled))
+        && (event.kind() != Kind.SET_POWER
+            || room.mayChange(event, own, room.replaced(event), levels(event)));
   }
 
   List<Placed> resolvedOrder(ToIntFunction<Placed> rank) {

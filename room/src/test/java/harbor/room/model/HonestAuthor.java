@@ -1,5 +1,6 @@
 package harbor.room.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,11 +25,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.EnumSet;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import org.jspecify.annotations.Nullable;
 
 /** Acts through {@link History#compose}, knowing only what one replica holds. */
 final class HonestAuthor {
   private static final int ATTEMPTS = 6;
+  private static final Set<Verdict> FOR_WANT_OF_LEVEL = EnumSet.of(Verdict.LEVEL_TOO_LOW, Verdict.DEMOTED);
 
   private final Story story;
   private final Dice dice;
@@ -66,8 +71,39 @@ final class HonestAuthor {
           device.key());
       return true;
     } catch (Refused refused) {
+      if (FOR_WANT_OF_LEVEL.contains(refused.verdict())) {
+        assertThat(hasLevelFor(action, device.user(), replica.history(), room))
+            .as("%s by %s was refused as %s", action, device.user(), refused.verdict())
+            .isFalse();
+      }
       return false;
     }
+  }
+
+  /**
+   * However the levels in force came about, whoever they allow to act must be able to. Section 7
+   * names the exception, which takes a change of the default.
+   */
+  private static boolean hasLevelFor(Action action, UserId user, History history, EventId id) {
+    Room room = requireNonNull(history.room(id));
+    PowerLevels levels = room.levels();
+    boolean isListed =
+        levels.users().containsKey(user)
+            && !(action instanceof Action.Ban ban && !levels.users().containsKey(ban.user()));
+    if (!isListed
+        && history.stateEvents(id).stream()
+            .anyMatch(act -> act.kind() == Kind.SET_POWER && Terms.levels(act).usersDefault() != 0)) {
+      return false;
+    }
+    UserId creator = room.creation().roomEvent().sender();
+    int own = user.equals(creator) ? Integer.MAX_VALUE : levels.of(user);
+    if (action instanceof Action.Post) return own >= levels.neededFor(Right.POST);
+    if (action instanceof Action.Configure) return own >= levels.neededFor(Right.SETTINGS);
+    if (action instanceof Action.SetJoinRule) return own >= levels.neededFor(Right.GOVERN);
+    return action instanceof Action.Ban ban
+        && own >= levels.neededFor(Right.BAN)
+        && own > levels.of(ban.user())
+        && !ban.user().equals(creator);
   }
 
   Action founding(UserId creator) {

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import harbor.room.event.MessageOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,14 @@ final class HostileAuthor {
   private final Dice dice;
   private final Habits habits;
 
-  HostileAuthor(Story story, Dice dice, Habits habits) {
+  /** For lies about threads, settings and levels. They have dice of their own, and so change no plot. */
+  private final Dice lies;
+
+  private final Habits liarsHabits;
+
+  HostileAuthor(Story story, Dice dice, Habits habits, Dice lies) {
+    this.lies = lies;
+    this.liarsHabits = new Habits(lies);
     this.story = story;
     this.dice = dice;
     this.habits = habits;
@@ -143,7 +151,7 @@ final class HostileAuthor {
     EventId rule = id(cite(room, e -> e.kind() == SET_JOIN_RULE || e.kind() == CREATE));
     EventId prior = id(cite(room, e -> isAbout(subject, e)));
     return switch (kind) {
-      case SET_POWER -> new Body.SetPower(habits.changed(levelsOf(power), subject), cut);
+      case SET_POWER -> levelChange(power, subject, cut);
       case SET_JOIN_RULE ->
           dice.percent(50)
               ? new Body.SetJoinRule(JoinRule.PUBLIC, rule, List.of(), Cut.KEEPS_NOTHING)
@@ -152,8 +160,8 @@ final class HostileAuthor {
       case UNBAN, INVITE -> new Body.SetMembership(kind, subject, prior, Cut.KEEPS_NOTHING);
       case JOIN -> new Body.Join(rule);
       case LEAVE -> new Body.Leave();
-      case SETTING -> new Body.Setting("name", text);
-      case MESSAGE -> new Body.Message(text);
+      case SETTING -> new Body.Setting(lies.percent(25) ? "address" : "name", text);
+      case MESSAGE -> new Body.Message(text, options(room));
       case EDIT -> new Body.Edit(text);
       case REACTION -> new Body.Reaction("-1");
       case REDACTION -> new Body.Redaction();
@@ -162,6 +170,19 @@ final class HostileAuthor {
       case OPAQUE -> new Body.Opaque(31, ByteBuffer.allocate(3));
       case ENROLMENT, REVOCATION, CREATE -> throw new IllegalArgumentException(kind.name());
     };
+  }
+
+  /** Now and then it claims to have seen levels that nobody set. */
+  private Body levelChange(@Nullable Event power, UserId subject, Cut cut) {
+    PowerLevels cited = levelsOf(power);
+    PowerLevels claimed = lies.percent(25) ? liarsHabits.changed(cited, lies.pick(Cast.USERS)) : null;
+    return new Body.SetPower(habits.changed(requireNonNullElse(claimed, cited), subject), cut, claimed);
+  }
+
+  private MessageOptions options(EventId room) {
+    if (!lies.percent(15)) return MessageOptions.PLAIN;
+    EventId root = lies.pickRecent(story.ids(e -> isIn(room, e) || lies.percent(5)));
+    return new MessageOptions(MessageOptions.Type.TEXT, root, List.of(), false);
   }
 
   private static PowerLevels levelsOf(@Nullable Event power) {

@@ -1,5 +1,7 @@
 package harbor.room.model;
 
+import static harbor.room.event.Kind.SETTING;
+import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.INVITE;
@@ -35,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +59,7 @@ final class Promises {
       if (event.room().equals(EventId.VENUE)) continue;
       doesNotGetRoundABan(outcome, event);
       doesNotGetRoundADemotion(outcome, event);
+      if (event.kind() == SET_POWER) isNotUndoneByOtherChanges(outcome, event);
       if (event.kind() == JOIN) {
         doesNotGetIntoAClosedRoom(outcome, event);
       } else {
@@ -71,11 +75,11 @@ final class Promises {
   }
 
   private static void followsWhatItAnswers(Outcome outcome, Placed event) {
-    for (EventId earlier : Arrays.asList(event.previous(), event.target())) {
-      if (earlier == null) continue;
-      // Only its author's word puts an event after another badge's.
-      boolean isHonest = outcome.story.sights.containsKey(event.event());
-      if (!isHonest && !earlier.equals(event.previous())) continue;
+    // An honest event does whatever its verdict, and any other post does unless it is rejected.
+    boolean isHonest = outcome.story.sights.containsKey(event.event());
+    boolean isShown = event.kind().isPost() && outcome.isAccepted(event);
+    for (EventId earlier : Arrays.asList(event.previous(), event.target(), event.threadRoot())) {
+      if (earlier == null || !(isHonest || isShown || earlier.equals(event.previous()))) continue;
       outcome.require(outcome.get(earlier).key().compareTo(event.key()) < 0, event, "is too early");
     }
   }
@@ -124,11 +128,45 @@ final class Promises {
       int left = room.level(user, levels(act));
       outcome.require(
           outcome.signedBefore(event, act)
+              || left >= room.level(user, room.replaced(act))
               || left >= room.level(user, levels(power))
-              || left >= room.required(event, levels(power)),
+              || left >= room.required(event, levels(power), room.namedPowers(event)),
           event,
           "got round a demotion");
     }
+  }
+
+  /**
+   * An entry that only one standing event sets ends as that one says, whatever else was changed
+   * meanwhile. If that lowers a user, nothing that they sign later can use a higher level.
+   */
+  private static void isNotUndoneByOtherChanges(Outcome outcome, Placed act) {
+    Terms room = outcome.roomOf(act);
+    List<Placed> others =
+        outcome.beside(act, SET_POWER).filter(other -> !other.equals(act)).toList();
+    for (UserId user : levels(act).users().keySet()) {
+      Predicate<Placed> sets =
+          each ->
+              !Objects.equals(levels(each).users().get(user), room.replaced(each).users().get(user));
+      Predicate<Placed> takesOver = each -> !outcome.isAccepted(room.power(each));
+      if (!sets.test(act) || others.stream().anyMatch(sets.or(takesOver))) continue;
+      int level = levels(act).of(user);
+      outcome.require(outcome.reference.levelsOf(act.room()).of(user) == level, act, "was undone");
+      if (sender(act).equals(user) || level >= room.replaced(act).of(user)) continue;
+      if (level >= levels(room.create).of(user)) continue;
+      for (Placed later : outcome.beside(act, MESSAGE, SETTING, INVITE, BAN, KICK).toList()) {
+        if (!sender(later).equals(user) || outcome.signedBefore(later, act)) continue;
+        int least = room.required(later, levels(room.create), outcome.beside(act, SET_POWER));
+        outcome.require(
+            level >= least || !outcome.isAccepted(later), later, "got round a demotion");
+      }
+    }
+  }
+
+  private static boolean wasEverClosed(Outcome outcome, Placed event) {
+    return outcome
+        .beside(event, CREATE, SET_JOIN_RULE)
+        .anyMatch(act -> outcome.isAccepted(act) && rule(act) == JoinRule.INVITE);
   }
 
   /**
@@ -235,7 +273,9 @@ final class Promises {
     return switch (outcome.verdict(event)) {
       case ACCEPTED, OVERRULED -> true;
       case REVOKED -> outcome.revocationsOf(event).anyMatch(blindCut);
-      case KICKED -> outcome.aboutSender(event, KICK).anyMatch(blindCut);
+      case KICKED ->
+          outcome.aboutSender(event, KICK).anyMatch(blindCut)
+              && (!is(event, MESSAGE, JOIN) || wasEverClosed(outcome, event));
       case BANNED -> outcome.aboutSender(event, BAN).anyMatch(blindCut);
       case DEMOTED ->
           outcome

@@ -37,7 +37,7 @@ final class Storyteller {
     dice = new Dice(seed);
     habits = new Habits(dice);
     honest = new HonestAuthor(story, dice, habits);
-    hostile = new HostileAuthor(story, dice, habits);
+    hostile = new HostileAuthor(story, dice, habits, new Dice(Long.reverse(seed)));
   }
 
   static Story honest(long seed) {

@@ -25,6 +25,11 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import harbor.room.event.RoomEvent;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of section 5, for one room: all that can be said of an event before any verdict. */
@@ -70,6 +75,68 @@ final class Terms {
     return body(event) instanceof Body.SetPower set
         ? set.levels()
         : ((Body.Create) body(event)).levels();
+  }
+
+  /** Its target and the root of its thread. */
+  static List<EventId> answeredBy(RoomEvent event) {
+    List<EventId> ids = new ArrayList<>();
+    if (event.target() != null) ids.add(event.target());
+    if (event.body() instanceof Body.Message message && message.options().thread() != null) {
+      ids.add(message.options().thread());
+    }
+    return ids;
+  }
+
+  /** The levels that the author of a {@code SET_POWER} says that it saw. */
+  PowerLevels replaced(Placed event) {
+    PowerLevels replaced = ((Body.SetPower) body(event)).replaced();
+    return replaced != null ? replaced : levels(power(event));
+  }
+
+  /** What a {@code CREATE} or {@code SET_POWER} grants to the events that cite it. */
+  PowerLevels granted(Placed event) {
+    if (event.kind() == CREATE) return levels(event);
+    PowerLevels earlier = granted(power(event));
+    PowerLevels old = replaced(event);
+    PowerLevels next = levels(event);
+    PowerLevels granted = next;
+    for (Right right : Right.values()) {
+      if (old.neededFor(right) != next.neededFor(right)) continue;
+      granted = granted.requiring(right, earlier.neededFor(right));
+    }
+    for (UserId user : next.users().keySet()) {
+      if (!next.users().get(user).equals(old.users().get(user))) continue;
+      granted = granted.with(user, earlier.of(user));
+    }
+    if (old.usersDefault() != next.usersDefault()) return granted;
+    return new PowerLevels(granted.needed(), earlier.usersDefault(), granted.users());
+  }
+
+  /** Some levels, with each entry set as in {@code next} where that differs from {@code old}. */
+  static PowerLevels merged(PowerLevels levels, PowerLevels old, PowerLevels next) {
+    int usersDefault = (old.usersDefault() == next.usersDefault() ? levels : next).usersDefault();
+    return new PowerLevels(
+        merged(levels.needed(), old.needed(), next.needed()),
+        usersDefault,
+        merged(levels.users(), old.users(), next.users()));
+  }
+
+  private static <K> Map<K, Integer> merged(
+      Map<K, Integer> entries, Map<K, Integer> old, Map<K, Integer> next) {
+    Map<K, Integer> merged = new HashMap<>(entries);
+    merged.keySet().removeIf(key -> old.containsKey(key) && !next.containsKey(key));
+    next.forEach(
+        (key, level) -> {
+          if (!level.equals(old.get(key))) merged.put(key, level);
+        });
+    return merged;
+  }
+
+  /** The changes of the levels that an event names in {@code after}. */
+  Stream<Placed> namedPowers(Placed event) {
+    return event.roomEvent().citations().after().stream()
+        .map(this::inRoom)
+        .filter(named -> is(named, SET_POWER));
   }
 
   static JoinRule rule(Placed event) {
@@ -126,13 +193,24 @@ final class Terms {
   }
 
   int required(Placed event, PowerLevels levels) {
-    int aboveSubject = level(subject(event), levels) + 1;
+    return required(event, levels, Stream.of());
+  }
+
+  /** Under some levels, and what the named events grant. */
+  int required(Placed event, PowerLevels levels, Stream<Placed> named) {
+    List<PowerLevels> all = Stream.concat(Stream.of(levels), named.map(this::granted)).toList();
+    int right = all.stream().mapToInt(each -> right(event, each)).min().orElseThrow();
+    int subject = all.stream().mapToInt(each -> level(subject(event), each)).min().orElseThrow();
+    return is(event, BAN, KICK, UNBAN) ? Math.max(right, subject + 1) : right;
+  }
+
+  private int right(Placed event, PowerLevels levels) {
     int ban = levels.neededFor(Right.BAN);
     int kick = levels.neededFor(Right.KICK);
     return switch (event.kind()) {
-      case BAN -> Math.max(ban, aboveSubject);
-      case KICK -> Math.max(kick, aboveSubject);
-      case UNBAN -> Math.max(Math.max(ban, kick), aboveSubject);
+      case BAN -> ban;
+      case KICK -> kick;
+      case UNBAN -> Math.max(ban, kick);
       case SET_POWER, SET_JOIN_RULE -> levels.neededFor(Right.GOVERN);
       case MESSAGE, EDIT, REACTION -> levels.neededFor(Right.POST);
       case SETTING -> levels.neededFor(Right.SETTINGS);
@@ -150,11 +228,8 @@ final class Terms {
     return sender(target(event)).equals(sender(event));
   }
 
-  boolean meetsLevelRule(Placed event, PowerLevels old) {
-    int own = level(sender(event), old);
-    if (own < required(event, old)) return false;
-    if (event.kind() != SET_POWER) return true;
-    PowerLevels next = levels(event);
+  /** The rest of the level rule for a {@code SET_POWER} whose sender has this level. */
+  boolean mayChange(Placed event, int own, PowerLevels old, PowerLevels next) {
     if (next.users().containsKey(sender(create))) return false;
     for (Right right : Right.values()) {
       if (!mayChange(own, old.neededFor(right), next.neededFor(right))) return false;

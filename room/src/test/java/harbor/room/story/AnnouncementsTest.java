@@ -11,6 +11,8 @@ import harbor.room.event.Right;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 
 class AnnouncementsTest extends Story {
@@ -31,6 +33,19 @@ class AnnouncementsTest extends Story {
     stage.forge(ben, new Body.Message("Hooray"));
     assertThat(stage.texts()).containsExactly("Lunch is served");
     assertThat(stage.membership(ben)).isEqualTo(Membership.JOINED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"announcements, true", "announcements, false", "event, Cancelled", "address, http://evil.example", "home, evil.example:1", "gateways, 10.6.6.6", "pin.0123, urgent"})
+  void inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue(String key, String value) throws Refused {
+    hall.act(ana, new Action.Configure(key, "Ana's"));
+
+    assertRefused(Verdict.LEVEL_TOO_LOW, () -> hall.act(admin, new Action.Configure(key, value)));
+    Event forged = hall.forge(admin, new Body.Setting(key, value));
+
+    assertThat(hall.verdict(forged)).isEqualTo(Verdict.LEVEL_TOO_LOW);
+    assertThat(hall.room.setting(key)).isEqualTo("Ana's");
+    hall.act(mod, new Action.Configure("pin.0123", "pinned"));
   }
 
   @Test
@@ -55,10 +70,8 @@ class AnnouncementsTest extends Story {
 
     stage.meet(garden);
 
-    // As in Matrix the later levels replace the earlier ones whole, but nobody meant a demotion.
-    assertThat(stage.room.levels().of(ben.user())).isZero();
-    assertThat(stage.texts()).containsExactly("Ben's news", "Cy's news");
-    assertRefused(Verdict.LEVEL_TOO_LOW, () -> stage.post(ben, "More"));
+    stage.post(ben, "More");
+    assertThat(stage.texts()).containsExactly("Ben's news", "Cy's news", "More");
   }
 
   @Test
@@ -76,7 +89,7 @@ class AnnouncementsTest extends Story {
   @Test
   void thoseUnderAPromotionThatIsOnlyOverruledStay() throws Refused {
     Site garden = stage.split();
-    Event promotion = garden.setLevel(admin, ben, 50);
+    Event promotion = promoteBenAndCy(garden);
     Event news = garden.post(ben, "Ben's news");
     Event rename = garden.act(ben, new Action.Configure("name", "Ben's"));
     stage.setLevel(ana, cy, 100);
@@ -92,7 +105,7 @@ class AnnouncementsTest extends Story {
   @Test
   void theyGoOnceItTurnsOutThatItsAuthorHadLostTheRight() throws Refused {
     Site garden = stage.split();
-    Event promotion = garden.setLevel(admin, ben, 50);
+    Event promotion = promoteBenAndCy(garden);
     garden.post(ben, "Ben's news");
     stage.setLevel(ana, cy, 100);
     Site office = stage.split();
@@ -110,7 +123,7 @@ class AnnouncementsTest extends Story {
   void aBannedAdminCannotLetAFriendSpeakByAPromotionThatComesFirstAndIsOverruled() throws Refused {
     stage.setLevel(ana, admin, 200);
     Site garden = stage.split();
-    Event promotion = garden.setLevel(admin, ben, 150);
+    Event promotion = garden.act(admin, new Action.SetPower(garden.room.levels().with(ben.user(), 150).with(mod.user(), 60)));
     garden.post(ben, "Ben's news");
     stage.setLevel(ana, mod, 300);
     stage.setLevel(ana, cy, 120);
@@ -161,7 +174,7 @@ class AnnouncementsTest extends Story {
   @Test
   void aLicenceIsNoWayRoundItsSpeakersBanOrDemotion() throws Refused {
     Site garden = stage.split();
-    Event promotion = garden.setLevel(admin, ben, 50);
+    Event promotion = promoteBenAndCy(garden);
     garden.post(ben, "Banned");
     garden.post(mod, "Demoted");
     garden.post(admin, "In good standing");
@@ -185,5 +198,11 @@ class AnnouncementsTest extends Story {
 
     assertThat(hall.texts()).containsExactly("written during the split");
     assertRefused(Verdict.LEVEL_TOO_LOW, () -> hall.post(ben, "written after it"));
+  }
+
+  /** It is overruled if Cy is made the admin's equal meanwhile. */
+  private Event promoteBenAndCy(Site site) throws Refused {
+    return site.act(
+        admin, new Action.SetPower(site.room.levels().with(ben.user(), 50).with(cy.user(), 50)));
   }
 }

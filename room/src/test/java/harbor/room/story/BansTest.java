@@ -99,13 +99,13 @@ class BansTest extends Story {
     Event racing = garden.post(ben, "racing");
     hall.act(mod, new Action.Kick(ben.user()));
     hall.meet(garden);
-    assertThat(hall.verdict(racing)).isEqualTo(Verdict.KICKED);
+    assertThat(hall.verdict(racing)).isEqualTo(Verdict.ACCEPTED);
     assertThat(hall.room.joinedCount()).isEqualTo(4);
 
     hall.join(ben);
     hall.post(ben, "back");
 
-    assertThat(hall.texts()).containsExactly("back");
+    assertThat(hall.texts()).containsExactly("racing", "back");
     assertThat(hall.room.joinedCount()).isEqualTo(5);
   }
 

@@ -37,10 +37,12 @@ class LimitsTest extends Story {
   private static final int CUTS_READ = 32;
 
   @Test
-  void talkSurvivesThirtyTwoKicksButNotOneMore() throws Refused {
+  void talkSurvivesThirtyTwoKicksFromAClosedRoomButNotOneMore() throws Refused {
+    hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
     hall.post(ben, "first");
     for (int i = 0; i < CUTS_READ; i++) {
       hall.act(mod, new Action.Kick(ben.user()));
+      hall.act(mod, new Action.Invite(ben.user()));
       hall.join(ben);
     }
     hall.post(ben, "last");

@@ -1,0 +1,29 @@
+# H2 (R2, N3). A change of levels undid the changes that its author had not seen, so `venue make` lifted bans
+
+- **Status:** fixed
+- **Test:** `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest`
+- **Cost:** a change of protocol and format: after concurrent changes, a `SET_POWER` may carry a second table (12 bytes, and 2 to 5 for each listed user), and another event up to three more ids. Old events decode as before
+
+**How it showed.** One organiser demoted Ben while another, across a split, promoted Ana. Afterwards Ben was a moderator again. `venue make` with one more organiser did worse, with no split: its change was ordered
+first, each change from the app lacked the new organiser's entry and was overruled, and the bans and deletions of those promoted in the app fell.
+
+**Cause.** A `SET_POWER` replaced the whole table, as in Matrix. Its author's stale entries counted as changes.
+
+**Fix.** It sets only the entries that its author changed (`LevelChange`), and the level rule is held against just those. `venue make` needed no change. The rest follows from one difficulty: after two concurrent changes, no
+event lists the levels in force.
+
+- *What did the author change?* The difference from the table that it cites is not enough. To take back a promotion that the last event does not list would be no difference at all, and whatever the author had merely seen would be
+  set again, undoing a third change. So the event carries the table that it replaces, if that is not the cited one. Old events have none, and mean just what their authors did.
+- *An author can make that table up.* So only its changed entries grant anything to the events that cite it. The others keep the values that its own power gave.
+- *What does a newly promoted user cite?* The last event that gives their present level, and in `after` one that gives a lowered right or subject (`LevelCitations`).
+- *A demoted user could cite the later, concurrent event, which still lists the old level.* So the last earlier demotion binds too, if the cited levels give more than was in force there.
+- Clients take the last event for the whole state, so the client API shows it with the levels in force.
+
+Judging each event by the levels in force at its place in the walk would need no second table. But a late change that is ordered earlier would then alter what an event had meant. This was reasoned, and not built.
+
+Two changes to the *same* entry still end as the later in the resolved order says. If a user's entry is removed on one side while the default is raised on the other, no event grants that user the new default, and they are refused
+openly until they are listed again. The random stories found that; Harbor's app and tools never change the default.
+
+In a history of the old code, a demotion that a concurrent change had undone now stands. What its subject did afterwards with the lost level is withdrawn, as after any demotion.
+
+The reproductions `h2-promotion-across-a-split-undoes-a-demotion`, `r2-venue-make-undoes-moderation` and `n3-venue-make-lifts-bans` pass.

@@ -1,0 +1,44 @@
+package harbor.room.state;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.event.PowerLevels;
+import harbor.room.identity.UserId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Each user's level at each position of a walk. It keeps the changes and not the tables, since a
+ * small event can make a large table.
+ */
+final class LevelHistory {
+  private static final int UNLISTED = Integer.MIN_VALUE;
+
+  private final NavigableMap<Integer, Integer> defaults = new TreeMap<>();
+  private final Map<UserId, NavigableMap<Integer, Integer>> entries = new HashMap<>();
+  private final PowerLevels first;
+
+  LevelHistory(PowerLevels first) {
+    this.first = first;
+    defaults.put(0, first.usersDefault());
+  }
+
+  void add(Step step, LevelChange change) {
+    defaults.put(step.position(), change.to().usersDefault());
+    for (UserId user : change.users()) {
+      entries
+          .computeIfAbsent(user, unused -> new TreeMap<>())
+          .put(step.position(), change.to().users().getOrDefault(user, UNLISTED));
+    }
+  }
+
+  /** Of anyone but the creator. */
+  int levelAfter(Step step, UserId user) {
+    NavigableMap<Integer, Integer> own = entries.get(user);
+    Map.Entry<Integer, Integer> last = own == null ? null : own.floorEntry(step.position());
+    int entry = last == null ? first.users().getOrDefault(user, UNLISTED) : last.getValue();
+    return entry != UNLISTED ? entry : requireNonNull(defaults.floorEntry(step.position())).getValue();
+  }
+}
