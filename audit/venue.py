@@ -83,7 +83,7 @@ class Venue:
 
     def revoke(self, name, through):
         """The revocation enters at another node than the guest's host."""
-        self._harbor("revoke", self.badges[name].stem, f"--history={through.data}")
+        self._harbor("revoke", self.badges[name].stem, f"--history={through.data}", "--force")
         through.kill()
         through.flags.append(f"--import={self.folder / 'venue.events'}")
         through.start()

@@ -90,6 +90,21 @@ class ExportTest {
   }
 
   @Test
+  void aDeletedTopicIsLeftOut() throws Exception {
+    act(ana, new Action.Redact(act(ana, new Action.Configure("topic", "my secret"))));
+    fillANode();
+
+    export(0, "Lobby", "lobby.txt");
+    export(0, "Lobby", "lobby.jsonl");
+
+    assertThat(desk.resolve("lobby.txt"))
+        .content()
+        .contains("set the topic (deleted)")
+        .doesNotContain("secret");
+    assertThat(desk.resolve("lobby.jsonl")).content().doesNotContain("secret");
+  }
+
+  @Test
   void aLongRoomComesWholeAndInOrderWhateverTheClocksSay() throws Exception {
     List<String> ids = new ArrayList<>();
     for (int i = 0; i < 1_100; i++) {
@@ -113,7 +128,7 @@ class ExportTest {
         .contains("Warning: 1 events")
         .doesNotContain("catching");
 
-    new LagFile(desk.resolve("data")).say(true);
+    new LagFile(desk.resolve("data")).say(LagFile.Lag.BEHIND);
     assertThat(export(0, "Lobby", "lobby.jsonl")).contains("still catching up");
     assertThat(jsonLines().get(0).path("warnings")).hasSize(2);
     assertThat(desk.resolve("a.txt")).content().contains("Warning: 1 events");

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
+import harbor.node.folder.LagFile;
 import harbor.node.store.Sqlite;
+import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Device;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.MemoryEventStore;
@@ -22,6 +25,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +106,51 @@ class VenueCommandTest {
     }
     assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("has never heard of u1");
     assertThat(venue(0, "list")).doesNotContain("revoked");
+  }
+
+  @Test
+  void aRevocationGoesOnlyByANodeThatIsUpToDate() throws Exception {
+    Device ana = enrol("Ana");
+    fillData(ana, List.of(ana.enrolment()));
+    LagFile lag = new LagFile(data);
+    String history = "--history=" + data;
+
+    lag.say(LagFile.Lag.BEHIND);
+    assertThat(venue(1, "revoke", "u1", history)).contains("is still catching up");
+    lag.say(LagFile.Lag.ALONE);
+    assertThat(venue(1, "revoke", "u1", history)).contains("no other node");
+    lag.say(LagFile.Lag.LEVEL);
+    Files.setLastModifiedTime(data.resolve("behind"), FileTime.fromMillis(0));
+    assertThat(venue(1, "revoke", "u1", history))
+        .as("after a power cut")
+        .contains("is not running");
+    lag.close();
+    assertThat(venue(1, "revoke", "u1", history)).contains("is not running");
+    assertThat(venue(0, "list")).doesNotContain("revoked");
+
+    assertThat(venue(0, "revoke", "u1", history, "--force")).contains("0 messages of u1 (Ana)");
+  }
+
+  @Test
+  void norByOneThatHasAGapInWhatTheBadgeWrote() throws Exception {
+    Device ana = enrol("Ana");
+    EventId hall = EventId.parse(venue(0, "room", "Hall"));
+    Event join = nodeWith(ana).compose(ana, hall, new Action.Join(), 0);
+    fillData(ana, List.of(ana.enrolment(), join));
+    new LagFile(data).say(LagFile.Lag.LEVEL);
+
+    assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("waits for some");
+  }
+
+  private void fillData(Device device, List<Event> events) throws IOException {
+    try (DataFolder node = new DataFolder(data);
+        Store store = node.openStore(Sqlite.NO_QUOTA)) {
+      node.enrol(device);
+      History history =
+          new History(device.venue(), store.events(), Notary.PLAIN, new History.Observer() {});
+      events.forEach(history::add);
+      store.commit();
+    }
   }
 
   private Device enrol(String... arguments) throws IOException {

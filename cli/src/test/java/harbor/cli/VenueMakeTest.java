@@ -122,6 +122,29 @@ class VenueMakeTest {
   }
 
   @Test
+  void whoeverLosesABadgeDoesNotGetThatOfSomeoneWhoSharedTheirEmail() throws Exception {
+    Files.writeString(conf, "name = Fest");
+    Files.writeString(csv, "name,email\nAna,we@a.example\nBen,we@a.example\n");
+    make(0);
+    venue(0, "revoke", "u1", "--keep-nothing");
+    Files.writeString(csv, "name,email\nAna,we@a.example\n");
+
+    assertThat(make(0)).contains("Ana gets u3, since u1 is revoked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Ben Okafor, 1", "Eva Souza, 1", "Anna Souza, 0", "Ána Souza, 0", "Dr Ana Souza, 0"})
+  void anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection(String name, int fresh)
+      throws Exception {
+    Files.writeString(conf, "name = Fest");
+    Files.writeString(csv, "name,email\nAna Souza,we@a.example\n");
+    make(0);
+    Files.writeString(csv, "name,email\n" + name + ",we@a.example\n");
+
+    assertThat(make(0)).contains("(" + fresh + " new)");
+  }
+
+  @Test
   void aNameIsNoFormulaWhereCellsEndAtSemicolons() throws Exception {
     Files.writeString(conf, "name = Fest");
     Files.writeString(csv, "name,email\nEve;=E2;,\n");

@@ -5,7 +5,9 @@ import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.event.Body;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -16,8 +18,6 @@ import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
-import harbor.room.event.Body;
-import harbor.room.event.Draft;
 import java.util.List;
 
 /** Someone on another device. Events pass to and from it only when a test carries them. */
@@ -77,7 +77,16 @@ final class Attendee {
     EventId id = Ids.parseRoom(room);
     try {
       RoomEvent honest = history.compose(device, id, new Action.Post("", null), clockMillis++);
-      Draft draft = new Draft(id, honest.sequence(), honest.previous(), honest.clock(), null, honest.citations(), List.of(), body);
+      Draft draft =
+          new Draft(
+              id,
+              honest.sequence(),
+              honest.previous(),
+              honest.clock(),
+              null,
+              honest.citations(),
+              List.of(),
+              body);
       take(device.sign(draft.advancedBy(honest.advance())));
     } catch (Refused e) {
       throw new AssertionError(e);

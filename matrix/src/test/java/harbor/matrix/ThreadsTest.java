@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
+import harbor.room.event.Body;
 import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import harbor.room.event.Body;
 import org.junit.jupiter.api.Test;
 
 class ThreadsTest {
@@ -97,7 +97,12 @@ class ThreadsTest {
     String secretRoom = ben.creates(JoinRule.INVITE);
     String secret = ben.says(secretRoom, "a secret");
     ben.hears(phone, room);
-    ben.forges(room, new Body.Message("look", new MessageOptions(MessageOptions.Type.TEXT, Ids.parseEvent(secret), List.of(), false)));
+    ben.forges(
+        room,
+        new Body.Message(
+            "look",
+            new MessageOptions(
+                MessageOptions.Type.TEXT, Ids.parseEvent(secret), List.of(), false)));
     ben.tells(phone);
 
     assertThat(reply(inThread, "two").status()).isEqualTo(400);

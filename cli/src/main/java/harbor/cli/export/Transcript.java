@@ -45,7 +45,8 @@ final class Transcript {
     while (!page.isEmpty()) {
       for (Entry entry : page) {
         Body body = entry.placed().roomEvent().body();
-        String words = entry.verdict().isAccepted() ? inWords(body) : null;
+        String words =
+            entry.verdict().isAccepted() ? inWords(body, entry.redaction() != null) : null;
         if (body instanceof Body.Message message) items.add(message(entry, message));
         else if (words != null) items.add(item(entry, words, null));
       }
@@ -62,10 +63,11 @@ final class Transcript {
         entry, edit == null ? first.text() : ((Body.Edit) edit.roomEvent().body()).text(), null);
   }
 
-  private @Nullable String inWords(Body body) {
+  private @Nullable String inWords(Body body, boolean isDeleted) {
     if (body instanceof Body.Setting setting) {
       boolean isShown = List.of(Body.Setting.NAME, Body.Setting.TOPIC).contains(setting.key());
-      return isShown ? "set the " + setting.key() + " to: " + setting.value() : null;
+      if (!isShown) return null;
+      return "set the " + setting.key() + (isDeleted ? " (deleted)" : " to: " + setting.value());
     }
     if (!(body instanceof Body.SetMembership change)) return null;
     String whom = nameOf(change.subject()) + " (" + change.subject() + ")";

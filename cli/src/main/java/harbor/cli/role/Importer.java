@@ -54,8 +54,21 @@ final class Importer {
     this.node = node;
   }
 
-  /** A wrong file stops a start. A full disk does not: the node can still be read. */
+  /**
+   * A wrong file stops the start of a node that has no rooms. One that has some goes on with them,
+   * as it did when the file went wrong: nobody may be there to see that it fails to restart.
+   */
   void start() throws IOException {
+    try {
+      load();
+    } catch (IOException e) {
+      if (!node.ask(replica -> replica.history().hasRooms()).join()) throw e;
+      complain("cannot import: " + e.getMessage());
+    }
+  }
+
+  /** A full disk is no failure: the node can still be read. */
+  private void load() throws IOException {
     String version = version();
     List<Event> events = read();
     for (int from = 0; from < events.size(); from += BATCH) {
@@ -71,7 +84,7 @@ final class Importer {
   /** Nothing stops a running node: what fails is tried again at the next call. */
   void poll() {
     try {
-      if (!version().equals(imported)) start();
+      if (!version().equals(imported)) load();
     } catch (IOException e) {
       complain("cannot import: " + e.getMessage());
     }

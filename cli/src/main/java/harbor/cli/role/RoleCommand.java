@@ -180,14 +180,15 @@ abstract class RoleCommand implements Callable<Integer> {
           new Importer(data.resolve(DataFolder.RESTORED), device.venue(), node, end);
       Path unsent = data.resolve(DataFolder.RESTORED_UNSENT);
       Importer unsentRestorer = new Importer(unsent, device.venue(), node, end, Replica::adopt);
-      LagFile lag = new LagFile(data);
-      lag.say(isBehind(node));
-      if (!end.isDone()) announce(facts, device);
-      while (!endsSoon(end)) {
-        importers.forEach(Importer::poll);
-        unsentRestorer.consume();
-        restorer.consume();
-        lag.say(isBehind(node));
+      try (LagFile lag = new LagFile(data)) {
+        lag.say(lagOf(node));
+        if (!end.isDone()) announce(facts, device);
+        while (!endsSoon(end)) {
+          importers.forEach(Importer::poll);
+          unsentRestorer.consume();
+          restorer.consume();
+          lag.say(lagOf(node));
+        }
       }
     }
   }
@@ -220,10 +221,10 @@ abstract class RoleCommand implements Callable<Integer> {
   }
 
   /** A node that is too busy to say counts as behind. */
-  private static boolean isBehind(Node node) {
-    return node.ask(replica -> replica.status().catchingUp())
-        .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(died -> true)
+  private static LagFile.Lag lagOf(Node node) {
+    return node.ask(replica -> LagFile.Lag.of(replica.status()))
+        .completeOnTimeout(LagFile.Lag.BEHIND, POLL_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(died -> LagFile.Lag.BEHIND)
         .join();
   }
 

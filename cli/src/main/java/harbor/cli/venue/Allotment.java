@@ -69,7 +69,8 @@ record Allotment(Map<Holder, Register.Entry> badges, List<Register.Entry> fresh)
 
   /**
    * Of the badges issued under the holder's key, the latest first, the one with the holder's name.
-   * Someone who has an email to themselves also keeps their badge when their name is corrected.
+   * Someone who has an email to themselves also keeps their badge when their name is corrected. If
+   * the email has had other names, or the new one is unlike the old, it is someone else's.
    */
   private static Register.@Nullable Entry heldBy(
       Holder holder, List<Register.Entry> issued, boolean isShared, Set<UserId> revoked) {
@@ -77,11 +78,14 @@ record Allotment(Map<Holder, Register.Entry> badges, List<Register.Entry> fresh)
       if (each.name().equalsIgnoreCase(holder.name()) && !revoked.contains(each.user()))
         return each;
     }
-    long valid = issued.stream().filter(each -> !revoked.contains(each.user())).count();
     for (Register.Entry each : issued) {
-      if (each.name().equalsIgnoreCase(holder.name()) || (!isShared && valid <= 1)) return each;
+      if (each.name().equalsIgnoreCase(holder.name())) return each;
     }
-    return null;
+    if (isShared || issued.isEmpty()) return null;
+    Register.Entry latest = issued.get(0);
+    boolean hadOneName =
+        issued.stream().allMatch(each -> each.name().equalsIgnoreCase(latest.name()));
+    return hadOneName && Spelling.mayCorrect(latest.name(), holder.name()) ? latest : null;
   }
 
   UserId userOf(Holder holder) {

@@ -9,8 +9,10 @@ import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -51,6 +54,22 @@ public final class NodeHistory implements Closeable {
     AtomicInteger count = new AtomicInteger();
     store.events().forEachWaiting(event -> count.incrementAndGet());
     return count.get();
+  }
+
+  boolean hasWaitingEventOf(UserId user) {
+    AtomicBoolean found = new AtomicBoolean();
+    store.events().forEachWaiting(event -> found.compareAndSet(false, user.equals(event.author())));
+    return found.get();
+  }
+
+  int messageCountOf(UserId user) {
+    int count = 0;
+    for (Placed room : store.events().creations()) {
+      for (Placed each : Pages.ofSender(store.events(), room.id(), user)) {
+        if (each.kind() == Kind.MESSAGE) count++;
+      }
+    }
+    return count;
   }
 
   public History history() {

@@ -1,5 +1,7 @@
 package harbor.cli.venue;
 
+import harbor.node.folder.LagFile;
+import harbor.room.History;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Revocation;
@@ -34,11 +36,17 @@ final class Revoke extends Chore {
   @Option(
       names = "--history",
       paramLabel = "DATA",
-      description = "The data folder of a node that is up to date. It may be running.")
+      description =
+          "The data folder of a node that is running, in touch with others and up to date.")
   @Nullable Path data;
 
   @Option(names = "--keep-nothing", description = "Withdraw all that it ever wrote instead.")
   boolean keepNothing;
+
+  @Option(
+      names = "--force",
+      description = "Go by that history even if it may lack messages, which are then withdrawn.")
+  boolean force;
 
   @Override
   void run(PrintWriter out) throws IOException {
@@ -51,7 +59,7 @@ final class Revoke extends Chore {
         parts.group(2) == null ? null : new DeviceId(user, Integer.parseInt(parts.group(2), 16));
     try (VenueFolder venue = new VenueFolder(path)) {
       venue.register().requireIssued(user);
-      Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device);
+      Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
       long now = System.currentTimeMillis();
       venue.add(
           device == null
@@ -64,8 +72,11 @@ final class Revoke extends Chore {
   }
 
   /** A history that does not know the target would keep nothing, which is rarely what was meant. */
-  private Cut cutFrom(Path data, VenueFolder venue, UserId user, @Nullable DeviceId device)
+  private Cut cutFrom(
+      Path data, VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
       throws IOException {
+    // Read before the copy is made: a catch-up that ends meanwhile must not vouch for the copy.
+    LagFile.Lag lag = LagFile.read(data);
     try (NodeHistory node = new NodeHistory(data, venue.venue())) {
       List<DeviceId> known = node.enrolmentsOf(user).stream().map(Enrolment::device).toList();
       if (device == null ? known.isEmpty() : !known.contains(device)) {
@@ -76,7 +87,28 @@ final class Revoke extends Chore {
                 + target
                 + ": try another, or --keep-nothing");
       }
-      return node.history().cutOf(user);
+      String doubt = doubtAbout(node, lag, user);
+      if (doubt != null && !force) {
+        throw new IOException(
+            ("the node in %s %s. Whatever it lacks of %s would be withdrawn for good:"
+                    + " try again when it is up to date, name another, or give --force")
+                .formatted(data, doubt, target));
+      }
+      History history = node.history();
+      out.printf(
+          "The node holds %d messages of %s (%s).%n",
+          node.messageCountOf(user), user, history.displayName(user));
+      return history.cutOf(user);
     }
+  }
+
+  /** Why the node may lack some of what the user wrote; null if nothing suggests that. */
+  private static @Nullable String doubtAbout(NodeHistory node, LagFile.Lag lag, UserId user) {
+    return switch (lag) {
+      case BEHIND -> "is still catching up";
+      case ALONE -> "is in touch with no other node";
+      case STOPPED -> "is not running";
+      case LEVEL -> node.hasWaitingEventOf(user) ? "waits for some of that badge's events" : null;
+    };
   }
 }

@@ -9,12 +9,12 @@ import static harbor.cli.role.SmallVenue.BEN;
 import static harbor.cli.role.SmallVenue.CY;
 
 import com.microsoft.playwright.Locator;
+import harbor.cli.role.RunningNode;
+import harbor.cli.role.Shell;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
-import harbor.cli.role.RunningNode;
-import harbor.cli.role.Shell;
 import org.junit.jupiter.api.Test;
 
 /** Ana has made a room, and keeps order in it. */
@@ -93,7 +93,11 @@ class ModerationIT extends BrowserTest {
     String rule = "rooms/" + RunningNode.id(room) + "/state/m.room.join_rules";
     Shell.await(
         "a node that has just started may close a room",
-        () -> anasPhone.node().call("PUT", "v3/" + rule, "{\"join_rule\": \"invite\"}").has("event_id"));
+        () ->
+            anasPhone
+                .node()
+                .call("PUT", "v3/" + rule, "{\"join_rule\": \"invite\"}")
+                .has("event_id"));
     bensPhone.leaveHall();
     ben.send("Said in good faith");
     assertThat(ben.message("Said in good faith")).isVisible();

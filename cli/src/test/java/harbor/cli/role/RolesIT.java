@@ -6,8 +6,10 @@ import static harbor.cli.role.SmallVenue.GATEWAY;
 import static harbor.cli.role.SmallVenue.portOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.folder.LagFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,21 @@ class RolesIT {
         .doesNotContain(password);
     assertThat(folder.resolve("ana/store/harbor.db-wal")).doesNotExist();
     assertThat(venue.start("phone --data ana").texts(room)).containsExactly("still here");
+  }
+
+  @Test
+  void aHalfCopiedFileOfEventsDoesNotKeepANodeThatHasRoomsFromStarting() throws Exception {
+    RunningNode ana = venue.start(ANA + " --import v/venue.events");
+    ana.join(room);
+    ana.say(room, "still here");
+    ana.stop();
+    Path events = folder.resolve("v/venue.events");
+    Files.write(events, Arrays.copyOf(Files.readAllBytes(events), 100));
+
+    ana = venue.start("phone --data ana --import v/venue.events");
+
+    assertThat(ana.texts(room)).containsExactly("still here");
+    assertThat(ana.output()).contains("cannot import");
   }
 
   @Test
@@ -123,6 +140,8 @@ class RolesIT {
     thief.stop();
 
     assertThat(venue.shell.runHarbor("venue list v --history home")).contains("device   u3.");
+    Shell.await(
+        "home is up to date", () -> LagFile.read(folder.resolve("home")) == LagFile.Lag.LEVEL);
     venue.shell.runHarbor("venue revoke v u3 --history home");
     thief = venue.start("phone --data ana" + dialling);
 

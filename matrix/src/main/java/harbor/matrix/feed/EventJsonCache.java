@@ -9,11 +9,11 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
+import harbor.room.event.PowerLevels;
 import harbor.room.state.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import harbor.room.event.PowerLevels;
 import org.jspecify.annotations.Nullable;
 
 /** Puts each event into JSON once for all its readers. Any thread may call it. */

@@ -12,10 +12,10 @@ import harbor.matrix.view.Relations;
 import harbor.matrix.view.StateKey;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
+import harbor.room.event.Body;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.List;
-import harbor.room.event.Body;
 import org.jspecify.annotations.Nullable;
 
 /** Events as Matrix clients know them, with Harbor's extensions under {@code unsigned}. */

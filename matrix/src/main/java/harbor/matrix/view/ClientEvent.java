@@ -8,6 +8,7 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
+import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -15,7 +16,6 @@ import harbor.room.state.Verdict;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import harbor.room.event.PowerLevels;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * keys/database   if present, the URL of the PostgreSQL database that stands in for store/
  * store/          the database
  * quota           if present, a number of bytes: nothing more is stored while the store is as large
- * behind          1 while the node is catching up, or else 0
+ * behind          1 while the node is catching up; else 0, or 2 if it is alone, or 3 once stopped
  * restored.events if present, a backup's events that the node has yet to take in
  * </pre>
  */

@@ -3,10 +3,13 @@ package harbor.node.folder;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harbor.node.Status;
+import harbor.room.identity.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,14 +17,44 @@ import org.slf4j.LoggerFactory;
  * Whether a node is catching up, for whoever reads its store from outside: the store cannot show
  * what is known to be missing from it. One byte, overwritten in place, so a full disk takes it too.
  */
-public final class LagFile {
+public final class LagFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LagFile.class);
   private static final String NAME = "behind";
-  private static final byte[] BEHIND = {'1'};
-  private static final byte[] LEVEL = {'0'};
+
+  /** A node that lost its power cannot say that it has stopped, so a running one says it again. */
+  private static final long REPEAT_MILLIS = 10_000;
+
+  private static final long STALE_MILLIS = 3 * REPEAT_MILLIS;
+
+  public enum Lag {
+    /** It is in touch with other nodes, and knows of nothing that it lacks. */
+    LEVEL('0'),
+    BEHIND('1'),
+    /** It has nobody who could tell it what it lacks. */
+    ALONE('2'),
+    /** It knew of nothing that it lacked when it stopped. */
+    STOPPED('3');
+
+    private final char digit;
+
+    Lag(char digit) {
+      this.digit = digit;
+    }
+
+    public static Lag of(Status status) {
+      if (status.catchingUp()) return BEHIND;
+      boolean hasUplink = status.online() && status.role() != Role.HOME;
+      return status.neighbours() > 0 || hasUplink ? LEVEL : ALONE;
+    }
+
+    private byte[] content() {
+      return new byte[] {(byte) digit};
+    }
+  }
 
   private final Path file;
-  private byte[] written = {};
+  private @Nullable Lag written;
+  private long writtenAtMillis;
 
   public LagFile(Path data) {
     file = data.resolve(NAME);
@@ -29,18 +62,35 @@ public final class LagFile {
 
   /** As the node last said, even if it has stopped since. */
   public static boolean saysBehind(Path data) throws IOException {
-    Path file = data.resolve(NAME);
-    return Files.exists(file) && !Arrays.equals(Files.readAllBytes(file), LEVEL);
+    return read(data) == Lag.BEHIND;
   }
 
-  public void say(boolean behind) {
-    byte[] content = behind ? BEHIND : LEVEL;
-    if (Arrays.equals(content, written)) return;
+  public static Lag read(Path data) throws IOException {
+    Path file = data.resolve(NAME);
+    if (!Files.exists(file)) return Lag.STOPPED;
+    long ageMillis = System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis();
+    byte[] content = Files.readAllBytes(file);
+    for (Lag lag : Arrays.asList(Lag.LEVEL, Lag.ALONE, Lag.STOPPED)) {
+      if (!Arrays.equals(content, lag.content())) continue;
+      return Math.abs(ageMillis) > STALE_MILLIS ? Lag.STOPPED : lag;
+    }
+    return Lag.BEHIND;
+  }
+
+  public void say(Lag lag) {
+    long nowMillis = System.currentTimeMillis();
+    if (lag == written && Math.abs(nowMillis - writtenAtMillis) < REPEAT_MILLIS) return;
     try {
-      Files.write(file, content, CREATE, WRITE);
-      written = content;
+      Files.write(file, lag.content(), CREATE, WRITE);
+      written = lag;
+      writtenAtMillis = nowMillis;
     } catch (IOException e) {
       LOG.debug("Cannot write {}, and will try again", file, e);
     }
+  }
+
+  @Override
+  public void close() {
+    if (written == Lag.LEVEL || written == Lag.ALONE) say(Lag.STOPPED);
   }
 }
