@@ -22,7 +22,11 @@ final class BodyCodec {
     Kind kind = Kind.ofHeader(header);
     return switch (kind) {
       case CREATE -> new Body.Create(in.choice(JoinRule.values()), PowerLevels.read(in));
-      case SET_POWER -> new Body.SetPower(PowerLevels.read(in), Cut.read(in), in.remaining() == 0 ? null : PowerLevels.read(in));
+      case SET_POWER ->
+          new Body.SetPower(
+              PowerLevels.read(in),
+              Cut.read(in),
+              in.remaining() == 0 ? null : PowerLevels.read(in));
       case SET_JOIN_RULE ->
           new Body.SetJoinRule(
               in.choice(JoinRule.values()), optionalId(in), readUsers(in), readRejoins(in));

@@ -8,9 +8,9 @@ import harbor.room.event.Kind;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
@@ -102,7 +102,8 @@ final class Authorization {
     return removalCheck(placed, null, anyCut -> true) != null;
   }
 
-  private @Nullable Verdict removalCheck(Placed placed, @Nullable Placed target, Predicate<Step> counts) {
+  private @Nullable Verdict removalCheck(
+      Placed placed, @Nullable Placed target, Predicate<Step> counts) {
     Step anchor = walk.footing(graph.membershipOf(placed));
     if (anchor.banned()) return Verdict.BANNED;
     UserId sender = senderOf(placed);
@@ -204,9 +205,7 @@ final class Authorization {
     boolean isPost = placed.kind().isPost();
     Placed power = graph.powerOf(placed);
     Levels cited = graph.levelsGrantedBy(power);
-    return isPost
-        && isLicence(power)
-        && cited.of(senderOf(placed)) >= requiredUnder(cited, placed);
+    return isPost && isLicence(power) && cited.of(senderOf(placed)) >= requiredUnder(cited, placed);
   }
 
   /** Levels that lost to no cut, only to a rival. Posts that relied on them are not withdrawn. */
@@ -221,8 +220,7 @@ final class Authorization {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= CUTS_READ_MAX) return true;
-      if (leavesTooLow(demotion, placed, required)
-          && !demotion.keeps(placed, cuts)) {
+      if (leavesTooLow(demotion, placed, required) && !demotion.keeps(placed, cuts)) {
         return true;
       }
     }

@@ -3,10 +3,10 @@ package harbor.room.state;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.ArrayList;
-import harbor.room.identity.UserId;
 import java.util.Set;
 
 /** The power events that were allowed where they were made, and are not revoked. */

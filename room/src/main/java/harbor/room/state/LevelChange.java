@@ -34,8 +34,8 @@ record LevelChange(PowerLevels from, PowerLevels to) {
 
   /**
    * What other events may rely on when they cite this change. Only the changed entries are held to
-   * the level rule, and an author can make up the others. So those are as in {@code
-   * earlier}, which is what the author could rely on.
+   * the level rule, and an author can make up the others. So those are as in {@code earlier}, which
+   * is what the author could rely on.
    */
   @SuppressWarnings("ReferenceEquality") // As above.
   PowerLevels grantedAfter(PowerLevels earlier) {

@@ -39,6 +39,8 @@ final class LevelHistory {
     NavigableMap<Integer, Integer> own = entries.get(user);
     Map.Entry<Integer, Integer> last = own == null ? null : own.floorEntry(step.position());
     int entry = last == null ? first.users().getOrDefault(user, UNLISTED) : last.getValue();
-    return entry != UNLISTED ? entry : requireNonNull(defaults.floorEntry(step.position())).getValue();
+    return entry != UNLISTED
+        ? entry
+        : requireNonNull(defaults.floorEntry(step.position())).getValue();
   }
 }

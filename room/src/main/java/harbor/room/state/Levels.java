@@ -4,9 +4,9 @@ import harbor.room.event.Body;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.identity.UserId;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.List;
 import java.util.TreeSet;
 
 /** Power levels as they apply in one room, and the level rule of Matrix's room version 12. */

@@ -22,7 +22,8 @@ public enum Verdict {
   /** An invitation of someone who is banned. */
   SUBJECT_BANNED,
   /**
-   * An edit of someone else's message, an edit or redaction of what is void or cannot have one, or a post that is ordered before what it answers.
+   * An edit of someone else's message, an edit or redaction of what is void or cannot have one, or
+   * a post that is ordered before what it answers.
    */
   BAD_TARGET,
   /** This version cannot read it. */

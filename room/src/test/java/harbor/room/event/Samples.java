@@ -114,7 +114,9 @@ final class Samples {
             new MessageOptions(MessageOptions.Type.NOTICE, message, List.of(BEN), true)));
     add("ban with a reason", new Body.SetMembership(Kind.BAN, BEN, kick, cut, "Spam"));
     add("unknown kind", new Body.Opaque(31, ByteBuffer.wrap(new byte[] {-1, 0})));
-    add("power levels with those that they replace", new Body.SetPower(levels.with(BEN, 50), cut, levels));
+    add(
+        "power levels with those that they replace",
+        new Body.SetPower(levels.with(BEN, 50), cut, levels));
   }
 
   private EventId add(String name, Body body) {

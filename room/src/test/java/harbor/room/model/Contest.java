@@ -7,6 +7,8 @@ import static harbor.room.model.Terms.is;
 import static harbor.room.model.Terms.isState;
 import static harbor.room.model.Terms.levels;
 
+import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -20,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import harbor.room.event.PowerLevels;
-import harbor.room.event.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** The first half of section 5.1: which power events contend, and in what order. */

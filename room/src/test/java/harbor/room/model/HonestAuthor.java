@@ -1,8 +1,8 @@
 package harbor.room.model;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
 import harbor.room.Entry;
@@ -15,25 +15,26 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.Right;
 import harbor.room.graph.Placed;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.EnumSet;
-import harbor.room.event.PowerLevels;
-import harbor.room.event.Right;
 import org.jspecify.annotations.Nullable;
 
 /** Acts through {@link History#compose}, knowing only what one replica holds. */
 final class HonestAuthor {
   private static final int ATTEMPTS = 6;
-  private static final Set<Verdict> FOR_WANT_OF_LEVEL = EnumSet.of(Verdict.LEVEL_TOO_LOW, Verdict.DEMOTED);
+  private static final Set<Verdict> FOR_WANT_OF_LEVEL =
+      EnumSet.of(Verdict.LEVEL_TOO_LOW, Verdict.DEMOTED);
 
   private final Story story;
   private final Dice dice;
@@ -92,7 +93,8 @@ final class HonestAuthor {
             && !(action instanceof Action.Ban ban && !levels.users().containsKey(ban.user()));
     if (!isListed
         && history.stateEvents(id).stream()
-            .anyMatch(act -> act.kind() == Kind.SET_POWER && Terms.levels(act).usersDefault() != 0)) {
+            .anyMatch(
+                act -> act.kind() == Kind.SET_POWER && Terms.levels(act).usersDefault() != 0)) {
       return false;
     }
     UserId creator = room.creation().roomEvent().sender();

@@ -25,6 +25,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import harbor.room.event.MessageOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,10 @@ final class HostileAuthor {
   private final Dice dice;
   private final Habits habits;
 
-  /** For lies about threads, settings and levels. They have dice of their own, and so change no plot. */
+  /**
+   * For lies about threads, settings and levels. They have dice of their own, and so change no
+   * plot.
+   */
   private final Dice lies;
 
   private final Habits liarsHabits;
@@ -175,8 +178,10 @@ final class HostileAuthor {
   /** Now and then it claims to have seen levels that nobody set. */
   private Body levelChange(@Nullable Event power, UserId subject, Cut cut) {
     PowerLevels cited = levelsOf(power);
-    PowerLevels claimed = lies.percent(25) ? liarsHabits.changed(cited, lies.pick(Cast.USERS)) : null;
-    return new Body.SetPower(habits.changed(requireNonNullElse(claimed, cited), subject), cut, claimed);
+    PowerLevels claimed =
+        lies.percent(25) ? liarsHabits.changed(cited, lies.pick(Cast.USERS)) : null;
+    return new Body.SetPower(
+        habits.changed(requireNonNullElse(claimed, cited), subject), cut, claimed);
   }
 
   private MessageOptions options(EventId room) {

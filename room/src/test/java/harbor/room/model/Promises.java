@@ -1,13 +1,14 @@
 package harbor.room.model;
 
-import static harbor.room.event.Kind.SETTING;
-import static harbor.room.event.Kind.MESSAGE;
+import static java.util.stream.Collectors.toSet;
 import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
 import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.LEAVE;
+import static harbor.room.event.Kind.MESSAGE;
+import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
 import static harbor.room.event.Kind.UNBAN;
@@ -34,10 +35,11 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.Objects;
+import harbor.room.limit.Allowance;
 import java.util.stream.Stream;
 
 /**
@@ -147,7 +149,8 @@ final class Promises {
     for (UserId user : levels(act).users().keySet()) {
       Predicate<Placed> sets =
           each ->
-              !Objects.equals(levels(each).users().get(user), room.replaced(each).users().get(user));
+              !Objects.equals(
+                  levels(each).users().get(user), room.replaced(each).users().get(user));
       Predicate<Placed> takesOver = each -> !outcome.isAccepted(room.power(each));
       if (!sets.test(act) || others.stream().anyMatch(sets.or(takesOver))) continue;
       int level = levels(act).of(user);
@@ -206,32 +209,17 @@ final class Promises {
         acts.stream().filter(act -> act.kind() != CREATE && smaller.contains(act.event())).toList();
     Predicate<Placed> cited =
         act -> ahead.stream().anyMatch(each -> each.equals(act) || contest.follows(each, act));
-    // A cut that is needed but not cited, say as a tip, may rightly come after the event. That is
-    // no excuse where nothing could have put the sender out.
-    if (!needed.stream().allMatch(cited)
-        && needed.stream().anyMatch(act -> couldOust(room, act, join))) return true;
     smaller.remove(event.event());
     smaller.addAll(Placement.only(Enrolment.class, outcome.story.events));
     // Without them a revoked closing would stand here, and shut the join out.
     smaller.addAll(Placement.only(Revocation.class, outcome.story.events));
-    return new Reference(List.copyOf(smaller), outcome.story.witness).verdicts.get(join)
-        == Verdict.ACCEPTED;
-  }
-
-  /** A join falls with its invitation, and an invitation with its author's own membership. */
-  private static boolean couldOust(Terms room, Placed act, Placed join) {
-    if (act.kind() == SET_JOIN_RULE) return rule(act) == JoinRule.INVITE;
-    for (Placed grant = join;
-        grant != null && is(grant, JOIN, INVITE);
-        grant = room.membership(grant)) {
-      UserId user = sender(grant);
-      if (is(act, KICK, BAN) && subject(act).equals(user)) return true;
-      if (is(act, SET_POWER)
-          && is(grant, INVITE)
-          && room.level(user, levels(act)) < room.required(grant, levels(room.power(grant))))
-        return true;
-    }
-    return false;
+    Predicate<Set<Placed>> isGoodWithout =
+        ignored ->
+            new Reference(List.copyOf(smaller), outcome.story.witness, Allowance.USUAL, ignored).verdicts.get(join)
+                == Verdict.ACCEPTED;
+    // An act that is needed but not cited, say as a tip, may rightly come after the event.
+    return isGoodWithout.test(Set.of())
+        || isGoodWithout.test(needed.stream().filter(cited.negate()).collect(toSet()));
   }
 
   /** Throw someone out, then close the room: they stay out, unless invited or it opens again. */

@@ -19,17 +19,18 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
-import harbor.room.event.RoomEvent;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of section 5, for one room: all that can be said of an event before any verdict. */
@@ -44,6 +45,7 @@ final class Terms {
   final Placement placement;
   final Placed create;
   final List<Placed> events;
+  private final Map<Placed, PowerLevels> grants = new IdentityHashMap<>();
 
   Terms(Placement placement, Placed create) {
     this.placement = placement;
@@ -96,6 +98,11 @@ final class Terms {
   /** What a {@code CREATE} or {@code SET_POWER} grants to the events that cite it. */
   PowerLevels granted(Placed event) {
     if (event.kind() == CREATE) return levels(event);
+    if (!grants.containsKey(event)) grants.put(event, grantedAnew(event));
+    return requireNonNull(grants.get(event));
+  }
+
+  private PowerLevels grantedAnew(Placed event) {
     PowerLevels earlier = granted(power(event));
     PowerLevels old = replaced(event);
     PowerLevels next = levels(event);

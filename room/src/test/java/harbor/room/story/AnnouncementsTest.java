@@ -11,9 +11,9 @@ import harbor.room.event.Right;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 
 class AnnouncementsTest extends Story {
   private final Site stage =
@@ -36,7 +36,15 @@ class AnnouncementsTest extends Story {
   }
 
   @ParameterizedTest
-  @CsvSource({"announcements, true", "announcements, false", "event, Cancelled", "address, http://evil.example", "home, evil.example:1", "gateways, 10.6.6.6", "pin.0123, urgent"})
+  @CsvSource({
+    "announcements, true",
+    "announcements, false",
+    "event, Cancelled",
+    "address, http://evil.example",
+    "home, evil.example:1",
+    "gateways, 10.6.6.6",
+    "pin.0123, urgent"
+  })
   void inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue(String key, String value) throws Refused {
     hall.act(ana, new Action.Configure(key, "Ana's"));
 
@@ -123,7 +131,10 @@ class AnnouncementsTest extends Story {
   void aBannedAdminCannotLetAFriendSpeakByAPromotionThatComesFirstAndIsOverruled() throws Refused {
     stage.setLevel(ana, admin, 200);
     Site garden = stage.split();
-    Event promotion = garden.act(admin, new Action.SetPower(garden.room.levels().with(ben.user(), 150).with(mod.user(), 60)));
+    Event promotion =
+        garden.act(
+            admin,
+            new Action.SetPower(garden.room.levels().with(ben.user(), 150).with(mod.user(), 60)));
     garden.post(ben, "Ben's news");
     stage.setLevel(ana, mod, 300);
     stage.setLevel(ana, cy, 120);

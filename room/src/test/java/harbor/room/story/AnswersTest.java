@@ -6,22 +6,11 @@ import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
-import harbor.room.event.Cut;
-import harbor.room.event.Device;
 import harbor.room.event.Event;
-import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
-import harbor.room.event.PowerLevels;
-import harbor.room.event.Right;
-import harbor.room.event.RoomEvent;
-import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forged event has clock 0, so it is ordered just after its author's previous one. */
 class AnswersTest extends Story {

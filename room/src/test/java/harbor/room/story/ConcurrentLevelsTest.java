@@ -10,11 +10,8 @@ import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
-import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
-import harbor.room.event.RoomEvent;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -110,7 +107,11 @@ class ConcurrentLevelsTest extends Story {
     hall.setLevel(admin, cy, -1);
     assertThat(hall.room.levels())
         .isEqualTo(
-            levels.with(mod.user(), 0).with(ben.user(), 10).with(cy.user(), -1).with(stranger.user(), 100));
+            levels
+                .with(mod.user(), 0)
+                .with(ben.user(), 10)
+                .with(cy.user(), -1)
+                .with(stranger.user(), 100));
   }
 
   @Test
@@ -148,7 +149,8 @@ class ConcurrentLevelsTest extends Story {
       helpers.add(conference.attendee("Helper " + i));
       corners.add(hall.split());
     }
-    for (int i = 0; i < helpers.size(); i++) hall.add(corners.get(i).setLevel(admin, helpers.get(i), 50));
+    for (int i = 0; i < helpers.size(); i++)
+      hall.add(corners.get(i).setLevel(admin, helpers.get(i), 50));
 
     for (Device helper : helpers) {
       hall.join(helper);
@@ -161,10 +163,12 @@ class ConcurrentLevelsTest extends Story {
     Event note = hall.post(cy, "note");
     PowerLevels claimed = levels.with(ben.user(), 999).requiring(Right.REDACT, 0);
     Event change =
-        hall.forge(admin, new Body.SetPower(claimed.with(cy.user(), 1), Cut.KEEPS_NOTHING, claimed));
+        hall.forge(
+            admin, new Body.SetPower(claimed.with(cy.user(), 1), Cut.KEEPS_NOTHING, claimed));
 
     Event redaction =
-        hall.forge(ben, new Citations(change.id(), null, List.of()), note.id(), new Body.Redaction());
+        hall.forge(
+            ben, new Citations(change.id(), null, List.of()), note.id(), new Body.Redaction());
 
     assertThat(hall.room.levels()).isEqualTo(levels.with(cy.user(), 1));
     assertThat(hall.verdict(redaction)).isEqualTo(Verdict.LEVEL_TOO_LOW);
