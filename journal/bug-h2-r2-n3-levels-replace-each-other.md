@@ -17,6 +17,7 @@ event lists the levels in force.
 - *An author can make that table up.* So only its changed entries grant anything to the events that cite it. The others keep the values that its own power gave.
 - *What does a newly promoted user cite?* The last event that gives their present level, and in `after` one that gives a lowered right or subject (`LevelCitations`).
 - *A demoted user could cite the later, concurrent event, which still lists the old level.* So the last earlier demotion binds too, if the cited levels give more than was in force there.
+- A change that builds on one which lost takes over only that one's grants, since it passes them on. Taking over all of it would let one dispute overrule every later change from that side.
 - Clients take the last event for the whole state, so the client API shows it with the levels in force.
 
 Judging each event by the levels in force at its place in the walk would need no second table. But a late change that is ordered earlier would then alter what an event had meant. This was reasoned, and not built.
@@ -26,4 +27,4 @@ openly until they are listed again. The random stories found that; Harbor's app 
 
 In a history of the old code, a demotion that a concurrent change had undone now stands. What its subject did afterwards with the lost level is withdrawn, as after any demotion.
 
-The reproductions `h2-promotion-across-a-split-undoes-a-demotion`, `r2-venue-make-undoes-moderation` and `n3-venue-make-lifts-bans` pass.
+The reproductions `h2-promotion-across-a-split-undoes-a-demotion`, `r2-venue-make-undoes-moderation` and `n3-venue-make-lifts-bans` pass, as does `h2-move-undoes-her-own-demotion` in the browser.

@@ -15,4 +15,4 @@ honest author passes its time as it does a target's. The model's check holds eve
 A redaction is not held to the rule. It is no line of the timeline, and a moderator must be able to delete a message whatever time it has.
 In a room that hostile badges have taken to the last possible time (protocol 9.2), a reply that cannot pass its target is refused openly.
 
-Both reproductions pass. They are the first case of `AnswersTest`.
+The two reproductions, which tell one story, are now the first case of `AnswersTest`. It fails on the old code and passes on the new.

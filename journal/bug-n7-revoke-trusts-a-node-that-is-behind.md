@@ -13,4 +13,4 @@ The file `behind` in the data folder now says which, and a running node renews i
 
 A node on one side of a split cannot know what was said on the other, so a revocation during a split still withdraws that, as a ban does.
 
-The reproduction passes, and so does its control.
+The reproduction passes.

@@ -32,6 +32,23 @@ record LevelChange(PowerLevels from, PowerLevels to) {
     return new PowerLevels(needed, (changesDefault() ? to : levels).usersDefault(), users);
   }
 
+  /** As {@link #applyTo}, but only where that lowers a right, or raises a user or the default. */
+  @Nullable PowerLevels applyGrantsTo(PowerLevels levels) {
+    Map<Right, Integer> needed = new EnumMap<>(levels.needed());
+    for (Right right : Right.values()) {
+      if (changes(right)) needed.merge(right, to.neededFor(right), Math::min);
+    }
+    Map<UserId, Integer> users = new TreeMap<>(levels.users());
+    to.users()
+        .forEach(
+            (user, level) -> {
+              if (changes(user) && level > levels.of(user)) users.put(user, level);
+            });
+    if (users.size() > PowerLevels.USERS_MAX) return null;
+    boolean raisesDefault = changesDefault() && to.usersDefault() > levels.usersDefault();
+    return new PowerLevels(needed, (raisesDefault ? to : levels).usersDefault(), users);
+  }
+
   /**
    * What other events may rely on when they cite this change. Only the changed entries are held to
    * the level rule, and an author can make up the others. So those are as in {@code earlier}, which

@@ -90,15 +90,15 @@ final class Walk {
 
   /**
    * The levels so far, with the change that a {@code SET_POWER} makes; null if they would list too
-   * many users. One that builds on levels which lost takes their changes over, since its table
-   * grants them to whoever cites it.
+   * many users. One that builds on levels which lost takes their grants over, since it
+   * passes them on to whoever cites it.
    */
   private @Nullable PowerLevels levelsWith(Placed event) {
     LevelChange change = graph.changeBy(event);
     PowerLevels next = levels.table();
     if (!stands(graph.powerOf(event))) {
       PowerLevels standing = graph.levelsGrantedBy(standingPower(event).event()).table();
-      next = new LevelChange(standing, change.to()).applyTo(next);
+      next = new LevelChange(standing, graph.levelsGrantedBy(event).table()).applyGrantsTo(next);
     }
     return next == null ? null : change.applyTo(next);
   }

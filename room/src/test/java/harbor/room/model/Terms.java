@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of section 5, for one room: all that can be said of an event before any verdict. */
@@ -45,7 +44,7 @@ final class Terms {
   final Placement placement;
   final Placed create;
   final List<Placed> events;
-  private final Map<Placed, PowerLevels> grants = new IdentityHashMap<>();
+  private final Map<Placed, PowerLevels> grants = new HashMap<>();
 
   Terms(Placement placement, Placed create) {
     this.placement = placement;
@@ -126,6 +125,20 @@ final class Terms {
         merged(levels.needed(), old.needed(), next.needed()),
         usersDefault,
         merged(levels.users(), old.users(), next.users()));
+  }
+
+  /** The same, but only where it lowers a right, or raises a listed user or the default. */
+  static PowerLevels withGrants(PowerLevels levels, PowerLevels old, PowerLevels next) {
+    PowerLevels all = merged(levels, old, next);
+    PowerLevels result = levels;
+    for (Right right : Right.values()) {
+      result = result.requiring(right, Math.min(levels.neededFor(right), all.neededFor(right)));
+    }
+    for (UserId user : all.users().keySet()) {
+      if (all.of(user) > levels.of(user)) result = result.with(user, all.of(user));
+    }
+    int usersDefault = Math.max(levels.usersDefault(), all.usersDefault());
+    return new PowerLevels(result.needed(), usersDefault, result.users());
   }
 
   private static <K> Map<K, Integer> merged(

@@ -115,6 +115,19 @@ class ConcurrentLevelsTest extends Story {
   }
 
   @Test
+  void aChangeThatIsOverruledDoesNotTakeItsAuthorsNextOneWithIt() throws Refused {
+    Site garden = hall.split();
+    hall.setLevel(ana, ben, 100);
+    Event overruled = garden.setLevel(admin, ben, 50);
+    garden.setLevel(admin, mod, 0);
+
+    hall.meet(garden);
+
+    assertThat(hall.verdict(overruled)).isEqualTo(Verdict.OVERRULED);
+    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 100).with(mod.user(), 0));
+  }
+
+  @Test
   void aPromotionALoweredRightAndADemotionAddUp() throws Refused {
     Site garden = hall.split();
     Site foyer = hall.split();
