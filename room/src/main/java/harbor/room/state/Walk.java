@@ -90,8 +90,8 @@ final class Walk {
 
   /**
    * The levels so far, with the change that a {@code SET_POWER} makes; null if they would list too
-   * many users. One that builds on levels which lost takes their grants over, since it
-   * passes them on to whoever cites it.
+   * many users. One that builds on levels which lost takes their grants over, since it passes them
+   * on to whoever cites it.
    */
   private @Nullable PowerLevels levelsWith(Placed event) {
     LevelChange change = graph.changeBy(event);

@@ -1,6 +1,5 @@
 package harbor.room.model;
 
-import static java.util.stream.Collectors.toSet;
 import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.INVITE;
@@ -20,6 +19,7 @@ import static harbor.room.model.Terms.rule;
 import static harbor.room.model.Terms.sender;
 import static harbor.room.model.Terms.subject;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import harbor.room.event.Enrolment;
@@ -29,6 +29,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.limit.Allowance;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import harbor.room.limit.Allowance;
 import java.util.stream.Stream;
 
 /**
@@ -215,7 +215,8 @@ final class Promises {
     smaller.addAll(Placement.only(Revocation.class, outcome.story.events));
     Predicate<Set<Placed>> isGoodWithout =
         ignored ->
-            new Reference(List.copyOf(smaller), outcome.story.witness, Allowance.USUAL, ignored).verdicts.get(join)
+            new Reference(List.copyOf(smaller), outcome.story.witness, Allowance.USUAL, ignored)
+                    .verdicts.get(join)
                 == Verdict.ACCEPTED;
     // An act that is needed but not cited, say as a tip, may rightly come after the event.
     return isGoodWithout.test(Set.of())

@@ -135,6 +135,7 @@ final class Itinerary {
   private List<EventId> needsOf(Placed placed) {
     List<EventId> needs = new ArrayList<>(placed.event().namedNeeds());
     if (placed.target() != null) needs.add(placed.target());
+    if (placed.threadRoot() != null) needs.add(placed.threadRoot());
     if (!(placed.event() instanceof RoomEvent event)) return needs;
     if (placed.previous() != null) {
       needs.add(placed.previous());
