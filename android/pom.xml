@@ -269,10 +269,12 @@
               <compileSourceRoots>
                 <root>${project.build.testSourceDirectory}</root>
                 <root>${project.basedir}/../node/src/test/java</root>
+                <root>${project.basedir}/../room/src/test/java</root>
               </compileSourceRoots>
               <testIncludes>
                 <include>harbor/android/**</include>
                 <include>harbor/apk/**</include>
+                <include>harbor/hostile/**</include>
                 <include>harbor/node/store/*Contract.java</include>
                 <include>harbor/node/store/Failures.java</include>
                 <include>harbor/node/store/Ledger.java</include>

@@ -80,6 +80,21 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- Not through a jar of room's tests, which a build that skips tests would lack. -->
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <root>${project.basedir}/../room/src/test/java/harbor/hostile</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- One unsigned jar: checking BouncyCastle's signature would slow every start of a node. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>

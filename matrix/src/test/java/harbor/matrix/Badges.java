@@ -12,7 +12,7 @@ import java.util.Random;
 
 /** One venue's devices. The same number always gives the same device. */
 final class Badges {
-  private static final SigningKey ORGANISER = SigningKey.generate(new Random(-1));
+  static final SigningKey ORGANISER = SigningKey.generate(new Random(-1));
 
   private Badges() {}
 

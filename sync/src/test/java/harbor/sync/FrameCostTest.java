@@ -52,9 +52,16 @@ class FrameCostTest {
 
   @Test
   void repairsThatKeepTheSolverBusyAreSoonCutShort() {
-    // Each has an unknown of its own, and shares a hundred that keep all the equations dense.
-    for (int i = 0; i < 15; i++) hear(fill(() -> repairOf(random.nextInt(), 1, 1, 40, 2, 40)));
-    for (int i = 0; i < 5; i++) hear(fill(() -> repairOf(random.nextInt(), 40)));
+    rig.pass(6_000);
+    // Each has an unknown of its own and shares 80, so that an equation in those changes them all.
+    for (int own = 1_000; own < 1_700; own++) hear(List.of(repairOf(own, 1, 2_000, 40, 2_001, 40)));
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i < 60; i++) items.add(repairOf(2_000, 40, 2_001, 40));
+    items.add(new Item.Ping(Samples.ANA.id(), 1));
+    hear(items);
+    rig.pass(5_000);
+
+    assertThat(tap.sent(Item.Pong.class)).isEmpty();
   }
 
   @Test
