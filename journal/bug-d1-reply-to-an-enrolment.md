@@ -10,3 +10,5 @@ showed "Harbor cannot run".
 **Cause.** `Mailbox.isAnswer` took the target for a room event, and the exception passed through `Replica.announce`.
 
 **Fix.** It compares the author in the target's id. And a listener's fault no longer stops a node: see R1.
+
+`HostileNoticesTest`, a fuzzer, finds the bug in the old code. The reproduction passes.

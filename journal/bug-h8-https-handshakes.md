@@ -10,3 +10,5 @@
 
 **Fix.** A `StrangersQueue` does them on a thread of its own, where addresses take turns. The step of a connection that has closed is skipped. `CheapGroups`
 refuses the costliest key exchanges.
+
+In the reproduction the slowest message now takes 0.6 s.

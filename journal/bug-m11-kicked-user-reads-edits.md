@@ -10,3 +10,5 @@ leaked too.
 **Cause.** `RoomView.line` used the message's present entry, whatever the reader's horizon.
 
 **Fix.** Such a reader gets the last edit that they may read. A later redaction still hides the message, and comes without its reason.
+
+The reproduction passes.

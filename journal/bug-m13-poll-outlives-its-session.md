@@ -9,3 +9,5 @@
 **Cause.** `SyncApi.sync` authenticated only at its start.
 
 **Fix.** It authenticates again once the answer has been worked out, and gives 401 if the session has ended.
+
+The reproduction passes.

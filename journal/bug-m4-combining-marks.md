@@ -11,3 +11,5 @@ capital sigmas and dotted capital I's.
 
 **Fix.** `Folding` normalises pieces of 64 characters at most, and lowers each letter alone. Search, push rules and the directory use it. A step ends after 512
 KiB.
+
+In the reproduction another guest's send now takes under 0.1 s.

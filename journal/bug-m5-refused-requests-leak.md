@@ -9,3 +9,5 @@
 **Cause.** `OrderClock` made a clock for any id. `Composer` remembered every creation that it had drafted.
 
 **Fix.** There is a clock only for a room that is held, and the last 1,024 creations are remembered.
+
+The reproduction now finds 1 byte for each request, as its control does.

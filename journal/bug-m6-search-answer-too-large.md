@@ -10,3 +10,5 @@
 
 **Fix.** An event's weight includes its escapes, for every kind of page. A search's page ends, with a `next_batch`, once its results and their contexts together
 pass a megabyte.
+
+The reproduction passes.

@@ -12,3 +12,5 @@ blocked all sign-ins.
 **Fix.** One address may have three quarters of the connections, and everywhere a connection too many replaces the longest idle one: of its own address, if that
 has had its share. Sign-ins are charged to the badge once it is proved, and wrong passwords to the address and the user together. Signatures are checked by a
 `StrangersQueue`, off the network's thread.
+
+The reproduction passes: none of 3,000 browsers was turned away, and a guest was served beside the stranger.

@@ -15,3 +15,5 @@ room. One of them ran in a listener, and any exception of a listener ended the n
 For the class, `Readers` now runs every listener's call, answer and watcher. A fault is logged, and counted in `harbor_reader_faults_total`; the other calls go
 on, and a listener that missed a change is told to read that room again. A long poll whose news cannot be worked out is woken, so that it alone fails. A
 `StorageException` still stops the node. The lab and the tests' nodes fail if the count is not zero, so that such bugs are not hidden there.
+
+Both reproductions pass: no gateway stopped, and the sync was answered after a restart. `HostileEventsTest`, a fuzzer, finds the bug in the old code.

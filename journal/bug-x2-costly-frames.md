@@ -14,3 +14,5 @@ passes over held events that a frame causes, and drops the rest of a frame that 
 
 `LinkQueue` gives each link slices of 50 ms, between which the node serves its other links, its timers and its clients. Within a link, peers share the time by
 start-time fair queueing. A stream loses nothing, and only waits.
+
+The reproduction passes: both nodes took a message at once. The fuzzer in `FrameCostTest` fails on the old code.

@@ -12,3 +12,6 @@ one address can be 2,048 of a gateway's peers.
 **Fix.** A peer's orders, parcels, offers and queues are emptied when it leaves. `QueueLimit` adds up their memory over all lanes, and beyond a quarter of the
 heap it takes the later half of the orders, and the queues, from those who have most. A unicast lane remembers 16 names and not 1,024, and follows no repair
 streams.
+
+A closed lane's ledger is dropped too, since open claims can refer to a thousand such lanes for good: 5 KB is kept of each, and 53 KB was. The reproduction
+passes.

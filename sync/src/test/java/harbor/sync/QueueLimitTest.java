@@ -1,5 +1,7 @@
 package harbor.sync;
 
+import harbor.sync.frame.Range;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
@@ -64,6 +66,32 @@ class QueueLimitTest {
     assertThat(tap.sent(Item.Slice.class)).anyMatch(slice -> slice.isOf(wanted));
   }
 
+  /** Claims that are never settled refer to their peers for as long as the node runs. */
+  @Test
+  void littleIsKeptOfAPeerThatHasLeftWithAClaimOpen() {
+    long before = heapBytes();
+    for (int peer = 2; peer < 502; peer++) {
+      rig.sync.peerCame(tap, peer);
+      for (int from = 0; from < 600; from += 300)
+        hear(peer, new Item.Have(Item.Tone.LIVE, hintsOf(EVENTS.subList(from, from + 300))));
+      hear(peer, new Item.Listing(Range.ALL, 0, 0, List.of(), null, null));
+      hear(peer, new Item.Claim(null, peer));
+      rig.sync.peerLeft(tap, peer);
+    }
+    rig.pass(600_000);
+
+    assertThat((heapBytes() - before) / 500).isLessThan(15_000);
+  }
+
+  private static long heapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private static List<Integer> hintsOf(List<Event> events) {
+    return events.stream().map(event -> event.id().hint()).toList();
+  }
+
   private void askForEverything(long peer) {
     rig.sync.peerCame(tap, peer);
     for (int from = 0; from < EVENTS.size(); from += 300)
@@ -71,10 +99,12 @@ class QueueLimitTest {
   }
 
   private void ask(long peer, List<Event> events) {
-    List<Integer> hints = events.stream().map(event -> event.id().hint()).toList();
-    Item want = new Item.Want(null, hints, List.of(), false, Item.Manner.PLAIN);
+    hear(peer, new Item.Want(null, hintsOf(events), List.of(), false, Item.Manner.PLAIN));
+  }
+
+  private void hear(long peer, Item item) {
     int venueTag = Frame.tagOf(Samples.BEN.venue());
-    rig.sync.heard(tap, peer, new Frame(venueTag, Samples.BEN.id(), false, List.of(want)).encode());
+    rig.sync.heard(tap, peer, new Frame(venueTag, Samples.BEN.id(), false, List.of(item)).encode());
   }
 
   private long copiesKept() {

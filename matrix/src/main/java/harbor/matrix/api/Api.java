@@ -33,7 +33,7 @@ public final class Api {
   }
 
   private final Routes routes = new Routes();
-  private final InFlightLimit inFlight = new InFlightLimit();
+  private final InFlightLimit inFlight = new InFlightLimit(Runtime.getRuntime().maxMemory());
   private final ReadQueue reads;
   private final Sessions sessions;
   private final SigningApi signing;
@@ -104,6 +104,7 @@ public final class Api {
     if (!sessions.isGuest(session)) return run.apply(this::signHere);
     return inFlight.run(
         session.user(),
+        call.content().length,
         () -> session.keyInBrowser() ? signing.run(call, session, run) : run.apply(this::signHere));
   }
 

@@ -15,25 +15,48 @@ final class InFlightLimit {
   /** A long poll and a few more requests for each of a device's sessions. */
   private static final int REQUESTS_MAX = 128;
 
+  /** Parsed, a body can take thirty times its size, and a request may keep it while it waits. */
+  private static final int BODY_BYTES_PER_GUEST = 1 << 20;
+
+  /** Beyond the bound for all guests together, ordinary talk must still get through. */
+  private static final int SMALL_BODY_BYTES = 1_024;
+
   private static final long RETRY_MILLIS = 1_000;
 
-  private final Map<UserId, Integer> underway = new HashMap<>();
+  private record Load(int requests, int bodyBytes) {}
 
-  <T> CompletableFuture<T> run(UserId guest, Supplier<CompletableFuture<T>> request) {
-    begin(guest);
+  private final Map<UserId, Load> underway = new HashMap<>();
+  private final long bodyBytesMax;
+  private long bodyBytesOfAll;
+
+  InFlightLimit(long heapBytes) {
+    bodyBytesMax = heapBytes / 128;
+  }
+
+  <T> CompletableFuture<T> run(UserId guest, int bodyBytes, Supplier<CompletableFuture<T>> request) {
+    begin(guest, bodyBytes);
     // Composed, so that a request that throws at once is ended too.
     return CompletableFuture.completedFuture(request)
         .thenCompose(Supplier::get)
-        .whenComplete((answer, failure) -> end(guest));
+        .whenComplete((answer, failure) -> end(guest, bodyBytes));
   }
 
-  private synchronized void begin(UserId guest) {
-    int count = underway.getOrDefault(guest, 0);
-    if (count >= REQUESTS_MAX) throw MatrixError.tooMany(RETRY_MILLIS);
-    underway.put(guest, count + 1);
+  private synchronized void begin(UserId guest, int bodyBytes) {
+    Load load = underway.getOrDefault(guest, new Load(0, 0));
+    boolean fits =
+        bodyBytes <= SMALL_BODY_BYTES
+            || (load.bodyBytes() + bodyBytes <= BODY_BYTES_PER_GUEST
+                && bodyBytesOfAll + bodyBytes <= bodyBytesMax);
+    if (load.requests() >= REQUESTS_MAX || !fits) throw MatrixError.tooMany(RETRY_MILLIS);
+    underway.put(guest, new Load(load.requests() + 1, load.bodyBytes() + bodyBytes));
+    bodyBytesOfAll += bodyBytes;
   }
 
-  private synchronized void end(UserId guest) {
-    underway.computeIfPresent(guest, (same, count) -> count == 1 ? null : count - 1);
+  private synchronized void end(UserId guest, int bodyBytes) {
+    underway.computeIfPresent(
+        guest,
+        (same, load) ->
+            load.requests() == 1 ? null : new Load(load.requests() - 1, load.bodyBytes() - bodyBytes));
+    bodyBytesOfAll -= bodyBytes;
   }
 }

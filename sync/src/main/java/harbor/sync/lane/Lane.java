@@ -474,6 +474,7 @@ public final class Lane {
 
   public void close() {
     open = false;
+    ledger.close();
   }
 
   private void flush() {

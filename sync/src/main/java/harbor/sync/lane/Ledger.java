@@ -32,7 +32,7 @@ public final class Ledger {
   private final Timers timers;
   private long parcelledAt = Timers.LONG_AGO;
   private final ArrayDeque<Mix> mixes = new ArrayDeque<>(0);
-  private final LatestHints<Entry> entries;
+  private LatestHints<Entry> entries;
 
   Ledger(Timers timers, int sizeMax) {
     this.timers = timers;
@@ -139,6 +139,11 @@ public final class Ledger {
     for (Mix mix : mixes)
       if (timers.since(mix.sentAt()) < roundTripMillis * 0.9) found.add(mix.pieces());
     return found;
+  }
+
+  /** For a lane that has closed, which others' tables may refer to for long. */
+  void close() {
+    entries = new LatestHints<>(1);
   }
 
   private Entry entry(int hint) {

@@ -27,7 +27,7 @@ public final class Offers {
   private final Lane lane;
   private final Timers timers;
   private final Timers.Alarm turn;
-  private final Map<Integer, Offer> offers = new Latest<>(COUNT_MAX);
+  private Map<Integer, Offer> offers = new Latest<>(COUNT_MAX);
 
   private IntPredicate feed = hint -> false;
 
@@ -111,7 +111,8 @@ public final class Offers {
     return 100L * offers.size();
   }
 
+  /** A map that is merely cleared keeps its largest table. */
   void clear() {
-    offers.clear();
+    offers = new Latest<>(COUNT_MAX);
   }
 }
