@@ -10,4 +10,4 @@ them.
 **Cause.** `Backlog` counts a body's bytes, but parsed it can be thirty times as large, and a request keeps it while it waits for its turn.
 
 **Fix.** `InFlightLimit` also bounds the bytes of the bodies under way, for each guest and in sum. Bodies of up to 1 KiB always pass, so ordinary talk goes on.
-The same requests, sent again, left the heap nearly empty.
+The same requests, sent again, held 215 MB.
