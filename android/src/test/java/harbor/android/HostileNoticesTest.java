@@ -1,5 +1,7 @@
 package harbor.android;
 
+import org.junit.After;
+import harbor.android.power.WakeLocks;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Role;
 import harbor.room.identity.PrintedBadge;
@@ -26,6 +28,13 @@ import org.robolectric.RobolectricTestRunner;
 public class HostileNoticesTest {
   @Rule public final Handset phone = new Handset();
 
+  private final WakeLocks locks = new WakeLocks(phone.app);
+
+  @After
+  public void release() {
+    locks.close();
+  }
+
   @Test
   public void theMailboxReadsWhateverBadgesHaveSigned() {
     Preferences preferences = new Preferences(phone.app);
@@ -36,7 +45,7 @@ public class HostileNoticesTest {
     Device device = Device.enrol(ana, SigningKey.generate(random));
     for (long seed = 1; seed <= 5 * Long.getLong("fuzz.times", 1); seed++) {
       Replica replica = new Replica(device, new MemoryStore(), Notary.PLAIN, Clock.SYSTEM, random);
-      replica.listen(new Mailbox(replica, preferences, new MessageNotices(phone.app)));
+      replica.listen(new Mailbox(replica, preferences, new MessageNotices(phone.app, locks)));
       for (List<Event> batch : new HostileEvents(organiser, ana, seed).batches()) {
         for (Event event : batch) replica.publish(event, refusal -> {});
         replica.advance();
