@@ -9,7 +9,8 @@
 **Cause.** A name of a real event with a wrong length had the store read again at every span, 700,000 times for one frame. Repairs and empty listings were
 costly too. Frames shared one queue with everything else, and were kept however old they were.
 
-**Fix.** `Transcript` reads such a name's event once, and spans count only on broadcast lanes. `FrameAllowance` counts the reads, the solver's steps and the
+**Fix.** An empty listing from a fed peer, which the fuzzer found, has 4,000 events read at most.
+ `Transcript` reads such a name's event once, and spans count only on broadcast lanes. `FrameAllowance` counts the reads, the solver's steps and the
 passes over held events that a frame causes, and drops the rest of a frame that has spent more than an honest one can.
 
 `LinkQueue` gives each link slices of 50 ms, between which the node serves its other links, its timers and its clients. Within a link, peers share the time by

@@ -1,14 +1,10 @@
 package harbor.android;
 
-import org.junit.After;
-import harbor.android.power.WakeLocks;
-import harbor.room.identity.UserId;
-import harbor.room.identity.Role;
-import harbor.room.identity.PrintedBadge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.android.notice.Mailbox;
 import harbor.android.notice.MessageNotices;
+import harbor.android.power.WakeLocks;
 import harbor.hostile.HostileEvents;
 import harbor.node.Clock;
 import harbor.node.Replica;
@@ -16,9 +12,13 @@ import harbor.node.store.MemoryStore;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.Notary;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
 import java.util.List;
 import java.util.Random;
+import org.junit.After;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.runner.RunWith;

@@ -1,13 +1,13 @@
 package harbor.matrix;
 
-import harbor.room.graph.Placed;
-import harbor.node.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.hostile.HostileEvents;
 import harbor.matrix.view.Ids;
+import harbor.node.Replica;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import java.util.List;
 import java.util.Random;
@@ -49,7 +49,8 @@ class HostileEventsTest {
 
   private void readAll(List<EventId> rooms, List<Event> news) {
     stockToken = ana.get("/sync?since=" + stockToken).path("next_batch").asText();
-    appToken = ana.get("/sync?chat.harbor.extensions=true&since=" + appToken).path("next_batch").asText();
+    appToken =
+        ana.get("/sync?chat.harbor.extensions=true&since=" + appToken).path("next_batch").asText();
     ana.get("/sync?filter=" + Client.encode("{'room': {'include_leave': true}}"));
     ana.get("/joined_rooms");
     ana.get("/publicRooms");
@@ -59,7 +60,8 @@ class HostileEventsTest {
     read(Client.HARBOR + "/announcements");
     for (EventId id : rooms) {
       String room = "/rooms/" + Ids.room(id);
-      for (String path : List.of("/messages?dir=b&limit=1000", "/state", "/members")) read(room + path);
+      for (String path : List.of("/messages?dir=b&limit=1000", "/state", "/members"))
+        read(room + path);
       read("/_matrix/client/v1" + room + "/threads?include=participated");
       read(Client.HARBOR + room + "/summary");
     }

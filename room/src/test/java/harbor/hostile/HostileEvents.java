@@ -83,7 +83,8 @@ public final class HostileEvents {
       int from = events.size();
       if (round == 1) act(staff, EventId.VENUE, new Action.Ban(authors.get(0).user()));
       if (round == 3) overdraw(authors.get(1));
-      if (round == 4) add(Revocation.ofBadge(organiser, authors.get(2).user(), Cut.KEEPS_NOTHING, 0));
+      if (round == 4)
+        add(Revocation.ofBadge(organiser, authors.get(2).user(), Cut.KEEPS_NOTHING, 0));
       for (int step = 0; step < STEPS_PER_ROUND; step++) {
         if (random.nextBoolean()) act(any(authors), any(rooms), action());
         else forge(any(authors));
@@ -96,7 +97,10 @@ public final class HostileEvents {
   private void overdraw(Device author) {
     Body heavy = new Body.Setting("", "x".repeat(Body.TEXT_BYTES_MAX));
     for (int clock = 0; clock < 40; clock++)
-      add(author.sign(new Draft(EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), heavy)));
+      add(
+          author.sign(
+              new Draft(
+                  EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), heavy)));
   }
 
   private Action action() {
@@ -128,7 +132,9 @@ public final class HostileEvents {
                   previous == null ? null : previous.id(),
                   nowMillis++,
                   hasTarget ? id() : null,
-                  random.nextInt(6) == 0 ? new Citations(maybeId(), maybeId(), List.of(id())) : Citations.INHERITED,
+                  random.nextInt(6) == 0
+                      ? new Citations(maybeId(), maybeId(), List.of(id()))
+                      : Citations.INHERITED,
                   List.of(),
                   body(kind))));
     } catch (Malformed cannotBeWritten) {
@@ -140,7 +146,8 @@ public final class HostileEvents {
     Cut cut = random.nextBoolean() ? Cut.KEEPS_NOTHING : new Cut(List.of(id()));
     return switch (kind) {
       case SET_POWER -> new Body.SetPower(PowerLevels.USUAL.with(user(), 50), cut);
-      case SET_JOIN_RULE -> new Body.SetJoinRule(JoinRule.PUBLIC, maybeId(), List.of(), Cut.KEEPS_NOTHING);
+      case SET_JOIN_RULE ->
+          new Body.SetJoinRule(JoinRule.PUBLIC, maybeId(), List.of(), Cut.KEEPS_NOTHING);
       case BAN, KICK -> new Body.SetMembership(kind, any(authors).user(), maybeId(), cut);
       case UNBAN, INVITE -> new Body.SetMembership(kind, user(), maybeId(), Cut.KEEPS_NOTHING);
       case JOIN -> new Body.Join(maybeId());
@@ -158,7 +165,8 @@ public final class HostileEvents {
 
   private MessageOptions options() {
     EventId thread = random.nextInt(3) == 0 ? id() : null;
-    return new MessageOptions(MessageOptions.Type.TEXT, thread, List.of(user()), random.nextBoolean());
+    return new MessageOptions(
+        MessageOptions.Type.TEXT, thread, List.of(user()), random.nextBoolean());
   }
 
   private String key() {

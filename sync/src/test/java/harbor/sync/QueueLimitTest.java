@@ -1,14 +1,14 @@
 package harbor.sync;
 
-import harbor.sync.frame.Range;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;

@@ -33,7 +33,8 @@ final class InFlightLimit {
     bodyBytesMax = heapBytes / 128;
   }
 
-  <T> CompletableFuture<T> run(UserId guest, int bodyBytes, Supplier<CompletableFuture<T>> request) {
+  <T> CompletableFuture<T> run(
+      UserId guest, int bodyBytes, Supplier<CompletableFuture<T>> request) {
     begin(guest, bodyBytes);
     // Composed, so that a request that throws at once is ended too.
     return CompletableFuture.completedFuture(request)
@@ -56,7 +57,9 @@ final class InFlightLimit {
     underway.computeIfPresent(
         guest,
         (same, load) ->
-            load.requests() == 1 ? null : new Load(load.requests() - 1, load.bodyBytes() - bodyBytes));
+            load.requests() == 1
+                ? null
+                : new Load(load.requests() - 1, load.bodyBytes() - bodyBytes));
     bodyBytesOfAll -= bodyBytes;
   }
 }

@@ -57,6 +57,16 @@ public final class Partner {
     this.lapsedAt = timers.now();
   }
 
+  /** About how much memory it takes to remember what the peer is owed. */
+  public long owedMemoryBytes() {
+    return queue.memoryBytes();
+  }
+
+  /** Reconciliation finds it again. */
+  public void dropOwed() {
+    queue.clear();
+  }
+
   public void heard(Item item, Neighbour from) {
     if (item instanceof Item.Have have) {
       for (int hint : have.hints()) usefulness.settle(hint, have.tone() == Item.Tone.THANKS);

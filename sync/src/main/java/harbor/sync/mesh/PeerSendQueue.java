@@ -145,6 +145,10 @@ final class PeerSendQueue {
     return arrears.count() + (int) (2 * inFlight.count());
   }
 
+  long memoryBytes() {
+    return 64L * arrears.count();
+  }
+
   void clear() {
     while (!isEmpty()) arrears.take();
   }

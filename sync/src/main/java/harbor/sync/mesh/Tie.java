@@ -11,6 +11,8 @@ import java.util.List;
 /** What this node and one peer have told each other of their {@link Basin}s, and the feed to it. */
 final class Tie {
   /** A stranger could otherwise have its peers retell without end. */
+  private static final int TAKEN_ON_AT_ONCE_MAX = 4_000;
+
   private static final long TELLINGS_SPAN_MILLIS = 60_000;
 
   private static final long REPEAT_MILLIS = 40_000;
@@ -25,6 +27,8 @@ final class Tie {
   private Item.Stand mine = Item.Stand.OUTSIDE;
   private Item.Stand told = Item.Stand.OUTSIDE;
   private boolean feeding;
+  private long takenOnAt = Timers.LONG_AGO;
+  private int takenOnCount;
   private long toldAt = Timers.LONG_AGO;
 
   Tie(Partner partner, Local local, Dispatch dispatch) {
@@ -95,6 +99,10 @@ final class Tie {
   /** Returns whether a feed will see to an event that the peer has turned out to lack. */
   boolean takesOn(int hint) {
     if (!feeding) return false;
+    if (takenOnAt != local.timers.now()) takenOnCount = 0;
+    takenOnAt = local.timers.now();
+    // One empty listing must not have everything read. A later comparison finds the rest.
+    if (++takenOnCount > TAKEN_ON_AT_ONCE_MAX) return true;
     for (Event event : local.withHint(hint)) partner.queue.owe(event, true);
     return true;
   }
