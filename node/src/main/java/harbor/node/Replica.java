@@ -129,6 +129,10 @@ public final class Replica {
     sync().peerCame(link, peer);
   }
 
+  public void sightedOtherPartition(Link link) {
+    sync().sightedOtherPartition(link);
+  }
+
   public void peerLeft(Link link, long peer) {
     sync().peerLeft(link, peer);
   }

@@ -21,6 +21,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import harbor.sync.reconcile.Reconciler;
+import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import harbor.sync.tour.Guide;
 import harbor.sync.tour.Visitor;
@@ -96,6 +97,11 @@ public final class Sync {
     port(link).peerCame(peer);
     census.lanesChanged();
     recall.laneOpened();
+  }
+
+  public void sightedOtherPartition(Link link) {
+    Cell cell = port(link).cell();
+    if (cell != null) cell.sightedOtherPartition();
   }
 
   public void peerLeft(Link link, long peer) {

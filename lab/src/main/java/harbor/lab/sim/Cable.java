@@ -50,6 +50,11 @@ final class Cable implements Receiver, Executor {
   }
 
   @Override
+  public void sightedOtherPartition(Link link) {
+    berth.toNode(() -> node().sightedOtherPartition(link));
+  }
+
+  @Override
   public void peerLeft(Link link, long peer) {
     berth.toNode(() -> node().peerLeft(link, peer));
   }

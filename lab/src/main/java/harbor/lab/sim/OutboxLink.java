@@ -1,6 +1,7 @@
 package harbor.lab.sim;
 
 import harbor.sync.link.Link;
+import java.util.OptionalInt;
 
 /** A link of the air as a simulated node holds it: behind its outbox. */
 final class OutboxLink implements Link {
@@ -66,6 +67,11 @@ final class OutboxLink implements Link {
   @Override
   public void setWorking(long peer, boolean working) {
     outbox.execute(() -> link.setWorking(peer, working));
+  }
+
+  @Override
+  public void setPartition(OptionalInt name) {
+    outbox.execute(() -> link.setPartition(name));
   }
 
   @Override

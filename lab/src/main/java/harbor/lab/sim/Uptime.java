@@ -106,6 +106,11 @@ final class Uptime implements Receiver {
   }
 
   @Override
+  public void sightedOtherPartition(Link link) {
+    tell(() -> replica.sightedOtherPartition(attached(link)));
+  }
+
+  @Override
   public void peerLeft(Link link, long peer) {
     tell(
         () -> {

@@ -8,6 +8,9 @@ public interface LinkListener {
 
   void peerLeft(Link link, long peer);
 
+  /** A node that gave {@link Link#setPartition} another name than this one is in range. */
+  default void sightedOtherPartition(Link link) {}
+
   /** A datagram, which a busy node may drop. Others may share its array: never write to it. */
   void heard(Link link, long peer, byte[] frame);
 }

@@ -51,6 +51,11 @@ final class NodeInbox implements Inbox {
   }
 
   @Override
+  public void sightedOtherPartition(Link link) {
+    node.tell(replica -> replica.sightedOtherPartition(link));
+  }
+
+  @Override
   public void peerLeft(Link link, long peer) {
     node.tell(
         link,

@@ -47,6 +47,11 @@ final class MeteredInbox implements Inbox {
   }
 
   @Override
+  public void sightedOtherPartition(Link link) {
+    inbox.sightedOtherPartition(meterOf(link));
+  }
+
+  @Override
   public void peerLeft(Link link, long peer) {
     inbox.peerLeft(meterOf(link), peer);
     if (link.medium() == Link.Medium.INTERNET) node.tell(replica -> streams.closed(peer));

@@ -1,6 +1,7 @@
 package harbor.node.monitor;
 
 import harbor.sync.link.Link;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A link that counts its frames. What it sends is counted here, and what it hears by its inbox. */
@@ -81,6 +82,11 @@ final class MeteredLink implements Link {
   @Override
   public void setWorking(long peer, boolean working) {
     link.setWorking(peer, working);
+  }
+
+  @Override
+  public void setPartition(OptionalInt name) {
+    link.setPartition(name);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package harbor.sync.link;
 
+import java.util.OptionalInt;
+
 /**
  * One radio or network interface, as the protocol sees it. Frames may be lost, doubled and
  * reordered, and nothing is known of the link's speed. Calls never block and never call back.
@@ -83,6 +85,9 @@ public interface Link {
    * peers must not rely on one that is not working. A new peer is taken to be.
    */
   default void setWorking(long peer, boolean working) {}
+
+  /** Names the partition whose broadcasts this node hears, for a link that can advertise it. */
+  default void setPartition(OptionalInt name) {}
 
   /** Closes a stream that has gone silent. Its peer need not be reported as gone. */
   default void hangUp(long peer) {}

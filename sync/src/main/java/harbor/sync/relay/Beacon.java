@@ -21,6 +21,8 @@ final class Beacon {
   /** How often a change is said, since others act on the lack of it. */
   static final int COPIES = 3;
 
+  private static final long CALL_GAP_MAX_MILLIS = 40_000;
+
   private final Lane lane;
   private final Local local;
   private final Election election;
@@ -29,6 +31,9 @@ final class Beacon {
   private final Timers.Alarm soon;
   private long spokeAt = Timers.LONG_AGO;
   private long reviewedAt;
+  private long leafHeardAt = Timers.LONG_AGO;
+  private long calledAt = Timers.LONG_AGO;
+  private long callGapMillis;
   private int copiesOwed;
   private List<Object> said = List.of();
 
@@ -62,6 +67,25 @@ final class Beacon {
   /** Someone is about to take office unless it hears this node. */
   void announceTwice() {
     copiesOwed = Math.max(copiesOwed, 2);
+    announce();
+  }
+
+  void heard(Item.Presence presence) {
+    if (!presence.office().isHub() && presence.partition().name() == election.partition().name())
+      leafHeardAt = local.timers.now();
+  }
+
+  /**
+   * A node of another partition is in range, and will learn of this one only from a beacon. Anyone
+   * can feign that, so a leaf calls ever more rarely, and a crowd no faster than under brisk talk.
+   */
+  void callAcross() {
+    if (lane.isSpeaker()
+        || local.timers.since(leafHeardAt) < BRISK_MILLIS
+        || local.timers.since(calledAt) < callGapMillis) return;
+    boolean anew = local.timers.since(calledAt) > 3 * CALL_GAP_MAX_MILLIS;
+    callGapMillis = anew ? BRISK_MILLIS : Math.min(callGapMillis * 3 / 2, CALL_GAP_MAX_MILLIS);
+    calledAt = local.timers.now();
     announce();
   }
 

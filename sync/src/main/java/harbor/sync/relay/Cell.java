@@ -78,6 +78,7 @@ public final class Cell {
   /** Catch-up that came while this node was a leaf that reached more than its own hub. */
   private final Map<Integer, Long> uncarried = new Latest<>(RETOLD_MAX);
 
+  private OptionalInt advertised = OptionalInt.empty();
   private boolean wasHub;
   private boolean hasNeighbours;
   private boolean reachesSeveral;
@@ -221,8 +222,16 @@ public final class Cell {
     else spreadTalk(arrival, known);
   }
 
+  /** Where a hub of the other partition is heard, the election knows of it already. */
+  public void sightedOtherPartition() {
+    int own = election.partition().name();
+    if (!isIgnored() && hubs.alive().stream().allMatch(hub -> hub.presence.partition().name() == own))
+      beacon.callAcross();
+  }
+
   public void heard(Item item, Neighbour from) {
     if (item instanceof Item.Presence presence) {
+      beacon.heard(presence);
       election.heard(presence, from);
       Speaker hub = hubs.of(from);
       if (hub != null) hub.comparePartition(election.partition());
@@ -355,6 +364,10 @@ public final class Cell {
   private void review() {
     election.review();
     settle();
+    if (!partition().equals(advertised)) {
+      advertised = partition();
+      lane.link.setPartition(advertised);
+    }
 
     attachments.noteQueue(
         lane.link.medium(), lane.longestQueueMillis() - (lane.isSlow() ? OWN_QUEUE_MILLIS : 0));

@@ -6,6 +6,7 @@ import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public final class Bluetooth {
   private final Link broadcast = new BluetoothLink(Link.Mode.BROADCAST);
   private @Nullable On on;
   private Power power = Power.SCREEN_ON;
+  private OptionalInt partition = OptionalInt.empty();
   private long peersNumbered;
   private volatile Link.Reliance reliance = Link.Reliance.USUAL;
   private volatile int neighbours;
@@ -73,6 +75,7 @@ public final class Bluetooth {
   /** Call this every {@link #TICK_MILLIS}. */
   public void tick() {
     if (on == null) return;
+    on.neighbourhood.setPartition(partition);
     boolean listens =
         on.broadcasts && power.listens() && reliance != Link.Reliance.CONNECTIONS_ONLY;
     on.neighbourhood.tick(listens, neighboursWanted(on), now());
@@ -161,6 +164,11 @@ public final class Bluetooth {
       return mode == Mode.BROADCAST ? broadcastBytesPerSecond : Integer.MAX_VALUE;
     }
 
+    @Override
+    public void setPartition(OptionalInt name) {
+      radioThread.execute(() -> partition = name);
+    }
+
     private void transmit(On it, long peer, byte[] frame) {
       if (mode == Mode.UNICAST) it.neighbourhood.send(peer, frame, now());
       else if (isBroadcasting()) it.broadcaster.send(frame, now());
@@ -183,6 +191,11 @@ public final class Bluetooth {
     @Override
     public void heard(long peer, byte[] frame) {
       inbox.heard(unicast, peer, frame);
+    }
+
+    @Override
+    public void sightedOtherPartition() {
+      inbox.sightedOtherPartition(broadcast);
     }
 
     private void count() {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ final class Neighbourhood {
     void left(long peer);
 
     void heard(long peer, byte[] frame);
+
+    void sightedOtherPartition();
   }
 
   private final Radio radio;
@@ -32,6 +35,7 @@ final class Neighbourhood {
   private final int self;
   private final MeshName name;
   private final Matchmaker matchmaker;
+  private final PartitionWatch partitions = new PartitionWatch();
   private final Map<Radio.Connection, Channel> channels = new LinkedHashMap<>();
 
   /** Oldest first. */
@@ -103,11 +107,15 @@ final class Neighbourhood {
     name.tick(nowMillis);
     matchmaker.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
-    advertise(presence.asAdvertised());
+    advertise(presence.asAdvertised(partitions.markAt(presence.beat())));
     for (Channel each : channels.values()) greet(each, nowMillis);
     if (neighbours.size() < Matchmaker.neighboursWanted(presence, wanted))
       changedAtMillis = nowMillis;
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
+  }
+
+  void setPartition(OptionalInt name) {
+    partitions.setPartition(name);
   }
 
   void send(long peer, byte[] frame, long nowMillis) {
@@ -119,6 +127,7 @@ final class Neighbourhood {
     if (presence == null || presence.phone() == self) return;
     matchmaker.sighted(new Sighting(address, presence, signalDbm, nowMillis));
     if (!listener) return;
+    if (partitions.sighted(presence, nowMillis)) observer.sightedOtherPartition();
     if (presence.isListener())
       name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
     for (Channel each : neighbours)

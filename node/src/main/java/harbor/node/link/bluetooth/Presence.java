@@ -12,17 +12,24 @@ import org.jspecify.annotations.Nullable;
  * @param beat the latest that it has heard of that leader, modulo 2^16
  * @param settled whether the mesh has had that name for long enough to mean something
  * @param hops connections between it and the nearest listener, up to {@link #FAR}
+ * @param mark in a listener's advertisement, see {@link PartitionWatch}; else 0
  */
-record Presence(int phone, int mesh, short beat, boolean settled, int hops, int neighbours) {
+record Presence(int phone, int mesh, short beat, boolean settled, int hops, int neighbours, int mark) {
+  Presence(int phone, int mesh, short beat, boolean settled, int hops, int neighbours) {
+    this(phone, mesh, beat, settled, hops, neighbours, 0);
+  }
+
   static final int BYTES = 15;
 
   /** No listener is near enough to rely on. */
   static final int FAR = 3;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int SETTLED = 0x80;
   private static final int HOPS_SHIFT = 4;
-  private static final int NEIGHBOURS_MASK = 0x0f;
+  private static final int NEIGHBOURS_MASK = 0x07;
+  private static final int MARK_LOW = 0x08;
+  private static final int MARK_HIGH = 0x40;
 
   /** Tells other venues and other versions apart. */
   static int tagOf(Venue venue) {
@@ -45,11 +52,13 @@ record Presence(int phone, int mesh, short beat, boolean settled, int hops, int 
         beat,
         (bits & SETTLED) != 0,
         (bits >> HOPS_SHIFT) & FAR,
-        bits & NEIGHBOURS_MASK);
+        bits & NEIGHBOURS_MASK,
+ ((bits & MARK_HIGH) == 0 ? 0 : 2) + ((bits & MARK_LOW) == 0 ? 0 : 1));
   }
 
   byte[] encode(int tag) {
     int bits = (settled ? SETTLED : 0) | hops << HOPS_SHIFT | neighbours;
+    bits |= (mark / 2 == 0 ? 0 : MARK_HIGH) | (mark % 2 == 0 ? 0 : MARK_LOW);
     ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(tag).putInt(phone).putInt(mesh);
     return out.putShort(beat).put((byte) bits).array();
   }
@@ -59,8 +68,8 @@ record Presence(int phone, int mesh, short beat, boolean settled, int hops, int 
   }
 
   /** Only listeners take beats from advertisements, so others need not advertise each new one. */
-  Presence asAdvertised() {
-    if (isListener()) return this;
+  Presence asAdvertised(int mark) {
+    if (isListener()) return new Presence(phone, mesh, beat, settled, hops, neighbours, mark);
     return new Presence(phone, mesh, (short) 0, settled, hops, neighbours);
   }
 }
