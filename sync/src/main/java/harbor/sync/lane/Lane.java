@@ -161,7 +161,10 @@ public final class Lane {
 
   /** How long an answer may take. Every timer is a multiple of this. */
   public int roundTripMillis() {
-    return channel.allowFor(pacer.roundTripMillis());
+    int millis = pacer.roundTripMillis();
+    if (link.medium() == Link.Medium.WIFI && !isBroadcast())
+      millis = Math.max(millis, pacer.earlyRoundTripMillis());
+    return channel.allowFor(millis);
   }
 
   /** Until a pong has come, {@link #roundTripMillis} is a guess. */

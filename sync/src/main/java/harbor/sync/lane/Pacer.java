@@ -34,6 +34,9 @@ final class Pacer {
   /** Every wait is counted in round trips, and a replayed pong or a lying hub can suggest any. */
   private static final int ROUND_TRIP_MAX_MILLIS = 12_000;
 
+  /** A peer that answers no ping may only be deaf to them, so the guess stops at a slow link's. */
+  private static final int GUESS_MAX_MILLIS = 4_000;
+
   private static final long BUSY_PROCESSOR_MILLIS = 1_200;
   private static final long BASE_SPAN_MILLIS = 180_000;
 
@@ -85,6 +88,7 @@ final class Pacer {
   private Probe lastPing = new Probe(Timers.LONG_AGO, 0, 0);
   private Probe lastAnswered = lastPing;
   private long answeredAt = Timers.LONG_AGO;
+  private long firstPingAt = Timers.NEVER;
   private boolean mayProbe = true;
   private int unanswered;
   private int samples;
@@ -119,6 +123,18 @@ final class Pacer {
   /** How long so many bytes take at the present pace. */
   int millisFor(int bytes) {
     return (int) (bytes / rate);
+  }
+
+  /**
+   * What the round trip is at least, until it has been measured well: half the time for which a first
+   * pong has been awaited, and then the quickest so far. The first guess
+   * may be forty times too short, and repeats at that pace can fill a channel so that no pong ever
+   * comes to correct it.
+   */
+  int earlyRoundTripMillis() {
+    if (firstPingAt == Timers.NEVER || samples >= 2 * SAMPLES_TO_TRUST) return 0;
+    if (samples > 0) return (int) Math.min(baseRoundTrip, ROUND_TRIP_MAX_MILLIS);
+    return (int) Math.min(timers.since(firstPingAt) / 2, GUESS_MAX_MILLIS);
   }
 
   /** Takes a hub's word for the round trip, unless it was just measured here. */
@@ -187,6 +203,7 @@ final class Pacer {
 
   /** Returns its serial. One that could be guessed could be answered before it was sent. */
   int ping(Random random) {
+    firstPingAt = Math.min(firstPingAt, timers.now());
     // A queue that is overrun several times over swallows the pings too.
     if (++unanswered % 16 == 0 && isLimited() && timers.since(answeredAt) > 3 * roundTrip) {
       slowTo(rate * 0.7);

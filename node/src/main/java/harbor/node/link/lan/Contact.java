@@ -30,6 +30,7 @@ final class Contact {
   private boolean proposed;
   private boolean accepted;
   private long dueMillis;
+  private long answerMillis;
   private long unansweredSinceMillis;
   private long restMillis = REST_MILLIS;
 
@@ -61,6 +62,18 @@ final class Contact {
     return !isReal() && unanswered > 0 && nowMillis - unansweredSinceMillis >= OVERDUE_MILLIS;
   }
 
+  /** Whether its last answer took so long that the link is slow, or drops much. */
+  boolean isSlow() {
+    return answers > 0 && answerMillis > EAGER_MILLIS;
+  }
+
+  /** Whether it has answered, and will say soon whether it is a peer. */
+  boolean isBeingGreeted(long nowMillis) {
+    return answers > 0
+        && !accepted
+        && (unanswered == 0 || nowMillis - unansweredSinceMillis < 4 * ANSWER_MILLIS_MAX);
+  }
+
   boolean isHopeless(long nowMillis) {
     return !configured
         && unanswered >= (proved ? UNANSWERED_MAX : 1)
@@ -88,8 +101,8 @@ final class Contact {
     // Repeats must not fill a slow link while the answer is on its way. And the longer it has been
     // away, the less it matters whether it is found at once.
     long waitedMillis = nowMillis - unansweredSinceMillis;
-    long retryMillis =
-        Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
+    long retryMillis = Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
+    if (isSlow()) retryMillis = Math.max(retryMillis, EAGER_MILLIS);
     dueMillis = nowMillis + Math.min(retryMillis, RETRY_MILLIS_MAX);
     return new Greeting(ownCookie, cookie, earshot.hears(address), proposed, configured, null);
   }
@@ -101,6 +114,7 @@ final class Contact {
       return false;
     unanswered = 0;
     proved = true;
+    answerMillis = nowMillis - unansweredSinceMillis;
     // A new cookie means a restart, which knew nothing of the trial or the proposal.
     if (answer.cookie() != cookie) restart(nowMillis);
     cookie = answer.cookie();

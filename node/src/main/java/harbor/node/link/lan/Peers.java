@@ -141,6 +141,11 @@ final class Peers {
     if (peer != null) peer.knowsOurs = true;
   }
 
+  void expectSlow(InetSocketAddress address) {
+    Peer peer = byAddress.get(address);
+    if (peer != null) peer.pingGapMillis = PING_GAP_MILLIS_MAX;
+  }
+
   /** Returns whether it was one. */
   boolean remove(InetSocketAddress address) {
     Peer peer = byAddress.remove(address);

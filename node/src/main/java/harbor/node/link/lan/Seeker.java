@@ -25,6 +25,8 @@ final class Seeker {
 
   private static final int TRADE_EVERY_MILLIS = 60_000;
   private static final int SPARE_TRY_EVERY_MILLIS = 20_000;
+  private static final int SLOW_TRY_EVERY_MILLIS = 60_000;
+  private static final long SLOW_MEMORY_MILLIS = 600_000;
 
   /** Introductions go stale slowly, and where clients are isolated they lead nowhere. */
   private static final long INTRODUCTION_PAUSE_MILLIS_MAX = 600_000;
@@ -37,6 +39,7 @@ final class Seeker {
   private final Wire wire;
   private final Random random;
   private boolean wasServed;
+  private long slowUntilMillis = Long.MIN_VALUE;
   private long soughtMillis;
   private double patience;
   private long introductionDueMillis;
@@ -107,6 +110,7 @@ final class Seeker {
       if (hasQuestion && contact.isDue(nowMillis) && contacts.containsKey(contact.address))
         due.add(contact);
     }
+    if (!served && mustWait(nowMillis)) return due;
     Contact more = seekMore(accepted, hearsAnnouncements, nowMillis);
     if (more != null && !due.contains(more)) due.add(more);
     if (served || earshot.hearsAnyone()) search.notNeeded(nowMillis);
@@ -125,7 +129,9 @@ final class Seeker {
     int wanted = chosenWanted();
     if (wanted == 0 || chosen(nowMillis).size() > wanted) return;
     search.found(address);
-    if (!isInTouch(address, nowMillis)) contacts.put(address, Contact.proved(address, nowMillis));
+    if (isInTouch(address, nowMillis)) return;
+    contacts.put(address, Contact.proved(address, nowMillis));
+    soughtMillis = nowMillis;
   }
 
   /** Whether the address may have taken this node for a peer, in an answer that has yet to come. */
@@ -139,6 +145,7 @@ final class Seeker {
     Contact contact = contacts.get(from);
     if (contact == null || !contact.answered(answer, nowMillis)) return null;
     search.remember(from);
+    if (contact.isSlow()) slowUntilMillis = nowMillis + SLOW_MEMORY_MILLIS;
     InetSocketAddress introduction = answer.introduction();
     if (introduction != null) candidates.add(introduction);
     if (introduction != null && contact.configured) search.remember(introduction);
@@ -198,6 +205,7 @@ final class Seeker {
 
   private void accepted(Contact contact, int sender, long nowMillis) {
     peers.greeted(contact.address, sender, contact.configured, nowMillis);
+    if (contact.isSlow()) peers.expectSlow(contact.address);
     search.found(contact.address);
     dropSurplus(nowMillis);
   }
@@ -244,6 +252,17 @@ final class Seeker {
     for (Contact each : contacts.values())
       if (each.configured && each.wasAccepted() && !peers.isFailing(each.address)) return 0;
     return CHOSEN_MAX;
+  }
+
+  /**
+   * Each new peer costs a burst of frames. On a thin channel those of a crowd would drown the pings
+   * of the peers that it has, whose replacements would keep the channel full for good. So where
+   * answers are slow, a node greets one address at a time, and rests between them.
+   */
+  private boolean mustWait(long nowMillis) {
+    if (nowMillis >= slowUntilMillis) return false;
+    return (!peers.isEmpty() && nowMillis - soughtMillis < SLOW_TRY_EVERY_MILLIS * patience)
+        || contacts.values().stream().anyMatch(each -> each.isBeingGreeted(nowMillis));
   }
 
   private boolean isInTouch(InetSocketAddress address, long nowMillis) {
