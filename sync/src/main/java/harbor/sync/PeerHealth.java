@@ -19,7 +19,7 @@ final class PeerHealth {
   private static final long REPEAT_MILLIS_MAX = 60_000;
 
   private static final long SILENCE_MILLIS = 30_000;
-  private static final long PING_GAP_MILLIS_MIN = 3_000;
+  private static final long PING_GAP_MILLIS = 4_000;
   private static final int PINGS_MAX = 6;
 
   private final Lane lane;
@@ -75,7 +75,7 @@ final class PeerHealth {
   private void check() {
     if (!lane.isOpen()) return;
     lane.ping();
-    if (pings++ < PINGS_MAX) check.after(Math.max(PING_GAP_MILLIS_MIN, lane.roundTripMillis()));
+    if (pings++ < PINGS_MAX) check.after(PING_GAP_MILLIS);
     review();
   }
 

@@ -28,6 +28,7 @@ final class Announcer {
   private static final long MEMORY_MILLIS = 30_000;
 
   private final Wire wire;
+  private final AnnouncementLog log;
   private final Random random;
   private int owed = AT_START;
   private int pauseMillis = PAUSE_MILLIS;
@@ -37,8 +38,9 @@ final class Announcer {
   private long busyUntilMillis = Long.MIN_VALUE;
   private boolean beaconedThisTick;
 
-  Announcer(Wire wire, Random random) {
+  Announcer(Wire wire, AnnouncementLog log, Random random) {
     this.wire = wire;
+    this.log = log;
     this.random = random;
   }
 
@@ -47,14 +49,14 @@ final class Announcer {
     pauseMillis = PAUSE_MILLIS;
   }
 
-  void tick(boolean hearsMulticast, long nowMillis) {
+  void tick(boolean hearsMulticast, boolean inGroup, long nowMillis) {
     beaconedThisTick = false;
     if (owed > 0) owed--;
     else if (nowMillis < turnMillis && nowMillis < latestMillis) return;
     else pauseMillis = Math.min(2 * pauseMillis, UNHEARD_PAUSE_MILLIS_MAX);
     // Whoever hears the second and not the first has reason to try unicast.
     beacon();
-    wire.broadcast(Kind.ANNOUNCE, new byte[Greeting.BYTES]);
+    wire.broadcast(Kind.ANNOUNCE, log.compose(inGroup, nowMillis));
     // In a crowd these turns add up, so they are rare unless they are what finds peers.
     latestMillis = nowMillis + between(SILENCE_MILLIS_MAX * (hearsMulticast ? 6 : 1));
     turnMillis = nowMillis + between(pauseMillis);

@@ -31,6 +31,10 @@ final class Contact {
   private boolean accepted;
   private long dueMillis;
   private long answerMillis;
+
+  /** Whether an answer has been seen to take longer than the pause between asks. */
+  private boolean overlapped;
+
   private long unansweredSinceMillis;
   private long restMillis = REST_MILLIS;
 
@@ -62,9 +66,14 @@ final class Contact {
     return !isReal() && unanswered > 0 && nowMillis - unansweredSinceMillis >= OVERDUE_MILLIS;
   }
 
-  /** Whether its last answer took so long that the link is slow, or drops much. */
+  /** Whether its last answer took long because the link is slow, and not because it was away. */
   boolean isSlow() {
-    return answers > 0 && answerMillis > EAGER_MILLIS;
+    return answers > 0 && overlapped && answerMillis > EAGER_MILLIS;
+  }
+
+  /** Whether its very first ask has just been answered at once, which no earlier one can feign. */
+  boolean isQuick() {
+    return !configured && answers == 1 && answerMillis < Neighbourhood.TICK_MILLIS;
   }
 
   /** Whether it has answered, and will say soon whether it is a peer. */
@@ -109,12 +118,15 @@ final class Contact {
 
   /** Returns false for an answer that is not awaited: a duplicate, or one to an earlier ask. */
   boolean answered(Greeting answer, long nowMillis) {
-    if (unanswered == 0) return false;
-    if (proposed && !answer.peers() && !answer.declines() && answer.cookie() == cookie)
+    if (unanswered == 0
+        || (proposed && !answer.peers() && !answer.declines() && answer.cookie() == cookie)) {
+      overlapped = true;
       return false;
+    }
     unanswered = 0;
     proved = true;
     answerMillis = nowMillis - unansweredSinceMillis;
+    if (answers == 0 && !configured) overlapped = answerMillis > OVERDUE_MILLIS;
     // A new cookie means a restart, which knew nothing of the trial or the proposal.
     if (answer.cookie() != cookie) restart(nowMillis);
     cookie = answer.cookie();

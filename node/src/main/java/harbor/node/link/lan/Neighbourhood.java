@@ -28,6 +28,7 @@ final class Neighbourhood {
   private final Random random;
   private final Cookies cookies;
   private final Earshot earshot = new Earshot();
+  private final AnnouncementLog log;
   private final Announcer announcer;
   private final Candidates candidates;
   private final Peers peers;
@@ -54,7 +55,8 @@ final class Neighbourhood {
     this.observer = observer;
     this.random = random;
     cookies = new Cookies(random);
-    announcer = new Announcer(wire, random);
+    log = new AnnouncementLog(self);
+    announcer = new Announcer(wire, log, random);
     largeFrames = new LargeFrames(wire);
     candidates = new Candidates(random);
     peers = new Peers(capacity, wire, observer);
@@ -90,7 +92,7 @@ final class Neighbourhood {
       aliases.values().remove(gone);
       search.miss(gone);
     }
-    announcer.tick(heardMulticast, nowMillis);
+    announcer.tick(heardMulticast, peers.size() >= Seeker.CHOSEN_MAX, nowMillis);
     for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
       ask(contact, nowMillis);
   }
@@ -132,6 +134,8 @@ final class Neighbourhood {
         if (packet.body().length < Greeting.BYTES) return;
         if (peers.hasRestarted(from, packet.sender())) seeker.saidBye(from, nowMillis);
         if (earshot.isReasonToAsk(from)) candidates.add(from);
+        if (log.isOfAnotherGroup(packet.body(), nowMillis) && !peers.isEmpty())
+          seeker.heardAnotherGroup(nowMillis);
         announcer.heardAnother(earshot.hearsAnyone(), nowMillis);
       }
       case PROBE -> answerProbe(from, packet.body(), nowMillis);

@@ -16,14 +16,22 @@ import org.jspecify.annotations.Nullable;
  * Chooses whom to ask. A node keeps all its configured addresses, such as the gateways', and while
  * any of them is a peer it needs nobody else: a star is the cheapest and quickest shape for sync.
  * Otherwise it keeps four others, drawn at random, which joins up a crowd of any size. Where
- * announcements are heard, it now and then trades the oldest for a new one, so that two groups that
+ * announcements are heard, it trades the oldest for a new one on a sign of another group, and rarely otherwise, so that two groups that
  * formed apart do not stay apart. Where it hears of nobody, it falls back on a {@link Search}. A
  * peer that passes nothing on is kept, but counts for none of this.
  */
 final class Seeker {
   static final int CHOSEN_MAX = 4;
 
-  private static final int TRADE_EVERY_MILLIS = 60_000;
+  /** Each trade changes sync's routes all over the crowd, so without a reason they are rare. */
+  private static final int TRADE_EVERY_MILLIS = 1_200_000;
+
+  /** After a sign of another group, the nodes that heard it spread their trades over this time. */
+  private static final int TRADE_WITHIN_MILLIS = 30_000;
+
+  /** A trade may pick a node of the own group, or its ask may be lost. */
+  private static final int TRADES_PER_SIGN = 2;
+
   private static final int SPARE_TRY_EVERY_MILLIS = 20_000;
   private static final int SLOW_TRY_EVERY_MILLIS = 60_000;
   private static final long SLOW_MEMORY_MILLIS = 600_000;
@@ -39,6 +47,8 @@ final class Seeker {
   private final Wire wire;
   private final Random random;
   private boolean wasServed;
+  private int tradesOwed;
+  private long tradeDueMillis;
   private long slowUntilMillis = Long.MIN_VALUE;
   private long soughtMillis;
   private double patience;
@@ -124,6 +134,12 @@ final class Seeker {
     search.tick(isShort, peers.size(), each -> isInTouch(each, nowMillis), configured, nowMillis);
   }
 
+  void heardAnotherGroup(long nowMillis) {
+    if (tradesOwed > 0 || chosenWanted() == 0) return;
+    tradesOwed = TRADES_PER_SIGN;
+    tradeDueMillis = nowMillis + random.nextInt(TRADE_WITHIN_MILLIS);
+  }
+
   /** A probe has been answered. If this node has enough peers, it trades the oldest. */
   void found(InetSocketAddress address, long nowMillis) {
     int wanted = chosenWanted();
@@ -146,6 +162,7 @@ final class Seeker {
     if (contact == null || !contact.answered(answer, nowMillis)) return null;
     search.remember(from);
     if (contact.isSlow()) slowUntilMillis = nowMillis + SLOW_MEMORY_MILLIS;
+    else if (contact.isQuick()) slowUntilMillis = nowMillis;
     InetSocketAddress introduction = answer.introduction();
     if (introduction != null) candidates.add(introduction);
     if (introduction != null && contact.configured) search.remember(introduction);
@@ -182,7 +199,8 @@ final class Seeker {
     boolean hearsMulticast = earshot.hearsAnyone();
     int pauseMillis =
         chosen == wanted ? TRADE_EVERY_MILLIS : hearsMulticast ? SPARE_TRY_EVERY_MILLIS : 0;
-    if (nowMillis - soughtMillis < pauseMillis * patience) return null;
+    boolean owed = tradesOwed > 0 && nowMillis >= tradeDueMillis;
+    if (!owed && nowMillis - soughtMillis < pauseMillis * patience) return null;
     // The latest announcer is the likeliest to be of a group that has only just come.
     InetSocketAddress address =
         candidates.takeAnyBut(each -> isInTouch(each, nowMillis), chosen == wanted);
@@ -192,6 +210,10 @@ final class Seeker {
     contacts.put(address, contact);
     soughtMillis = nowMillis;
     patience = 0.5 + random.nextDouble();
+    if (owed) {
+      tradesOwed--;
+      tradeDueMillis = nowMillis + 2L * TRADE_WITHIN_MILLIS;
+    }
     return contact;
   }
 

@@ -175,6 +175,17 @@ class NeighbourhoodTest {
   }
 
   @Test
+  void aCrowdThatIsOneGroupHardlyChangesItsPeers() {
+    blockMulticast();
+    hall.startCrowd(100);
+    hall.pass(60);
+
+    hall.peersEverMade = 0;
+    hall.pass(300);
+    assertThat(hall.peersEverMade).isLessThan(20);
+  }
+
+  @Test
   void aPeerThatRestartsGetsANewNumberAndOneThatVanishesLeaves() {
     blockMulticast();
     Phone ana = hall.start(1);
