@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Seeker {
   static final int CHOSEN_MAX = 4;
 
+  /** The fewest that join up a crowd, for a link on which every peer is dear. */
+  private static final int CHOSEN_WHEN_SLOW = 2;
+
   /** Each trade changes sync's routes all over the crowd, so without a reason they are rare. */
   private static final int TRADE_EVERY_MILLIS = 1_200_000;
 
@@ -47,6 +50,7 @@ final class Seeker {
   private final Wire wire;
   private final Random random;
   private boolean wasServed;
+  private boolean slow;
   private int tradesOwed;
   private long tradeDueMillis;
   private long slowUntilMillis = Long.MIN_VALUE;
@@ -106,6 +110,7 @@ final class Seeker {
   List<Contact> due(boolean hearsAnnouncements, long nowMillis) {
     // A hopeless one may be a peer all the same, by its own asking. Pings will see to that.
     contacts.values().removeIf(contact -> contact.isHopeless(nowMillis));
+    slow = nowMillis < slowUntilMillis;
     boolean served = chosenWanted() == 0;
     if (served && !wasServed) dropSurplus(nowMillis);
     if (!served && wasServed) wantIntroductions(nowMillis);
@@ -130,7 +135,7 @@ final class Seeker {
 
   private void search(boolean hearsAnnouncements, long nowMillis) {
     List<InetSocketAddress> configured = hearsAnnouncements ? List.of() : configured();
-    boolean isShort = !hearsAnnouncements && answering(nowMillis) < CHOSEN_MAX;
+    boolean isShort = !hearsAnnouncements && answering(nowMillis) < chosenWanted();
     search.tick(isShort, peers.size(), each -> isInTouch(each, nowMillis), configured, nowMillis);
   }
 
@@ -273,7 +278,7 @@ final class Seeker {
   private int chosenWanted() {
     for (Contact each : contacts.values())
       if (each.configured && each.wasAccepted() && !peers.isFailing(each.address)) return 0;
-    return CHOSEN_MAX;
+    return slow ? CHOSEN_WHEN_SLOW : CHOSEN_MAX;
   }
 
   /**
@@ -282,7 +287,7 @@ final class Seeker {
    * answers are slow, a node greets one address at a time, and rests between them.
    */
   private boolean mustWait(long nowMillis) {
-    if (nowMillis >= slowUntilMillis) return false;
+    if (!slow) return false;
     return (!peers.isEmpty() && nowMillis - soughtMillis < SLOW_TRY_EVERY_MILLIS * patience)
         || contacts.values().stream().anyMatch(each -> each.isBeingGreeted(nowMillis));
   }
