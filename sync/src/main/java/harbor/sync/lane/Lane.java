@@ -161,10 +161,13 @@ public final class Lane {
 
   /** How long an answer may take. Every timer is a multiple of this. */
   public int roundTripMillis() {
-    int millis = pacer.roundTripMillis();
-    if (link.medium() == Link.Medium.WIFI && !isBroadcast())
-      millis = Math.max(millis, pacer.earlyRoundTripMillis());
-    return channel.allowFor(millis);
+    return channel.allowFor(pacer.roundTripMillis());
+  }
+
+  /** As {@link #roundTripMillis}, for what is repeated to a peer until it answers. */
+  public int repeatRoundTripMillis() {
+    int early = link.medium() == Link.Medium.WIFI ? pacer.earlyRoundTripMillis() : 0;
+    return Math.max(roundTripMillis(), early);
   }
 
   /** Until a pong has come, {@link #roundTripMillis} is a guess. */

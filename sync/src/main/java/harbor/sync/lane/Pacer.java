@@ -34,9 +34,6 @@ final class Pacer {
   /** Every wait is counted in round trips, and a replayed pong or a lying hub can suggest any. */
   private static final int ROUND_TRIP_MAX_MILLIS = 12_000;
 
-  /** A peer that answers no ping may only be deaf to them, so the guess stops at a slow link's. */
-  private static final int GUESS_MAX_MILLIS = 4_000;
-
   private static final long BUSY_PROCESSOR_MILLIS = 1_200;
   private static final long BASE_SPAN_MILLIS = 180_000;
 
@@ -134,7 +131,7 @@ final class Pacer {
   int earlyRoundTripMillis() {
     if (firstPingAt == Timers.NEVER || samples >= 2 * SAMPLES_TO_TRUST) return 0;
     if (samples > 0) return (int) Math.min(baseRoundTrip, ROUND_TRIP_MAX_MILLIS);
-    return (int) Math.min(timers.since(firstPingAt) / 2, GUESS_MAX_MILLIS);
+    return (int) Math.min(timers.since(firstPingAt) / 2, ROUND_TRIP_MAX_MILLIS);
   }
 
   /** Takes a hub's word for the round trip, unless it was just measured here. */

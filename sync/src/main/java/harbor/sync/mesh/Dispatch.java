@@ -96,7 +96,7 @@ final class Dispatch {
     for (int number : gaps.numbers()) {
       Kept lost = kept.get(number);
       if (lost == null || lost.resends == RESENDS_MAX) continue;
-      if (timers.since(lost.resentAt) < lane.roundTripMillis() / 2) continue;
+      if (timers.since(lost.resentAt) < lane.repeatRoundTripMillis() / 2) continue;
       List<Item> items = lost.items.get();
       int bytes = 0;
       for (Item item : items) bytes += Frame.encode(item).length;
@@ -116,7 +116,7 @@ final class Dispatch {
 
   /** Late enough to be in another frame. */
   private void sendCopy(int number, List<Item> items) {
-    timers.alarm(() -> send(number, 0, items)).after(lane.roundTripMillis() / 32);
+    timers.alarm(() -> send(number, 0, items)).after(lane.repeatRoundTripMillis() / 32);
   }
 
   private Item.Mark mark(int number, int talliesBefore) {
@@ -142,7 +142,7 @@ final class Dispatch {
   }
 
   private void planTally() {
-    long roundTrip = lane.roundTripMillis();
+    long roundTrip = lane.repeatRoundTripMillis();
     boolean crowded = lane.channel.isFull() || lane.channel.isCongested();
     boolean prompt = tallies < (crowded ? 1 : PROMPT_TALLIES_MAX) && losses.isRisky(1 + tallies);
     long untilOverdue = GapWatch.restMillis(lane) + roundTrip * 5 / 4 - timers.since(sentAt);

@@ -42,7 +42,7 @@ final class GapWatch {
 
   /** How long after the last number the count is confirmed, unless a frame goes that way sooner. */
   static long restMillis(Lane lane) {
-    return Math.max(REST_MIN_MILLIS, 2L * lane.roundTripMillis());
+    return Math.max(REST_MIN_MILLIS, 2L * lane.repeatRoundTripMillis());
   }
 
   void heard(Item.Serial serial) {
@@ -80,7 +80,7 @@ final class GapWatch {
     }
     if (((number - expected) & 0xff) >= Dispatch.WINDOW) return false;
     // Frames overtake each other.
-    long wait = lane.roundTripMillis() / 20;
+    long wait = lane.repeatRoundTripMillis() / 20;
     for (; expected != number; expected = (expected + 1) & 0xff) {
       boolean last = ((expected + 1) & 0xff) == number;
       gaps.put(expected, new Gap(timers.now() + wait, 0, last ? mark.tallies() : 1, last));
@@ -100,7 +100,7 @@ final class GapWatch {
         due.add(each.getKey());
         each.setValue(
             new Gap(
-                now + Math.max(lane.roundTripMillis() * 9L / 8, BACK_OFF_MILLIS << gap.tries() + 1),
+                now + Math.max(lane.repeatRoundTripMillis() * 9L / 8, BACK_OFF_MILLIS << gap.tries() + 1),
                 gap.tries() + 1,
                 0,
                 false));
@@ -108,7 +108,7 @@ final class GapWatch {
         if (gap.tries() == 0 && !lane.channel.isFull() && !lane.channel.isCongested())
           losses.noteLost(gap.talliesLost(), gap.last());
       }
-      ask.within(Math.max(each.getValue().dueAt() - now, lane.roundTripMillis() / 20));
+      ask.within(Math.max(each.getValue().dueAt() - now, lane.repeatRoundTripMillis() / 20));
     }
     if (due.isEmpty()) return;
     Item request = new Item.Gaps(due);

@@ -120,7 +120,7 @@ final class RouteExchange {
     if (!open || hushed) return;
     List<Integer> untold = untold();
     if (untold.isEmpty()) return;
-    long roundTrip = lane.roundTripMillis();
+    long roundTrip = lane.repeatRoundTripMillis();
     long wait =
         untold.stream().anyMatch(this::isPressing) ? roundTrip / 8 : local.about(10.0 * roundTrip);
     tell.within(Math.max(wait, nextFrameAt - local.timers.now()));
@@ -147,7 +147,7 @@ final class RouteExchange {
       return;
     }
     dispatch.send(() -> List.of(tellOf(roots)));
-    if (untold.size() > perItem) nextFrameAt = local.timers.now() + lane.roundTripMillis();
+    if (untold.size() > perItem) nextFrameAt = local.timers.now() + lane.repeatRoundTripMillis();
     tableChanged();
   }
 
