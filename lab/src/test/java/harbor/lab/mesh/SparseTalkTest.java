@@ -36,13 +36,37 @@ class SparseTalkTest {
         """;
 
     expect(
-        240, cell.formatted(everyone), talkers, steps, "'check': 'caught_up', 'since': 110, 'within_s': 60");
+        240,
+        cell.formatted(everyone),
+        talkers,
+        steps,
+        "'check': 'caught_up', 'since': 110, 'within_s': 60");
   }
 
   @Test
   void thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown() {
+    expectThinWifiToSettle(false);
+  }
+
+  @Test
+  @ExpectedToFail("Every phone changes its peers twice, and their repeats fill the channel")
+  void thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway() {
+    expectThinWifiToSettle(true);
+  }
+
+  private void expectThinWifiToSettle(boolean gatewayRestarts) {
     List<String> phones = names(30);
     phones.forEach(each -> nodes.add("{'id': %s, 'role': 'phone'}".formatted(each)));
+    List<String> everyone = new ArrayList<>(phones);
+    List<String> steps = talk(phones, 10, 200, 20);
+    if (gatewayRestarts) {
+      nodes.add("{'id': 'g', 'role': 'gateway'}");
+      everyone.add("'g'");
+      steps.add("{'at': 200, 'do': 'kill', 'nodes': ['g']}");
+    }
+    steps.addAll(talk(phones, 210, 400, 20));
+    if (gatewayRestarts) steps.add("{'at': 400, 'do': 'start', 'nodes': ['g']}");
+    steps.addAll(talk(phones, 410, 900, 20));
     String cell =
         """
         'kind': 'wifi', 'mode': 'unicast', 'nodes': %s, 'channel_kbit': 16, 'link_kbit': 16,
@@ -51,9 +75,9 @@ class SparseTalkTest {
 
     expect(
         1_200,
-        cell.formatted(phones),
+        cell.formatted(everyone),
         phones,
-        talk(phones, 10, 900, 20),
+        steps,
         "'check': 'idle', 'cell': 'hall', 'from': 1100, 'to': 1200, 'max_bytes_per_s': 1000");
   }
 

@@ -123,10 +123,10 @@ final class Pacer {
   }
 
   /**
-   * What the round trip is at least, until it has been measured well: half the time for which a first
-   * pong has been awaited, and then the quickest so far. The first guess
-   * may be forty times too short, and repeats at that pace can fill a channel so that no pong ever
-   * comes to correct it.
+   * What the round trip is at least, until it has been measured well: half the time for which a
+   * first pong has been awaited, and then the quickest so far. The first guess may be forty times
+   * too short, and repeats at that pace can fill a channel so that no pong ever comes to correct
+   * it.
    */
   int earlyRoundTripMillis() {
     if (firstPingAt == Timers.NEVER || samples >= 2 * SAMPLES_TO_TRUST) return 0;

@@ -100,7 +100,9 @@ final class GapWatch {
         due.add(each.getKey());
         each.setValue(
             new Gap(
-                now + Math.max(lane.repeatRoundTripMillis() * 9L / 8, BACK_OFF_MILLIS << gap.tries() + 1),
+                now
+                    + Math.max(
+                        lane.repeatRoundTripMillis() * 9L / 8, BACK_OFF_MILLIS << gap.tries() + 1),
                 gap.tries() + 1,
                 0,
                 false));

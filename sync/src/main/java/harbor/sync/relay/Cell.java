@@ -225,7 +225,8 @@ public final class Cell {
   /** Where a hub of the other partition is heard, the election knows of it already. */
   public void sightedOtherPartition() {
     int own = election.partition().name();
-    if (!isIgnored() && hubs.alive().stream().allMatch(hub -> hub.presence.partition().name() == own))
+    if (!isIgnored()
+        && hubs.alive().stream().allMatch(hub -> hub.presence.partition().name() == own))
       beacon.callAcross();
   }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param hops connections between it and the nearest listener, up to {@link #FAR}
  * @param mark in a listener's advertisement, see {@link PartitionWatch}; else 0
  */
-record Presence(int phone, int mesh, short beat, boolean settled, int hops, int neighbours, int mark) {
+record Presence(
+    int phone, int mesh, short beat, boolean settled, int hops, int neighbours, int mark) {
   Presence(int phone, int mesh, short beat, boolean settled, int hops, int neighbours) {
     this(phone, mesh, beat, settled, hops, neighbours, 0);
   }
@@ -53,7 +54,7 @@ record Presence(int phone, int mesh, short beat, boolean settled, int hops, int 
         (bits & SETTLED) != 0,
         (bits >> HOPS_SHIFT) & FAR,
         bits & NEIGHBOURS_MASK,
- ((bits & MARK_HIGH) == 0 ? 0 : 2) + ((bits & MARK_LOW) == 0 ? 0 : 1));
+        ((bits & MARK_HIGH) == 0 ? 0 : 2) + ((bits & MARK_LOW) == 0 ? 0 : 1));
   }
 
   byte[] encode(int tag) {

@@ -110,7 +110,8 @@ final class Contact {
     // Repeats must not fill a slow link while the answer is on its way. And the longer it has been
     // away, the less it matters whether it is found at once.
     long waitedMillis = nowMillis - unansweredSinceMillis;
-    long retryMillis = Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
+    long retryMillis =
+        Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
     if (isSlow()) retryMillis = Math.max(retryMillis, EAGER_MILLIS);
     dueMillis = nowMillis + Math.min(retryMillis, RETRY_MILLIS_MAX);
     return new Greeting(ownCookie, cookie, earshot.hears(address), proposed, configured, null);

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Chooses whom to ask. A node keeps all its configured addresses, such as the gateways', and while
  * any of them is a peer it needs nobody else: a star is the cheapest and quickest shape for sync.
  * Otherwise it keeps four others, drawn at random, which joins up a crowd of any size. Where
- * announcements are heard, it trades the oldest for a new one on a sign of another group, and rarely otherwise, so that two groups that
- * formed apart do not stay apart. Where it hears of nobody, it falls back on a {@link Search}. A
- * peer that passes nothing on is kept, but counts for none of this.
+ * announcements are heard, it trades the oldest for a new one on a sign of another group, and
+ * rarely otherwise, so that two groups that formed apart do not stay apart. Where it hears of
+ * nobody, it falls back on a {@link Search}. A peer that passes nothing on is kept, but counts for
+ * none of this.
  */
 final class Seeker {
   static final int CHOSEN_MAX = 4;
