@@ -3,10 +3,10 @@
 - **Status:** partly fixed
 - **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`
 - **Cost:** protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join
-- **Known issue:** with no multicast and no gateway, 100 phones on a channel of 1 Mbit/s have not been shown to get 90% of two messages a second within 1 s: the last run, on a busy machine, gave 82%. Put a gateway in the hall.
+- **Known issue:** with no multicast and no gateway, 100 phones on a channel of 1 Mbit/s have not been shown to get 90% of two messages a second within 1 s: two runs on a busy machine gave 82 and 87%. Put a gateway in the hall.
 
 **How it showed.** On a channel of 1 Mbit/s, silent phones sent 30 kB/s. At two messages a second traffic was 3.1 times the message bytes for each receiver, and only 79 to 84% arrived within 1 s.
 
 **Cause.** Every phone traded a peer each minute, in case another group had formed apart, and each trade changed routes all over the crowd.
 
-**Fix.** A phone trades on a sign of another group, and otherwise once in 20 minutes. Each announcement repeats the numbers of the last five that its sender heard, and one with none in common is that sign (`AnnouncementLog`). With 100 processes, silence then took 2.5 kB/s, and talk 2.46 times for each receiver. But only 82% arrived within 1 s, with a p90 of 1.8 s. That run shared its cores with several simulations, so its times prove nothing either way; the same mesh in the simulator has a p90 of 0.76 s, and so gives no failing test. Left to do: run it on an idle machine. The talk alone fills 60% of that channel, so if it still misses, the phones must form a star round one of themselves.
+**Fix.** A phone trades on a sign of another group, and otherwise once in 20 minutes. Each announcement repeats the numbers of the last five that its sender heard, and one with none in common is that sign (`AnnouncementLog`). With 100 processes, in two runs, silence then took 2.3 to 8.4 kB/s, and talk 2.46 and 2.39 times for each receiver. But only 82 and 87% arrived within 1 s, with a p90 of 1.8 and 1.3 s. The machine was busy both times; the same mesh in the simulator has a p90 of 0.76 s, and so gives no failing test. Left to do: run it on an idle machine. The talk alone fills 60% of that channel, so if it still misses, the phones must form a star round one of themselves.
