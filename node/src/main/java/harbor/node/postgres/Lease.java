@@ -23,6 +23,9 @@ final class Lease {
   private static final String EXPIRY = NOW + " + interval '" + MILLIS + " milliseconds'";
   private static final String MINE = " WHERE epoch = ? AND holder = ? AND expires > " + NOW;
 
+  /** A lease that ends more than its length from now was renewed before the clock was set back. */
+  private static final String OVER = "(expires <= " + NOW + " OR expires > " + EXPIRY + ")";
+
   /** Changes with every restore: from files the server starts anew, from a dump the table does. */
   private static final String INCARNATION =
       "extract(epoch FROM pg_postmaster_start_time()) || '/' || pg_relation_filenode('lease')";
@@ -60,19 +63,24 @@ final class Lease {
   @Nullable Grant claim(String holder, Keys keys) {
     requireSame(keys);
     // A holder that froze in a transaction still locks rows that its successor will need.
-    database.update(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity, lease"
-            + (" WHERE application_name = holder AND expires <= " + NOW));
+    // The claim erases its name, so only an epoch whose sessions were ended here may be claimed.
+    Long ended =
+        database.first(
+            "SELECT epoch, (SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity"
+                + (" WHERE application_name = holder) FROM lease WHERE " + OVER),
+            row -> row.number(0));
+    if (ended == null) return null;
     return database.first(
         ("UPDATE lease SET epoch = epoch + 1, holder = ?, expires = " + EXPIRY)
             + ", device = ?, password_check = ?"
-            + (" WHERE COALESCE(device = ?, true) AND expires <= " + NOW)
+            + (" WHERE COALESCE(device = ?, true) AND epoch = ? AND " + OVER)
             + (" RETURNING epoch, (settled_in = " + INCARNATION + ")::integer"),
         row -> new Grant(row.number(0), holder, row.number(1) == 1),
         holder,
         keys.device(),
         keys.passwordCheck(),
-        keys.device());
+        keys.device(),
+        ended);
   }
 
   /** A standby with the wrong keys must fail when it is set up, not when it is needed. */
@@ -80,7 +88,7 @@ final class Lease {
     String other =
         database.first(
             "SELECT CASE WHEN device <> ? THEN 'key' ELSE 'password' END FROM lease"
-                + (" WHERE device <> ? OR (password_check <> ? AND expires > " + NOW + ")"),
+                + (" WHERE device <> ? OR (password_check <> ? AND NOT " + OVER + ")"),
             row -> String.valueOf(row.text(0)),
             keys.device(),
             keys.device(),

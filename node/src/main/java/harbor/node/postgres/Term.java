@@ -9,6 +9,7 @@ import harbor.node.store.Store;
 import harbor.node.store.Tenure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * One home server's time as the writer, under one epoch. A thread of its own renews the lease, over
@@ -33,6 +34,7 @@ final class Term implements Tenure {
   private volatile long sureUntilNanos;
   private volatile boolean settled;
   private volatile long usedBytes;
+  private volatile BooleanSupplier nodeAnswers = () -> true;
 
   /** Takes over the connection on which the lease was granted. */
   Term(DatabaseUrl url, PostgresDatabase control, Lease.Grant grant, long askedAtNanos) {
@@ -76,6 +78,7 @@ final class Term implements Tenure {
   }
 
   private boolean renew() {
+    if (!nodeAnswers.getAsBoolean()) lose("the node's own thread does not answer");
     long askedAtNanos = System.nanoTime();
     Long bytes = holds() ? lease.renew(grant, settled) : null;
     if (bytes == null || !holds()) return false;
@@ -104,6 +107,11 @@ final class Term implements Tenure {
   @Override
   public boolean holds() {
     return !lost.isDone() && System.nanoTime() - sureUntilNanos < 0;
+  }
+
+  @Override
+  public void keepOnlyWhile(BooleanSupplier nodeAnswers) {
+    this.nodeAnswers = nodeAnswers;
   }
 
   @Override

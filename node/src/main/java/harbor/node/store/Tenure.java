@@ -1,6 +1,7 @@
 package harbor.node.store;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * A store, for as long as this node is its only writer. A file is the node's for good, and the
@@ -15,6 +16,9 @@ public interface Tenure extends AutoCloseable {
   default boolean holds() {
     return true;
   }
+
+  /** Gives a shared store up once the node is stuck, so that a standby can take over. */
+  default void keepOnlyWhile(BooleanSupplier nodeAnswers) {}
 
   /** Completes with the reason, soon after {@link #holds} has turned false. */
   default CompletableFuture<String> lost() {

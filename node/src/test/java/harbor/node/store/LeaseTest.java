@@ -148,6 +148,48 @@ class LeaseTest {
   }
 
   @Test
+  void norIfTheLeaseRunsOutInTheMiddleOfItsClaim() throws Exception {
+    take().close();
+    try (Postgres standby = new Postgres(database.url(), KEYS);
+        Connection frozen = database.connect();
+        Statement statement = frozen.createStatement()) {
+      statement.execute("SELECT set_config('application_name', holder, false) FROM lease");
+      statement.execute("BEGIN; INSERT INTO notes VALUES ('shared', 'never confirmed', 0)");
+      database.run(
+          """
+          UPDATE lease SET expires = clock_timestamp() + interval '1.5 seconds';
+          CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN PERFORM pg_sleep_until(expires) FROM lease WHERE epoch = 1; RETURN NULL; END';
+          CREATE TRIGGER slow BEFORE UPDATE ON lease EXECUTE FUNCTION dawdle()
+          """);
+
+      Tenure next = standby.claim();
+      for (; next == null; next = standby.claim()) Thread.sleep(50);
+      opened.add(next);
+      next.store().putNote("shared", "newer");
+      next.store().commit();
+      assertThat(next.store().note("shared")).isEqualTo("newer");
+    }
+  }
+
+  @Test
+  void aLeaseDoesNotOutlastTheSettingBackOfTheDatabasesClock() {
+    take().close();
+    database.run("UPDATE lease SET expires = expires + interval '1 hour'");
+
+    assertThat(claim(KEYS)).isNotNull();
+  }
+
+  @Test
+  void aHolderWhoseNodeIsStuckHandsTheLeaseOn() throws Exception {
+    Tenure stuck = take();
+    stuck.keepOnlyWhile(() -> false);
+
+    assertThat(stuck.lost().get()).contains("does not answer");
+    while (claim(KEYS) == null) Thread.sleep(200);
+  }
+
+  @Test
   void aStoreIsUnbrokenOnlyAfterAHolderThatHadSettledAndNoRestore() throws Exception {
     take().close();
     Tenure second = take();
