@@ -31,9 +31,9 @@ final class Archive implements History.Observer {
   private History history;
   private Group group = new Group();
 
-  Archive(Device device, Store store, Notary notary, Clock clock) {
+  Archive(Device device, Store store, OrderMarks marks, Notary notary, Clock clock) {
     this.store = store;
-    this.orderClock = new OrderClock(store, clock);
+    this.orderClock = new OrderClock(store, marks, clock);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;
@@ -86,6 +86,7 @@ final class Archive implements History.Observer {
     for (Placed placed : group.placed) if (movesOrderClock(placed)) orderClock.follow(placed);
     if (!group.retained.isEmpty())
       for (Arrival each : group.stored) group.retained.remove(each.event().id());
+    orderClock.syncMarks();
     store.commit();
     Group committed = group;
     group = new Group();

@@ -24,9 +24,9 @@ record Drafting(
   public Runnable apply(Group group) throws Refused {
     // The browser uploads its past before it asks for a draft, so there is none to wait for.
     readiness.born(request.author().id());
-    readiness.check(request);
+    readiness.check(request, archive.history());
     try {
-      long time = Math.max(notBefore, archive.orderClock.nowMillis(request.room()));
+      long time = Math.max(notBefore, archive.orderClock.timeToSign(request.room()));
       RoomEvent event =
           archive
               .history()

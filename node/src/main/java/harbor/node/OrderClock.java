@@ -17,10 +17,16 @@ import java.util.Map;
  *
  * <p>An event always arrives after it was sent, so no node overtakes the fastest clock, and the
  * clocks cannot drive each other further and further ahead.
+ *
+ * <p>It never falls behind what this node has signed, whatever becomes of the store or the wall
+ * clock: an event is committed only once its room's {@linkplain OrderMarks mark} is beyond it.
  */
 final class OrderClock {
   /** A smaller change is not worth a write: a restart takes longer. */
   private static final long SAVED_WITHIN_MILLIS = 1_000;
+
+  /** A mark is set this far ahead, so that a busy room costs one sync a second. */
+  private static final long RESERVED_MILLIS = 1_000;
 
   private static final int RECENT_EVENTS = 8;
 
@@ -28,6 +34,7 @@ final class OrderClock {
   private static final long AGE_MAX_MILLIS = 86_400_000;
 
   private final Store store;
+  private final OrderMarks marks;
   private final Clock clock;
 
   /** Against the steady clock, so that setting the wall clock right causes no second jump. */
@@ -36,9 +43,40 @@ final class OrderClock {
   /** How far each room's clock was ahead of the wall clock, as the store has it. */
   private final Map<EventId, Long> savedLeads = new HashMap<>();
 
-  OrderClock(Store store, Clock clock) {
+  /** The marks as earlier runs left them. */
+  private final Map<EventId, Long> floors = new HashMap<>();
+
+  private boolean signedSinceSync;
+
+  OrderClock(Store store, OrderMarks marks, Clock clock) {
     this.store = store;
+    this.marks = marks;
     this.clock = clock;
+  }
+
+  /** The earliest time for an event that is signed now. */
+  long timeToSign(EventId room) {
+    return Math.max(nowMillis(room), floorOf(room));
+  }
+
+  /** Takes in an event that this node has just signed. */
+  void signed(Placed own) {
+    follow(own);
+    EventId room = own.room();
+    long mark = Math.max(floorOf(room), marks.get(room));
+    if (own.time() >= mark) marks.put(room, own.time() + RESERVED_MILLIS);
+    signedSinceSync = true;
+  }
+
+  /** Call it before the commit. Others' events are stored even if the marks cannot be. */
+  void syncMarks() {
+    if (!signedSinceSync) return;
+    signedSinceSync = false;
+    marks.sync();
+  }
+
+  private long floorOf(EventId room) {
+    return floors.computeIfAbsent(room, marks::get);
   }
 
   long nowMillis(EventId room) {
@@ -64,9 +102,11 @@ final class OrderClock {
    * For a device whose last event in the room came back from others. It has lost its disk, and must
    * still be ordered after its later events, which may not be back yet. It did not see the room's
    * last events arrive, so it takes the time of each plus its age by the wall clock. Nobody else
-   * does that, since a sender's slow clock makes the age too high.
+   * does that, since a sender's slow clock makes the age too high. Nor does it need to, if the
+   * room's mark covers that event, and so was not lost with the store.
    */
   long estimateAfterLoss(Placed lastOwn, History history) {
+    if (lastOwn.time() < floorOf(lastOwn.room())) return 0;
     List<Placed> recent = new ArrayList<>(List.of(lastOwn));
     recent.addAll(store.events().pageBefore(lastOwn.room(), null, RECENT_EVENTS));
     long now = 0;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
   private static final String NOTE = "recovering";
+  private static final String RESTORED_NOTE = "restored";
 
   /** The first neighbours to answer may lack something too. The others get this long to say so. */
   private static final long PROBATION_MILLIS = 20_000;
@@ -52,6 +53,8 @@ final class Recovery {
 
   private Stage stage;
   private Stage noted;
+  private boolean restored;
+  private boolean restoreNoted;
   private boolean unfilled;
   private long fedAt;
   private long doubtedAt;
@@ -61,8 +64,24 @@ final class Recovery {
     this.clock = clock;
     this.noted = Stage.of(store.note(NOTE));
     this.stage = noted;
+    this.restoreNoted = store.note(RESTORED_NOTE) != null;
+    this.restored = restoreNoted;
     this.unprovedAt = clock.steadyMillis();
     this.fedAt = clock.steadyMillis();
+  }
+
+  static void noteRestore(Store store) {
+    store.putNote(RESTORED_NOTE, "yes");
+    store.commit();
+  }
+
+  /** Whether the whole device has come from a backup, and has yet to hear what it has missed. */
+  boolean isRestored() {
+    return restored;
+  }
+
+  void forgetRestore() {
+    restored = false;
   }
 
   void begin() {
@@ -99,6 +118,10 @@ final class Recovery {
   }
 
   void write(Archive archive) {
+    if (restoreNoted && !restored) {
+      archive.store.putNote(RESTORED_NOTE, null);
+      archive.group().answers.add(() -> restoreNoted = false);
+    }
     Stage written = stage;
     if (written == noted) return;
     archive.store.putNote(NOTE, written.note);

@@ -66,10 +66,16 @@ public final class Replica {
   /** When to try the disk again, after it has failed. */
   private long probeAt = Timers.NEVER;
 
+  /** For a node that is never started again: its order marks are kept in memory. */
   public Replica(Device device, Store store, Notary notary, Clock clock, Random random) {
+    this(device, store, new OrderMarks(), notary, clock, random);
+  }
+
+  public Replica(
+      Device device, Store store, OrderMarks marks, Notary notary, Clock clock, Random random) {
     this.device = device;
     this.clock = clock;
-    archive = new Archive(device, store, notary, clock);
+    archive = new Archive(device, store, marks, notary, clock);
     Holdings holdings = new StoredHoldings(store.events(), archive::history);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
@@ -96,6 +102,19 @@ public final class Replica {
   /** Whether its store may be an old copy, for reasons that a successor would not find in it. */
   public boolean doubtsItsStore() {
     return readiness.doubtsStore();
+  }
+
+  /** Whether it has only just started, and may yet refuse messages for what it could lack. */
+  public boolean isStarting() {
+    return readiness.isStarting();
+  }
+
+  /**
+   * Notes in a store that it comes from a backup, with no order marks. The node that opens it then
+   * waits for others, within the usual limit, before it signs.
+   */
+  public static void noteRestore(Store store) {
+    Recovery.noteRestore(store);
   }
 
   public void attach(Link link) {

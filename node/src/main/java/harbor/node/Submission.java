@@ -38,12 +38,12 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   }
 
   private RoomEvent sign(Group group) throws Refused {
-    readiness.check(request);
+    readiness.check(request, archive.history());
     RoomEvent event = compose();
     archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
     archive.add(new Arrival(event, null, false, true, 0));
     // The room may not be open, and its last event may have been in the store before this run.
-    archive.orderClock.follow(requireNonNull(archive.history().placed(event.id())));
+    archive.orderClock.signed(requireNonNull(archive.history().placed(event.id())));
     group.answers.add(() -> readiness.signed(event.device(), request.room()));
     OwnEvent own = new OwnEvent(event.id(), request.transaction(), Delivery.ONLY_ON_THIS_DEVICE);
     archive.store.putOwn(own);
@@ -70,7 +70,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   }
 
   private long timeMin(@Nullable EventId lastSigned) {
-    long time = Math.max(archive.orderClock.nowMillis(request.room()), readiness.timeMin());
+    long time = Math.max(archive.orderClock.timeToSign(request.room()), readiness.timeMin(request.room()));
     Placed lastOwn = archive.store.events().latestOf(request.room(), request.author().id());
     if (lastOwn == null || lastOwn.id().equals(lastSigned)) return time;
     return Math.max(time, archive.orderClock.estimateAfterLoss(lastOwn, archive.history()));

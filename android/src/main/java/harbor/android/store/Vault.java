@@ -3,6 +3,7 @@ package harbor.android.store;
 import android.content.Context;
 import harbor.node.Clock;
 import harbor.node.folder.FolderLock;
+import harbor.node.folder.OrderFile;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.store.Space;
 import harbor.node.store.Sqlite;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * device     who the phone is: see {@link WrappedDevice}
  * used       present once that device may have signed something
+ * order      how far the phone has signed in each room: see {@link OrderFile}
  * VENUE-uN/  the store of each person who has used the phone, so that no enrolment can cost one
  * aside-N/   a store that was damaged
  * </pre>
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Vault implements Closeable {
   private static final String DEVICE = "device";
   private static final String USED = "used";
+  private static final String ORDER = "order";
   private static final String DATABASE = "harbor.db";
 
   private final Path folder;
@@ -102,7 +105,8 @@ public final class Vault implements Closeable {
     Tenure opened = occupy();
     try {
       if (!hasRunBefore) PrivateFiles.write(folder.resolve(USED), new byte[0]);
-      Assembly assembly = new Assembly(device, hasRunBefore, opened, Clock.SYSTEM);
+      OrderFile marks = new OrderFile(folder.resolve(ORDER));
+      Assembly assembly = new Assembly(device, hasRunBefore, opened, marks, Clock.SYSTEM);
       tenure = opened;
       return assembly;
     } catch (IOException | RuntimeException e) {

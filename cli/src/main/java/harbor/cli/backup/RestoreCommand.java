@@ -1,5 +1,6 @@
 package harbor.cli.backup;
 
+import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
@@ -52,6 +53,10 @@ public final class RestoreCommand implements Callable<Integer> {
       Path unpacked = scratch.folder().resolve("data");
       int events = Backup.unpack(file, unpacked);
       if (isNew) {
+        try (DataFolder folder = new DataFolder(unpacked);
+            Store store = folder.openStore(Sqlite.NO_QUOTA)) {
+          Replica.noteRestore(store);
+        }
         PrivateFiles.move(unpacked, data);
         out.printf("Restored the node, with %d events. Start it: it fetches the rest.%n", events);
       } else {

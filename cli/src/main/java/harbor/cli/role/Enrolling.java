@@ -30,7 +30,7 @@ final class Enrolling {
       if (printed == null) throw new IOException("a first start needs a badge: give --badge FILE");
       check(printed.badge(), roles);
       device = Device.enrol(printed, SigningKey.generate(new SecureRandom()));
-      folder.enrol(device);
+      folder.enrolNew(device);
     }
     Badge enrolled = device.enrolment().badge();
     if (printed != null && !printed.badge().key().equals(enrolled.key())) {

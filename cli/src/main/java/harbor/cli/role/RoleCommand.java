@@ -143,14 +143,13 @@ abstract class RoleCommand implements Callable<Integer> {
 
   private void run(DataFolder folder, StopSignal stop) throws Exception {
     SslContext https = https();
-    boolean hasRunBefore = folder.device() != null;
     BadgeLink link = badge == null ? null : Enrolling.read(badge);
     Device device = Enrolling.device(folder, link, badges());
     if (link != null) {
       localLinks.gateways = BadgeLink.gatewaysIn(link.gateways());
       homeOnTheBadge = BadgeLink.addressesIn(link.home());
     }
-    run(new Launch(folder, device, hasRunBefore, https, stop.received()));
+    run(new Launch(folder, device, folder.hasRun(), https, stop.received()));
   }
 
   /** Serves from the node's own disk. */
@@ -164,10 +163,11 @@ abstract class RoleCommand implements Callable<Integer> {
   final void serve(Launch launch, Tenure tenure) throws Exception {
     Device device = launch.device();
     try (Assembly assembly =
-        new Assembly(device, launch.hasRunBefore(), tenure, Clock.skewed(skewMillis))) {
+        new Assembly(device, launch.hasRunBefore(), tenure, launch.folder().orderMarks(), Clock.skewed(skewMillis))) {
       List<String> facts = new ArrayList<>();
       facts.add("Matrix API on " + openApi(assembly, launch));
       openLinks(assembly, facts::add);
+      launch.folder().noteRun();
       assembly.start();
       if (isServer()) assembly.monitor().sample(assembly.network());
       Node node = assembly.node();

@@ -10,6 +10,7 @@ import harbor.lab.scenario.Step;
 import harbor.lab.setup.Setup;
 import harbor.lab.time.Micros;
 import harbor.node.Answer;
+import harbor.node.OrderMarks;
 import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.link.radio.EmulatedLinks;
@@ -52,6 +53,7 @@ final class SimulatedMachine implements Machine {
   private @Nullable LinkStack links;
 
   // These, the disk and the rooms belong to the node's side of the berth.
+  private final OrderMarks marks = new OrderMarks();
   private long wallAtZeroMillis;
   private boolean hasRun;
   private @Nullable MemoryStore backup;
@@ -86,7 +88,7 @@ final class SimulatedMachine implements Machine {
     VirtualClock clock = new VirtualClock(berth.agenda(), seeds.nextInt(), () -> wallAtZeroMillis);
     Random random = new Random(seeds.nextLong());
     Replica replica =
-        new Replica(world.setup.cast().device(node), disk, world.notary, clock, random);
+        new Replica(world.setup.cast().device(node), disk, marks, world.notary, clock, random);
     replica.setPower(EmulatedLinks.powerOf(replica.device(), screenOn));
     if (hasRun) replica.hasRunBefore();
     hasRun = true;

@@ -2,6 +2,7 @@ package harbor.node.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.node.OrderMarks;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.node.store.Space;
 import harbor.node.store.Sqlite;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * keys/device     who the node is
+ * keys/unused     present until a node has run with that key
+ * keys/order      how far the node has signed in each room: see {@link OrderMarks}
  * keys/password   what its client logs in with
  * keys/metrics    what Prometheus reads a gateway or the home server with
  * keys/database   if present, the URL of the PostgreSQL database that stands in for store/
@@ -47,6 +50,8 @@ public final class DataFolder implements Closeable {
   public static final String LOG = DATABASE + "-wal";
   static final String WITNESS = DATABASE + "-witness";
   private static final String DEVICE = "keys/device";
+  private static final String UNUSED = "keys/unused";
+  private static final String ORDER = "keys/order";
   private static final String DATABASE_URL = "keys/database";
   public static final List<String> KEYS = List.of(DEVICE, PASSWORD, METRICS_TOKEN);
   private static final int PASSWORD_BYTES = 15;
@@ -106,6 +111,26 @@ public final class DataFolder implements Closeable {
   public void enrol(Device device) throws IOException {
     if (Files.exists(path.resolve(DEVICE))) throw new IOException(path + " is already enrolled");
     DeviceFile.write(path.resolve(DEVICE), device);
+  }
+
+  /** Enrols a key that was made just now, and so has signed nothing. */
+  public void enrolNew(Device device) throws IOException {
+    if (!Files.exists(path.resolve(DEVICE))) PrivateFiles.write(path.resolve(UNUSED), new byte[0]);
+    enrol(device);
+  }
+
+  /** Whether the key may have signed anything. A start that failed early does not count. */
+  public boolean hasRun() {
+    return !Files.exists(path.resolve(UNUSED));
+  }
+
+  /** To be called before the node may sign. */
+  public void noteRun() throws IOException {
+    if (!hasRun()) PrivateFiles.delete(path.resolve(UNUSED));
+  }
+
+  public OrderMarks orderMarks() throws IOException {
+    return new OrderFile(path.resolve(ORDER));
   }
 
   /** Drawn at first use, unless the file was put there. */

@@ -58,6 +58,12 @@ public final class PrivateFiles {
     sync(parentOf(to));
   }
 
+  /** Removes a file, for good. */
+  static void delete(Path file) throws IOException {
+    Files.delete(file);
+    sync(parentOf(file));
+  }
+
   /** Refuses a secret that others could have read, or swapped. */
   public static byte[] readSecret(Path file) throws IOException {
     if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {

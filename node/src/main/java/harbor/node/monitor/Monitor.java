@@ -36,6 +36,8 @@ public final class Monitor {
   private final long startedAt;
   private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0);
 
+  private volatile boolean starting = true;
+
   /** On the node's thread. */
   private Waits waits = Waits.NONE;
 
@@ -108,7 +110,13 @@ public final class Monitor {
     return lastStatus;
   }
 
+  /** {@link Replica#isStarting}, as of the last reading. */
+  public boolean isStarting() {
+    return starting;
+  }
+
   private Reading take(Replica replica) {
+    starting = replica.isStarting();
     List<Reading.Traffic> links = new ArrayList<>();
     for (MeteredLink link : inbox.links()) links.add(link.traffic(replica.neighboursOn(link)));
     Status status = replica.status();

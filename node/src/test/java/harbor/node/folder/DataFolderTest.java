@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harbor.node.OrderMarks;
 import harbor.node.link.Organiser;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.room.event.Device;
+import harbor.room.event.EventId;
 import harbor.room.identity.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +23,42 @@ import org.junit.jupiter.api.io.TempDir;
 class DataFolderTest {
   private final Device ana = new Organiser(1).device(Role.ATTENDEE);
   @TempDir Path path;
+
+  @Test
+  void aNewKeyHasNotRunUntilANodeSaysSoHoweverOftenItsFolderIsOpened() throws IOException {
+    try (DataFolder folder = new DataFolder(path)) {
+      folder.enrolNew(ana);
+    }
+    try (DataFolder folder = new DataFolder(path)) {
+      assertThat(folder.hasRun()).isFalse();
+      folder.noteRun();
+    }
+    try (DataFolder folder = new DataFolder(path)) {
+      assertThat(folder.hasRun()).isTrue();
+    }
+  }
+
+  @Test
+  void orderMarksAreKeptWithTheKeysAndADamagedOneCostsNoOther() throws IOException {
+    EventId room = EventId.hashOf(new byte[1]);
+    try (DataFolder folder = new DataFolder(path)) {
+      OrderMarks marks = folder.orderMarks();
+      for (long time = 1; time <= 3; time++) {
+        marks.put(EventId.VENUE, time);
+        marks.put(room, 10 * time);
+        marks.sync();
+      }
+      assertThat(folder.orderMarks().get(EventId.VENUE)).isEqualTo(3);
+      assertThat(permissionsOf("keys/order")).isEqualTo("rw-------");
+
+      byte[] content = Files.readAllBytes(path.resolve("keys/order"));
+      assertThat(content).hasSize(64);
+      content[EventId.BYTES] ^= 1;
+      Files.write(path.resolve("keys/order"), content);
+      assertThat(folder.orderMarks().get(EventId.VENUE)).isZero();
+      assertThat(folder.orderMarks().get(room)).isEqualTo(30);
+    }
+  }
 
   @Test
   void keysArePrivateAndSurviveARestart() throws IOException {

@@ -151,7 +151,7 @@ class DiskTest {
     hall.clear();
     assertThat(ana.shows(last)).isFalse();
     ana.restart();
-    venue.pass(300_000);
+    venue.pass(20_000);
     assertThat(ana.ask(HELLO, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
 
     venue.air.hall(ana, ben);

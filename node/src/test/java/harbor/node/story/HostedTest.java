@@ -63,17 +63,21 @@ class HostedTest {
   }
 
   @Test
-  void theWaitLastsAsLongAsTheCatchUpBringsSomething() {
+  void theWaitLastsAMinuteAndNoLongerThoughTheCatchUpBringsSomething() {
     List<Peer> comers = IntStream.range(0, 12).mapToObj(i -> venue.member("u" + i)).toList();
     RoomEvent last = restoreAndJamTheLastPost();
     Set<Peer> hall = venue.air.hall(gateway, ben);
     for (Peer comer : comers) {
       hall.add(comer);
-      venue.pass(20_000);
+      venue.pass(4_000);
       assertThat(askAs(guest, NEXT).refusals).as("with " + comer).containsExactly(CATCHING_UP);
     }
 
-    assertContinuesAfter(last);
+    venue.pass(20_000);
+    RoomEvent next = askAs(guest, NEXT).event();
+    venue.air.jam(item -> false);
+    venue.awaitAgreement(gateway, ben);
+    assertThat(ben.timeline()).containsExactly(last, next);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Clock;
+import harbor.node.OrderMarks;
 import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.store.Delivery;
@@ -37,6 +38,7 @@ final class Peer implements Clock {
 
   private final Conference conference;
   private final List<Link> links = new ArrayList<>();
+  private OrderMarks marks = new OrderMarks();
   private @Nullable Replica replica;
   private long wakeAt;
   private int starts;
@@ -61,6 +63,11 @@ final class Peer implements Clock {
     start(disk.copy(), settled);
   }
 
+  /** As when only the keys are saved from a device: what lay beside them is gone too. */
+  void loseOrderMarks() {
+    marks = new OrderMarks();
+  }
+
   void restartWith(MemoryStore otherDisk) {
     start(otherDisk, false);
   }
@@ -69,7 +76,7 @@ final class Peer implements Clock {
     boolean hasRunBefore = starts++ > 0;
     disk = otherDisk;
     replica =
-        new Replica(device, disk, Notary.PLAIN, this, new Random(conference.random.nextLong()));
+        new Replica(device, disk, marks, Notary.PLAIN, this, new Random(conference.random.nextLong()));
     if (hasRunBefore) replica.hasRunBefore();
     if (takesOver) replica.takesOver();
     tell(each -> links.forEach(each::attach));

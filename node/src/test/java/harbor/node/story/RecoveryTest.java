@@ -32,6 +32,7 @@ class RecoveryTest {
     ana.publish(anHourAhead());
     Event forgotten = ana.post("Forgotten, and ordered last");
     venue.meet(ana, ben);
+    ana.loseOrderMarks();
     ana.restartWith(backup);
     Event fork = ana.post("Anew");
     venue.meet(ana, ben);
@@ -249,7 +250,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aWipedPhoneThatIsCutOffHalfWayDoesNotFork() {
+  void aWipedPhoneThatIsBrieflyCutOffHalfWayDoesNotFork() {
     RoomEvent last = ana.post("Last");
     venue.meet(ana, ben);
     ana.restartWith(new MemoryStore());
@@ -259,7 +260,7 @@ class RecoveryTest {
     Set<Peer> hall = venue.air.hall(ana, ben);
     venue.within(120_000, () -> ana.held().size() == ben.held().size() - 1);
     hall.clear();
-    venue.pass(600_000);
+    venue.pass(40_000);
     assertThat(ana.ask(new Action.Post("Too soon", null), null).refusal())
         .isEqualTo(Refused.Reason.CATCHING_UP);
 

@@ -3,8 +3,10 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Replica;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
+import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Draft;
@@ -93,7 +95,56 @@ class WrongClocksTest {
   }
 
   @Test
-  void aWipedPhoneOutOfReachOfItsLastMessageStillComesAfterIt() {
+  void aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder() {
+    venue.meet(ana, ben);
+    MemoryStore backup = ana.disk.copy();
+    Event odd = fromTomorrow();
+    Event first = ana.post("First");
+    venue.meet(ana, ben);
+
+    ana.restartWith(backup);
+    Event second = ana.post("Second");
+    venue.meet(ana, ben);
+
+    assertThat(ben.timeline()).containsExactly(odd, first, second);
+  }
+
+  @Test
+  void aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock() {
+    ana.post("Hello");
+    wrong.skewMillis = -DAY / 2;
+    venue.meet(ana, ben, wrong);
+    wrong.post("From last night");
+    venue.meet(ana, ben, wrong);
+
+    ana.restartWith(new MemoryStore());
+    venue.meet(ana, ben);
+
+    assertThat(timeOf(ana.post("Anew"), ana) - venue.wallMillis()).isLessThan(1_000);
+  }
+
+  @Test
+  void aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed() {
+    venue.meet(ana, ben);
+    MemoryStore backup = ana.disk.copy();
+    Event odd = fromTomorrow();
+    Event first = ana.post("First");
+    venue.meet(ana, ben);
+
+    Replica.noteRestore(backup);
+    ana.loseOrderMarks();
+    ana.restartWith(backup);
+    Action second = new Action.Post("Second", null);
+    assertThat(ana.ask(second, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    venue.air.hall(ana, ben);
+    venue.within(60_000, () -> ana.ask(second, "t1").refusals.isEmpty());
+
+    assertThat(ana.timeline()).containsExactly(odd, first, ana.ask(second, "t1").event());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWipedPhoneOutOfReachOfItsLastMessageStillComesAfterIt(boolean losesItsMarks) {
     Event odd = fromTomorrow();
     Event bens = ben.post("Welcome");
     venue.meet(ana, ben, wrong);
@@ -101,6 +152,7 @@ class WrongClocksTest {
     Event forgotten = ana.post("Only the wrong phone hears this");
     venue.meet(ana, wrong);
 
+    if (losesItsMarks) ana.loseOrderMarks();
     ana.restartWith(new MemoryStore());
     venue.meet(ana, ben);
     Event fork = ana.post("Anew");

@@ -5,6 +5,7 @@ import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.node.Clock;
 import harbor.node.Node;
+import harbor.node.OrderMarks;
 import harbor.node.Replica;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
@@ -48,13 +49,18 @@ public final class Assembly implements AutoCloseable {
   private final List<Runnable> closes = new ArrayList<>();
   private @Nullable MatrixServer api;
 
+  /** For a node that is never started again: its order marks are kept in memory. */
+  public Assembly(Device device, boolean hasRunBefore, Tenure tenure, Clock clock) {
+    this(device, hasRunBefore, tenure, new OrderMarks(), clock);
+  }
+
   /**
    * @param hasRunBefore whether this device's key may have signed anything yet
    */
-  public Assembly(Device device, boolean hasRunBefore, Tenure tenure, Clock clock) {
+  public Assembly(Device device, boolean hasRunBefore, Tenure tenure, OrderMarks marks, Clock clock) {
     this.device = device;
     this.tenure = tenure;
-    this.replica = new Replica(device, tenure.store(), Notary.PLAIN, clock, new SecureRandom());
+    this.replica = new Replica(device, tenure.store(), marks, Notary.PLAIN, clock, new SecureRandom());
     replica.limitQueuesTo(Runtime.getRuntime().maxMemory() / 4);
     if (hasRunBefore) replica.hasRunBefore();
     if (tenure.isUnbroken()) replica.takesOver();
@@ -157,6 +163,7 @@ public final class Assembly implements AutoCloseable {
 
   public void start() {
     node.start();
+    tenure.keepOnlyWhile(() -> monitor.silentMillis() < Health.STUCK_MILLIS);
     starts.forEach(Runnable::run);
   }
 

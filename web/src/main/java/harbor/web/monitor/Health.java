@@ -10,13 +10,14 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.Routes;
 import harbor.node.monitor.Monitor;
 import harbor.node.monitor.Reading;
+import harbor.room.identity.Role;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** The checks for a supervisor or a load balancer. Anyone may call them, so they give no figure. */
 public final class Health {
   /** A node that is taken for dead is restarted, which must not happen over one slow write. */
-  static final long STUCK_MILLIS = 30_000;
+  public static final long STUCK_MILLIS = 30_000;
 
   static final long SLOW_MILLIS = 2_000;
 
@@ -28,7 +29,7 @@ public final class Health {
 
   public void addTo(Routes routes) {
     routes.add("GET", "/health/live", call -> completedFuture(live()));
-    routes.add("GET", "/health/ready", call -> reading(call).thenApply(Health::ready));
+    routes.add("GET", "/health/ready", call -> reading(call).thenApply(this::ready));
   }
 
   /** Fails rather than keep a caller waiting for a node that is stuck. */
@@ -48,9 +49,11 @@ public final class Health {
     return well();
   }
 
-  private static JsonNode ready(Reading reading) {
+  private JsonNode ready(Reading reading) {
     if (!reading.canStore()) throw unwell("STORAGE_FULL", "The disk is full, or has failed.");
-    if (reading.status().catchingUp()) throw unwell("CATCHING_UP", "The node is catching up.");
+    // A balancer has nobody else to turn to, so a gateway's backlog must not close the home server.
+    boolean isHome = reading.status().role() == Role.HOME;
+    if (isHome ? monitor.isStarting() : reading.status().catchingUp()) throw unwell("CATCHING_UP", "The node is catching up.");
     return well();
   }
 

@@ -39,6 +39,7 @@ class HealthTest implements Clock {
   private final AtomicInteger readings = new AtomicInteger();
   private final Semaphore disk = new Semaphore(0);
   private final Network network = new Network();
+  private final AtomicLong leapMillis = new AtomicLong();
   private Node node;
   private MatrixServer server;
 
@@ -48,7 +49,7 @@ class HealthTest implements Clock {
     PrintedBadge badge =
         PrintedBadge.issue(SigningKey.generate(random), new UserId(1), Role.HOME, "Home", random);
     Device device = Device.enrol(badge, SigningKey.generate(random));
-    Replica replica = new Replica(device, new MemoryStore(), Notary.PLAIN, Clock.SYSTEM, random);
+    Replica replica = new Replica(device, new MemoryStore(), Notary.PLAIN, nodesClock(), random);
     replica.hasRunBefore();
     node = new Node(replica);
     Health health = new Health(new Monitor(node, this, this::space));
@@ -94,6 +95,14 @@ class HealthTest implements Clock {
   }
 
   @Test
+  void aHomeServerThatIsStillCatchingUpAfterAMinuteIsReadyForItsBalancer() throws Exception {
+    leapMillis.set(61_000);
+
+    assertThat(node.ask(replica -> replica.status().catchingUp()).get()).isTrue();
+    assertThat(get("ready")).contains(" 200 ");
+  }
+
+  @Test
   void strangersWhoKeepAskingCostTheNodeOneReading() throws Exception {
     for (int i = 0; i < 50; i++) get(i % 2 == 0 ? "ready" : "live");
     assertThat(readings).hasValue(1);
@@ -106,6 +115,20 @@ class HealthTest implements Clock {
     disk.release();
     awaitTheNode();
     assertThat(readings).hasValue(2);
+  }
+
+  private Clock nodesClock() {
+    return new Clock() {
+      @Override
+      public long steadyMillis() {
+        return Clock.SYSTEM.steadyMillis() + leapMillis.get();
+      }
+
+      @Override
+      public long wallMillis() {
+        return Clock.SYSTEM.wallMillis() + leapMillis.get();
+      }
+    };
   }
 
   private void awaitTheNode() throws Exception {

@@ -1,0 +1,77 @@
+package harbor.node.folder;
+
+import harbor.node.OrderMarks;
+import harbor.node.store.StorageException;
+import harbor.room.event.EventId;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32;
+
+/**
+ * Order marks in a file of records: a key, a value and a checksum. A record lies within one sector
+ * and is overwritten in place, so a change takes one sync, and a power cut leaves the old value or
+ * the new. A damaged record is skipped, since the store still knows what it holds.
+ */
+public final class OrderFile extends OrderMarks {
+  private static final int RECORD_BYTES = EventId.BYTES + Long.BYTES + Integer.BYTES;
+
+  private final Path path;
+  private final Map<EventId, Integer> positions = new HashMap<>();
+  private final Set<EventId> unsynced = new LinkedHashSet<>();
+  private int end;
+
+  /** It writes nothing yet, so a node can start on a full disk. */
+  public OrderFile(Path path) throws IOException {
+    this.path = path;
+    byte[] content = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    for (; end + RECORD_BYTES <= content.length; end += RECORD_BYTES) {
+      byte[] record = Arrays.copyOfRange(content, end, end + RECORD_BYTES);
+      EventId key = EventId.fromBytes(Arrays.copyOf(record, EventId.BYTES));
+      long value = ByteBuffer.wrap(record).getLong(EventId.BYTES);
+      if (!Arrays.equals(record, encode(key, value))) continue;
+      super.put(key, value);
+      positions.put(key, end);
+    }
+  }
+
+  @Override
+  public void put(EventId key, long value) {
+    super.put(key, value);
+    unsynced.add(key);
+    if (positions.putIfAbsent(key, end) == null) end += RECORD_BYTES;
+  }
+
+  @Override
+  public void sync() {
+    if (unsynced.isEmpty()) return;
+    try {
+      if (!Files.exists(path)) PrivateFiles.write(path, new byte[0]);
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        for (EventId key : unsynced) {
+          file.seek(positions.getOrDefault(key, end));
+          file.write(encode(key, get(key)));
+        }
+        file.getFD().sync();
+      }
+      unsynced.clear();
+    } catch (IOException e) {
+      throw new StorageException(
+          StorageException.Reason.FULL, "the system refuses to write " + path, e);
+    }
+  }
+
+  private static byte[] encode(EventId key, long value) {
+    ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES).put(key.toBytes()).putLong(value);
+    CRC32 checksum = new CRC32();
+    checksum.update(record.array(), 0, record.position());
+    return record.putInt((int) checksum.getValue()).array();
+  }
+}
