@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The store and the history over it, written in groups that take effect whole or not at all. */
 final class Archive implements History.Observer {
   final Store store;
+  final VenueClock venueClock;
   final OrderClock orderClock;
   private final Venue venue;
   private final DeviceId self;
@@ -33,7 +34,8 @@ final class Archive implements History.Observer {
 
   Archive(Device device, Store store, OrderMarks marks, Notary notary, Clock clock) {
     this.store = store;
-    this.orderClock = new OrderClock(store, marks, clock);
+    this.venueClock = new VenueClock(device.enrolment().badge().role(), marks, clock);
+    this.orderClock = new OrderClock(store, marks, venueClock, clock);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;
@@ -83,10 +85,11 @@ final class Archive implements History.Observer {
   Group commit() {
     history.settle();
     group.backlog = history.hasBacklog();
-    for (Placed placed : group.placed) if (movesOrderClock(placed)) orderClock.follow(placed);
     if (!group.retained.isEmpty())
       for (Arrival each : group.stored) group.retained.remove(each.event().id());
-    orderClock.syncMarks();
+    group.stored.forEach(venueClock::note);
+    group.placed.forEach(this::moveOrderClock);
+    orderClock.save();
     store.commit();
     Group committed = group;
     group = new Group();
@@ -94,11 +97,12 @@ final class Archive implements History.Observer {
   }
 
   /** Other rooms are only carried, and are not judged just for this. */
-  private boolean movesOrderClock(Placed placed) {
+  private void moveOrderClock(Placed placed) {
     EventId room = placed.room();
-    return placed.time() > orderClock.nowMillis(room)
-        && (opened.contains(room) || store.events().latestOf(room, self) != null)
-        && history.verdict(placed).isAccepted();
+    if (placed.time() <= orderClock.nowMillis(room)) return;
+    if (!opened.contains(room) && store.events().latestOf(room, self) == null)
+      orderClock.followLater(placed);
+    else if (history.verdict(placed).isAccepted()) orderClock.follow(placed);
   }
 
   /** Forgets the group. The history is derived, so it is simply made anew. */

@@ -4,13 +4,14 @@ import harbor.node.store.Store;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.sync.time.Latest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The clock by which this node's events are ordered, one for each room. It is the wall clock until
+ * The clock by which this node's events are ordered, one for each room. It is the {@link VenueClock} until
  * an accepted event comes from the future. Then it jumps to that event's time and <em>keeps
  * running</em>, as it does on every other node, so the order still follows real time: also across a
  * split, and between the branches of a forked chain.
@@ -33,29 +34,42 @@ final class OrderClock {
   /** An event that seems older more likely comes from a wrong clock. */
   private static final long AGE_MAX_MILLIS = 86_400_000;
 
+  private static final int UNJUDGED_ROOMS_MAX = 1_024;
+
+  /** An event from the future, and its time less the steady clock's when it came. */
+  private record Unjudged(EventId event, long offset) {}
+
   private final Store store;
+  private final VenueClock venueClock;
   private final OrderMarks marks;
   private final Clock clock;
 
-  /** Against the steady clock, so that setting the wall clock right causes no second jump. */
+  /** For the rooms that an event has set in this run. They are against the steady clock. */
   private final Map<EventId, Long> offsets = new HashMap<>();
 
-  /** How far each room's clock was ahead of the wall clock, as the store has it. */
+  /** How far each room's clock was ahead of the venue's, as the store has it. */
   private final Map<EventId, Long> savedLeads = new HashMap<>();
 
-  /** The marks as earlier runs left them. */
+  /** The marks as earlier runs left them, for the rooms in which this run has signed. */
   private final Map<EventId, Long> floors = new HashMap<>();
+
+  private final Map<EventId, Unjudged> unjudged = new Latest<>(UNJUDGED_ROOMS_MAX);
 
   private boolean signedSinceSync;
 
-  OrderClock(Store store, OrderMarks marks, Clock clock) {
+  OrderClock(Store store, OrderMarks marks, VenueClock venueClock, Clock clock) {
+    this.venueClock = venueClock;
     this.store = store;
     this.marks = marks;
     this.clock = clock;
   }
 
   /** The earliest time for an event that is signed now. */
-  long timeToSign(EventId room) {
+  long timeToSign(EventId room, History history) {
+    Unjudged early = unjudged.remove(room);
+    Placed placed = early == null ? null : history.placed(early.event());
+    if (early != null && placed != null && history.verdict(placed).isAccepted())
+      moveTo(room, clock.steadyMillis() + early.offset());
     return Math.max(nowMillis(room), floorOf(room));
   }
 
@@ -63,36 +77,51 @@ final class OrderClock {
   void signed(Placed own) {
     follow(own);
     EventId room = own.room();
-    long mark = Math.max(floorOf(room), marks.get(room));
-    if (own.time() >= mark) marks.put(room, own.time() + RESERVED_MILLIS);
+    floors.putIfAbsent(room, marks.get(room));
+    if (own.time() >= marks.get(room)) marks.put(room, own.time() + RESERVED_MILLIS);
     signedSinceSync = true;
   }
 
   /** Call it before the commit. Others' events are stored even if the marks cannot be. */
-  void syncMarks() {
+  void save() {
+    if (venueClock.save()) offsets.keySet().forEach(this::saveLead);
     if (!signedSinceSync) return;
     signedSinceSync = false;
     marks.sync();
   }
 
   private long floorOf(EventId room) {
-    return floors.computeIfAbsent(room, marks::get);
+    return floors.getOrDefault(room, marks.get(room));
   }
 
   long nowMillis(EventId room) {
+    long venueTime = venueClock.nowMillis();
+    Long offset = offsets.get(room);
+    if (offset != null) return Math.max(venueTime, clock.steadyMillis() + offset);
     // A request may name any id for its room, and must leave nothing behind if it is refused.
-    if (!offsets.containsKey(room) && !room.equals(EventId.VENUE) && !store.events().holds(room))
-      return clock.wallMillis();
-    long offset = offsets.computeIfAbsent(room, id -> wallOffset() + savedLead(id));
-    return clock.steadyMillis() + Math.max(offset, wallOffset());
+    boolean known =
+        savedLeads.containsKey(room) || room.equals(EventId.VENUE) || store.events().holds(room);
+    return known ? venueTime + savedLead(room) : venueTime;
   }
 
   /** Takes in an accepted event. It may write to the store, so call it before the commit. */
   void follow(Placed placed) {
-    EventId room = placed.room();
-    long now = Math.max(nowMillis(room), placed.time());
-    offsets.put(room, now - clock.steadyMillis());
-    long lead = now - clock.wallMillis();
+    moveTo(placed.room(), placed.time());
+  }
+
+  /** As {@link #follow}, once somebody first signs in the room, if the event is accepted then. */
+  void followLater(Placed placed) {
+    Unjudged early = new Unjudged(placed.id(), placed.time() - clock.steadyMillis());
+    unjudged.merge(placed.room(), early, (one, other) -> one.offset() > other.offset() ? one : other);
+  }
+
+  private void moveTo(EventId room, long time) {
+    offsets.put(room, Math.max(nowMillis(room), time) - clock.steadyMillis());
+    saveLead(room);
+  }
+
+  private void saveLead(EventId room) {
+    long lead = Math.max(0, nowMillis(room) - venueClock.nowMillis());
     if (Math.abs(lead - savedLead(room)) <= SAVED_WITHIN_MILLIS) return;
     store.putNote(noteOf(room), Long.toString(lead));
     savedLeads.put(room, lead);
@@ -128,12 +157,8 @@ final class OrderClock {
         room,
         id -> {
           String note = store.note(noteOf(id));
-          return note == null ? 0 : Long.parseLong(note);
+          return note == null ? 0 : Math.max(0, Long.parseLong(note));
         });
-  }
-
-  private long wallOffset() {
-    return clock.wallMillis() - clock.steadyMillis();
   }
 
   private static String noteOf(EventId room) {

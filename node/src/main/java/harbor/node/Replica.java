@@ -79,6 +79,7 @@ public final class Replica {
     Holdings holdings = new StoredHoldings(store.events(), archive::history);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
+    sync.share(archive.venueClock);
     recovery = new Recovery(store, clock);
     readiness = new Readiness(sync, device.id(), clock, recovery);
     deliveries = new Deliveries(archive, isHome(device));

@@ -57,6 +57,7 @@ public final class Sync {
   private final Outlook outlook;
   private final FrameAllowance allowance;
   private final QueueLimit queueLimit = new QueueLimit();
+  private @Nullable TimeExchange timeExchange;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
@@ -74,6 +75,11 @@ public final class Sync {
     census = new Census(local.timers, this::lanes);
     allowance = new FrameAllowance(local, gatherer::solverSteps);
     outlook = new Outlook(local, this::lanes);
+  }
+
+  /** From now on it compares this time with its neighbours'. */
+  public void share(TimeExchange.Source time) {
+    timeExchange = new TimeExchange(local, time);
   }
 
   /** Sets the time for the calls that follow. */
@@ -144,6 +150,7 @@ public final class Sync {
       return;
     }
     if (wasAlone) claimant.restart();
+    if (timeExchange != null) timeExchange.heard(from);
     if (station.lane.isBroadcast() && station.isResponsible())
       gatherer.reconciler.compareOnce(from);
     boolean fromHub = from.isSpeaker() && from == station.hub();
@@ -303,6 +310,10 @@ public final class Sync {
       from.lane.answerPing(from, ping.serial());
     } else if (item instanceof Item.Pong pong) {
       from.lane.pong(pong.serial(), from);
+    } else if (item instanceof Item.TimeQuery query && timeExchange != null) {
+      timeExchange.heard(query, from);
+    } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
+      timeExchange.heard(answer, from);
     } else if (item instanceof Item.Recalled answer) {
       recall.heard(answer, from);
       for (int hint : answer.hints()) gatherer.heardOf(hint, from, false, 0);

@@ -19,6 +19,7 @@ final class Internet {
   private final Conference conference;
   private final Map<Long, End> diallers = new HashMap<>();
   private @Nullable End home;
+  private boolean cut;
 
   Internet(Conference conference) {
     this.conference = conference;
@@ -36,6 +37,12 @@ final class Internet {
   /** The open streams carry nothing more, and neither end is told. New ones work. */
   void stall() {
     diallers.clear();
+  }
+
+  /** As {@link #stall}, and no new stream can be opened. */
+  void cut() {
+    stall();
+    cut = true;
   }
 
   private final class End implements Link {
@@ -72,7 +79,7 @@ final class Internet {
 
     @Override
     public void dial() {
-      if (this == home) return;
+      if (this == home || cut) return;
       long stream = openedAt.size();
       openedAt.add(conference.steadyMillis());
       diallers.put(stream, this);

@@ -44,6 +44,11 @@ final class Peer implements Clock {
   private int starts;
 
   Peer(Conference conference, Device device) {
+    this(conference, device, 0);
+  }
+
+  Peer(Conference conference, Device device, long skewMillis) {
+    this.skewMillis = skewMillis;
     this.conference = conference;
     this.device = device;
     this.radio = conference.air.new Radio(this);

@@ -29,7 +29,7 @@ public record Draft(
   public Draft {
     Malformed.unless((sequence == 0) == (previous == null), Flaw.BAD_SHAPE);
     Malformed.unless(0 <= clock && clock <= Event.CLOCK_MAX, Flaw.OUT_OF_RANGE);
-    Malformed.unless(0 <= advance && advance <= WireReader.VARLONG_MAX, Flaw.OUT_OF_RANGE);
+    Malformed.unless(-clock <= advance && advance <= WireReader.VARLONG_MAX, Flaw.OUT_OF_RANGE);
     Malformed.unless(parents.size() <= RoomEvent.PARENTS_MAX, Flaw.TOO_MANY);
     parents = List.copyOf(parents);
   }

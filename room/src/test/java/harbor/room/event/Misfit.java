@@ -46,7 +46,11 @@ record Misfit(String name, Flaw flaw, String input) {
         body("a hash in place of the text", BAD_SHAPE, "4c80", "", LOW_ID),
         body("a message's options that say nothing", NOT_CANONICAL, "4c", SALT + "ff00000000"),
         body("message type 3", OUT_OF_RANGE, "4c", SALT + "ff03000000"),
-        new Misfit("an advance of 0", NOT_CANONICAL, "4a40" + SENDER + "00" + LOW_ID + SIGNATURE),
+        new Misfit("an advance of 0", NOT_CANONICAL, "4a40" + SENDER + "0000" + LOW_ID + SIGNATURE),
+        new Misfit(
+            "an advance to before 1970",
+            OUT_OF_RANGE,
+            "4a40" + SENDER + "0001" + LOW_ID + SIGNATURE),
         new Misfit(
             "an advance of 2^56",
             OUT_OF_RANGE,

@@ -302,6 +302,13 @@ public sealed interface Item {
    */
   record Recalled(DeviceId to, List<Integer> hints) implements Addressed {}
 
+  /** By what time do you order events? The stamp is my own clock, for you to repeat. */
+  record TimeQuery(@Nullable DeviceId to, int stamp) implements Addressed {
+    public static final int STAMP_BYTES = 3;
+  }
+
+  record TimeAnswer(@Nullable DeviceId to, int stamp, long millis) implements Addressed {}
+
   /** A hub's clock, from which listeners see the channel's queue. */
   record Pulse(int tick) implements Item {}
 

@@ -50,6 +50,7 @@ final class ItemCodec {
   private static final int BRIEF = 1;
   private static final int NAMES_ASKER = 1;
   private static final int PULSE = 2;
+  private static final int TIME = 2;
   private static final int MIX = 2;
   private static final int INDEX = 3;
   private static final int MORE = 3;
@@ -117,7 +118,7 @@ final class ItemCodec {
       case ECHO -> has(head, PULSE) ? pulse(head, in) : echo(head, in);
       case WHO_IS -> whoIsOrTour(head, in);
       case PAIRWISE -> PairwiseCodec.read(head & 15, in);
-      case RECALL -> has(head, ANSWER) ? recalled(in) : new Item.Recall(in.fixed(6));
+      case RECALL -> has(head, TIME) ? time(head, in) : recall(head, in);
       case PARCEL ->
           has(head, ANSWER)
               ? new Item.Shortage(device(head, in), (int) in.fixed(2), in.u8())
@@ -219,6 +220,12 @@ final class ItemCodec {
       return write(ExtensionCodec.wrap(want));
     } else if (item instanceof Item.Behind) {
       return write(ExtensionCodec.behind());
+    } else if (item instanceof Item.TimeQuery query) {
+      head(Type.RECALL, TIME, query.to(), out).fixed(Item.TimeQuery.STAMP_BYTES, query.stamp());
+    } else if (item instanceof Item.TimeAnswer answer) {
+      head(Type.RECALL, TIME | ANSWER, answer.to(), out);
+      out.fixed(Item.TimeQuery.STAMP_BYTES, answer.stamp()).fixed(6, answer.millis());
+      out.fixed(CHECKSUM_BYTES, checksum(answer));
     } else if (item instanceof Item.Extension extension) {
       out.u8(EXTENSION).varint(extension.kind());
       out.varint(extension.body().length).bytes(extension.body());
@@ -266,17 +273,39 @@ final class ItemCodec {
     };
   }
 
+  private static Item time(int head, WireReader in) {
+    DeviceId to = device(head, in);
+    int stamp = (int) in.fixed(Item.TimeQuery.STAMP_BYTES);
+    if (!has(head, ANSWER)) return new Item.TimeQuery(to, stamp);
+    Item.TimeAnswer answer = new Item.TimeAnswer(to, stamp, in.fixed(6));
+    Malformed.unless(in.fixed(CHECKSUM_BYTES) == checksum(answer), Flaw.NOT_CANONICAL);
+    return answer;
+  }
+
+  private static long checksum(Item.TimeAnswer answer) {
+    WireWriter fields = new WireWriter().fixed(Item.TimeQuery.STAMP_BYTES, answer.stamp());
+    return checksum(fields.fixed(6, answer.millis()));
+  }
+
+  private static Item recall(int head, WireReader in) {
+    return has(head, ANSWER) ? recalled(in) : new Item.Recall(in.fixed(6));
+  }
+
   private static Item recalled(WireReader in) {
     Item.Recalled recalled = new Item.Recalled(DeviceId.read(in), Fields.hints(in));
     Malformed.unless(in.fixed(CHECKSUM_BYTES) == checksum(recalled), Flaw.NOT_CANONICAL);
     return recalled;
   }
 
-  /** Against accidents only: anyone can work it out. */
   private static long checksum(Item.Recalled recalled) {
     WireWriter fields = new WireWriter();
     recalled.to().write(fields);
     Fields.hints(recalled.hints(), fields);
+    return checksum(fields);
+  }
+
+  /** Against accidents only: anyone can work it out. */
+  private static long checksum(WireWriter fields) {
     return new WireReader(Sha256.of(fields.toBytes())).fixed(CHECKSUM_BYTES);
   }
 

@@ -1,0 +1,109 @@
+package harbor.node;
+
+import harbor.node.store.StorageException;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import harbor.sync.TimeExchange;
+import harbor.sync.lane.Arrival;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time on which a venue's nodes agree, as far as this one knows: each room's {@link OrderClock}
+ * starts from it. It is the wall clock plus a correction, which takes up any jump of the wall clock
+ * and whatever others say of its error. It orders events, and is never shown.
+ *
+ * <p>The home server is believed. Anyone in range can pose as another neighbour, so such a word
+ * never takes the time beyond the wall clock, and a server uses it only to judge a jump.
+ */
+final class VenueClock implements TimeExchange.Source {
+  private static final Logger LOG = LoggerFactory.getLogger(VenueClock.class);
+
+  /** The key of the correction among the order marks. It is no room's id. */
+  private static final EventId CORRECTION = new EventId(0, 0, 1);
+
+  /** A smaller error is left alone: nobody moves from one host to another so fast. */
+  private static final long TOLERANCE_MILLIS = 1_000;
+
+  /** An event that seems to have taken no longer to come shows that two clocks agree. */
+  private static final long DELIVERY_MILLIS = 3_000;
+
+  private final Role role;
+  private final OrderMarks marks;
+  private final Clock clock;
+  private long correction;
+
+  /** This clock less the steady one, when it was last read. */
+  private long offset;
+
+  private boolean confirmed;
+
+  VenueClock(Role role, OrderMarks marks, Clock clock) {
+    this.role = role;
+    this.marks = marks;
+    this.clock = clock;
+    correction = marks.get(CORRECTION);
+    offset = clock.wallMillis() + correction - clock.steadyMillis();
+  }
+
+  @Override
+  public long nowMillis() {
+    long steady = clock.steadyMillis();
+    long wall = clock.wallMillis();
+    if (Math.abs(wall + correction - (steady + offset)) > TOLERANCE_MILLIS) {
+      // The jump may have set the wall clock right, or the machine has slept. Others will know.
+      confirmed = false;
+      correctTo(steady + offset, wall);
+    }
+    offset = wall + correction - steady;
+    return wall + correction;
+  }
+
+  private void correctTo(long millis, long wall) {
+    correction = Math.abs(millis - wall) <= TOLERANCE_MILLIS ? 0 : millis - wall;
+    offset = wall + correction - clock.steadyMillis();
+  }
+
+  @Override
+  public boolean isConfirmed() {
+    return confirmed || role == Role.HOME;
+  }
+
+  @Override
+  public void told(long millis, long roundTripMillis, boolean byHome) {
+    long now = nowMillis();
+    long wall = now - correction;
+    long from = millis - TOLERANCE_MILLIS;
+    long to = millis + roundTripMillis + TOLERANCE_MILLIS;
+    long chosen = from <= wall && wall <= to ? wall : from <= now && now <= to ? now : millis;
+    if (!byHome) chosen = Math.min(chosen, Math.max(now, wall));
+    if (!byHome && role == Role.GATEWAY) chosen = Math.max(chosen, Math.min(now, wall));
+    correctTo(chosen, wall);
+    confirmed = from <= chosen && chosen <= to;
+  }
+
+  void note(Arrival arrival) {
+    if (confirmed || arrival.from() == null || arrival.bulk()) return;
+    if (!(arrival.event() instanceof RoomEvent event)) return;
+    long now = nowMillis();
+    confirmed = isRecent(now - event.clock()) || isRecent(now - event.clock() - event.advance());
+  }
+
+  private static boolean isRecent(long ageMillis) {
+    return -TOLERANCE_MILLIS <= ageMillis && ageMillis <= DELIVERY_MILLIS;
+  }
+
+  /** Keeps the correction for the next start. Returns whether it had changed. */
+  boolean save() {
+    nowMillis();
+    if (correction == marks.get(CORRECTION)) return false;
+    marks.put(CORRECTION, correction);
+    try {
+      marks.sync();
+    } catch (StorageException e) {
+      LOG.debug("The clock's correction will be saved with the next event that is signed", e);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,138 @@
+package harbor.node.story;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.Request;
+import harbor.room.Action;
+import harbor.room.event.Device;
+import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
+import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whoever speaks at two hosts that cannot hear each other is ordered by time, and by no one clock. */
+class RoamingOrderTest {
+  private static final long HOUR = 3_600_000;
+
+  private final Conference venue = new Conference(7);
+  private final PrintedBadge badge = venue.print("guest", Role.ATTENDEE);
+  private final Peer home = venue.home();
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, -60_000, 1_000 * HOUR})
+  void aGatewayWhoseClockIsWrongTakesItsTimeFromTheHomeServer(long skewMillis) {
+    Peer gateway = cutOffGateway(skewMillis);
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @Test
+  void andKeepsItThroughARestartAlone() {
+    Peer gateway = cutOffGateway(HOUR);
+    gateway.restart();
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void aHostsClockThatJumpsMovesNoOrderEvenAfterARestart(long jumpMillis) {
+    Peer gateway = cutOffGateway(0);
+    gateway.skewMillis = jumpMillis;
+    venue.pass(60_000);
+    gateway.restart();
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFastPhoneInTheFirstHallDoesNotPutItAhead(boolean fastFromItsFirstStart) {
+    Peer gateway = cutOffGateway(0);
+    gateway.timeline();
+    Peer phone = new Peer(venue, venue.enrol("fast", Role.ATTENDEE), fastFromItsFirstStart ? HOUR : 0);
+    venue.air.hall(gateway, phone);
+    venue.pass(20_000);
+    phone.skewMillis = HOUR;
+    phone.act(new Action.Join());
+    RoomEvent odd = phone.post("What time is it?");
+    venue.within(60_000, () -> gateway.holds(odd));
+
+    assertThat(odd.clock()).as("it shows its own time").isGreaterThan(venue.wallMillis());
+    assertRoamsInOrder(gateway, home);
+  }
+
+  @Test
+  void aHostAtWhichNobodyHadOpenedTheRoomStillKnowsThatItsClockIsAhead() {
+    Peer fast = new Peer(venue, venue.organiser, HOUR);
+    Event odd = fast.post("From the future");
+    Peer gateway = cutOffGateway(0);
+    gateway.timeline();
+    for (Peer host : List.of(gateway, home)) host.publish(odd);
+    venue.pass(600_000);
+
+    assertRoamsInOrder(gateway, home);
+  }
+
+  @Test
+  void aClockThatIsSetRightWhileTheNodeRunsCountsOnceANeighbourAgrees() {
+    Peer gateway = cutOffGateway(0);
+    Peer phone = new Peer(venue, venue.enrol("slow", Role.ATTENDEE), -HOUR);
+    phone.skewMillis = 0;
+    venue.meet(gateway, phone);
+
+    assertThat(phone.act(new Action.Join()).advance()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead(long lieMillis) {
+    Peer victim = lieMillis > 0 ? venue.bystander("ana") : venue.gateway("gateway");
+    Item lie = new Item.TimeAnswer(victim.device.id(), 0, venue.wallMillis() + lieMillis);
+    int tag = Frame.tagOf(victim.device.venue());
+    byte[] frame = new Frame(tag, venue.organiser.id(), false, List.of(lie)).encode();
+    victim.tell(each -> each.heard(victim.radio, Link.EVERYONE, frame));
+
+    assertThat(victim.act(new Action.Join()).advance()).isZero();
+  }
+
+  private Peer cutOffGateway(long skewMillis) {
+    venue.pass(HOUR);
+    Peer gateway = new Peer(venue, venue.enrol("gateway", Role.GATEWAY), skewMillis);
+    venue.internet.connect(gateway);
+    venue.pass(30_000);
+    venue.internet.cut();
+    venue.pass(180_000);
+    return gateway;
+  }
+
+  private void assertRoamsInOrder(Peer... hosts) {
+    List<Long> times = new ArrayList<>();
+    for (Peer host : hosts) {
+      Device device = Device.enrol(badge, SigningKey.generate(venue.random));
+      host.tell(each -> each.host(device.enrolment(), refusal -> assertThat(refusal).isNull()));
+      if (host == home || times.isEmpty()) ask(host, device, new Action.Join());
+      Event said = ask(host, device, new Action.Post("At " + host, null));
+      times.add(requireNonNull(host.disk.events().placed(said.id())).time());
+      venue.pass(2_000);
+    }
+    assertThat(times).isSorted();
+  }
+
+  private Event ask(Peer host, Device author, Action action) {
+    Reply reply = new Reply();
+    host.tell(each -> each.submit(new Request(author, venue.creation.id(), action, null), reply));
+    venue.within(10_000, reply::hasCome);
+    return reply.event();
+  }
+}

@@ -1,0 +1,96 @@
+package harbor.sync;
+
+import harbor.room.event.Event;
+import harbor.room.identity.Role;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.Timers;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+
+/**
+ * Asks others for the time by which they order events, so that one wrong wall clock does not decide
+ * the order. The home server is asked on every new stream, and a neighbour for as long as nothing
+ * has confirmed this node's time.
+ */
+public final class TimeExchange {
+  /** The node's own idea of that time. */
+  public interface Source {
+    long nowMillis();
+
+    /** Whether it is known to agree with somebody else's. Only then is it passed on. */
+    boolean isConfirmed();
+
+    /**
+     * Another node's time was {@code millis} at some moment in the last {@code roundTripMillis}.
+     *
+     * @param byHome the answer came over TLS from the home server. Anyone may have sent any other
+     */
+    void told(long millis, long roundTripMillis, boolean byHome);
+  }
+
+  private static final int STAMP_MASK = (1 << 8 * Item.TimeQuery.STAMP_BYTES) - 1;
+  private static final int ANSWER_BYTES = 20;
+  private static final int QUICK_TRIES = 3;
+  private static final long GAP_MILLIS_MIN = 1_000;
+  private static final long GAP_MILLIS_MAX = 600_000;
+  private static final long ROUND_TRIP_MILLIS_MAX = 60_000;
+
+  private final Local local;
+  private final Source source;
+  private final Set<Lane> streamsAsked = Collections.newSetFromMap(new WeakHashMap<>());
+  private long askedAt = Timers.LONG_AGO;
+  private int tries;
+
+  TimeExchange(Local local, Source source) {
+    this.local = local;
+    this.source = source;
+  }
+
+  /** For every frame that is heard. */
+  void heard(Neighbour from) {
+    if (local.device.enrolment().badge().role() == Role.HOME) return;
+    Lane lane = from.lane;
+    if (lane.isStream() && streamsAsked.add(lane)) {
+      ask(from);
+    } else if (source.isConfirmed()) {
+      tries = 0;
+    } else if (local.timers.since(askedAt) >= gapMillis(lane)) {
+      tries++;
+      ask(from);
+    }
+  }
+
+  private long gapMillis(Lane lane) {
+    long gap = Math.max(GAP_MILLIS_MIN, 2L * lane.roundTripMillis());
+    for (int i = QUICK_TRIES; i <= tries && gap < GAP_MILLIS_MAX; i++) gap *= 8;
+    return Math.min(gap, GAP_MILLIS_MAX);
+  }
+
+  private void ask(Neighbour whom) {
+    askedAt = local.timers.now();
+    whom.lane.send(Priority.CONTROL, new Item.TimeQuery(whom.address(), stamp()));
+  }
+
+  void heard(Item.TimeQuery query, Neighbour from) {
+    long now = source.nowMillis();
+    if (!source.isConfirmed() || now < 0 || now > Event.CLOCK_MAX) return;
+    if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
+    from.lane.send(Priority.CONTROL, new Item.TimeAnswer(from.address(), query.stamp(), now));
+  }
+
+  void heard(Item.TimeAnswer answer, Neighbour from) {
+    long roundTrip = (stamp() - answer.stamp()) & STAMP_MASK;
+    if (roundTrip > ROUND_TRIP_MILLIS_MAX || local.timers.since(askedAt) > roundTrip) return;
+    boolean byHome = from.lane.isStream();
+    if (byHome || !source.isConfirmed()) source.told(answer.millis(), roundTrip, byHome);
+  }
+
+  private int stamp() {
+    return (int) local.timers.since(local.startedAt) & STAMP_MASK;
+  }
+}
