@@ -4,9 +4,11 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 
 /**
@@ -16,15 +18,29 @@ import java.util.Arrays;
  * starts the log afresh under a new header. So the database, then the log, copied under one and the
  * same header, are as good as what a crash leaves. The witness of the last commit goes first, so
  * that it is never ahead of them.
+ *
+ * <p>A log that was started afresh is written over the old one. If the writer overtakes the copier
+ * there, the copy has old frames and then new commits, which looks like damage. So the copy is cut
+ * where it no longer matches the log: what was committed before it began has not changed.
  */
 public final class Snapshot {
   private static final int LOG_HEADER_BYTES = 32;
   private static final int ATTEMPTS_MAX = 20;
 
+  private static final int BLOCK_BYTES = 1 << 16;
+
+  interface Copier {
+    void copy(Path from, Path to) throws IOException;
+  }
+
   private Snapshot() {}
 
   /** Both are data folders. No node may run in the second, nor in the first in this process. */
   public static void copyStore(Path from, Path to) throws IOException {
+    copyStore(from, to, Snapshot::mirror);
+  }
+
+  static void copyStore(Path from, Path to, Copier logCopier) throws IOException {
     Path database = from.resolve(DataFolder.DATABASE);
     Path log = from.resolve(DataFolder.LOG);
     if (!Files.exists(database)) throw new IOException(from + " holds no node's history");
@@ -33,7 +49,8 @@ public final class Snapshot {
     for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
       byte[] header = headerOf(log);
       Files.copy(database, to.resolve(DataFolder.DATABASE), REPLACE_EXISTING);
-      mirror(log, to.resolve(DataFolder.LOG));
+      logCopier.copy(log, to.resolve(DataFolder.LOG));
+      cutWhereItDiffers(to.resolve(DataFolder.LOG), log);
       if (Arrays.equals(header, headerOf(log))) return;
     }
     throw new IOException("the node in " + from + " is too busy to be copied: try again");
@@ -44,6 +61,26 @@ public final class Snapshot {
       Files.copy(from, to, REPLACE_EXISTING);
     } catch (NoSuchFileException e) {
       Files.deleteIfExists(to);
+    }
+  }
+
+  private static void cutWhereItDiffers(Path copy, Path log) throws IOException {
+    long same = 0;
+    try (InputStream one = Files.newInputStream(copy);
+        InputStream other = Files.newInputStream(log)) {
+      byte[] copied = new byte[BLOCK_BYTES];
+      byte[] present = new byte[BLOCK_BYTES];
+      for (int at = BLOCK_BYTES; at == BLOCK_BYTES; same += at) {
+        int count = Math.min(one.read(copied), other.read(present));
+        at = 0;
+        while (at < count && copied[at] == present[at]) at++;
+      }
+    } catch (NoSuchFileException e) {
+      // There is no log, or there is none any more, which the check of its header will notice.
+      return;
+    }
+    try (FileChannel file = FileChannel.open(copy, StandardOpenOption.WRITE)) {
+      file.truncate(same);
     }
   }
 

@@ -157,7 +157,7 @@ public final class Sqlite {
     syncEntries(above);
   }
 
-  private static void syncEntries(Path folder) throws IOException {
+  static void syncEntries(Path folder) throws IOException {
     try (FileChannel entries = FileChannel.open(folder, StandardOpenOption.READ)) {
       entries.force(true);
     }

@@ -9,12 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file that holds the number of a commit that was synced. It is never synced itself, so a power
- * cut may leave it behind, empty or torn. That only makes it say less: it is never ahead.
+ * A file that holds the number of a commit that was synced. It is written after the commit and
+ * before the confirmation, so a power cut leaves it neither ahead of the log nor behind what was
+ * confirmed. If it is empty or torn it only says less.
  */
 final class Witness {
   private static final int BYTES = 2 * Integer.BYTES;
@@ -40,7 +42,10 @@ final class Witness {
   }
 
   void write(int commit) throws IOException {
-    if (file == null) file = new RandomAccessFile(path.toFile(), "rw");
+    if (file == null) {
+      file = new RandomAccessFile(path.toFile(), "rwd");
+      Sqlite.syncEntries(Objects.requireNonNull(path.getParent()));
+    }
     file.seek(0);
     file.write(encode(commit));
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +39,35 @@ class SnapshotTest {
       } finally {
         writing.set(false);
         writer.join();
+      }
+    }
+  }
+
+  @Test
+  void aCopyThatTheWriterOvertakesIsNotTakenForDamage() throws Exception {
+    try (DataFolder folder = new DataFolder(original);
+        Store store = folder.openStore(QUOTA_BYTES)) {
+      Path log = original.resolve(DataFolder.LOG);
+      write(store, 0);
+      byte[] firstHeader = Arrays.copyOf(Files.readAllBytes(log), 32);
+      int count = 0;
+      while (Arrays.equals(firstHeader, 0, 32, Files.readAllBytes(log), 0, 32))
+        write(store, ++count);
+
+      Snapshot.copyStore(
+          original,
+          copy,
+          (from, to) -> {
+            byte[] before = Files.readAllBytes(from);
+            for (int i = 1; i <= 4; i++) write(store, -i);
+            byte[] mixed = Files.readAllBytes(from);
+            System.arraycopy(before, 0, mixed, 0, Arrays.mismatch(before, mixed) + 5_000);
+            Files.write(to, mixed);
+          });
+
+      try (DataFolder copied = new DataFolder(copy);
+          Store saved = copied.openStore(Sqlite.NO_QUOTA)) {
+        assertThat(saved.note("a")).startsWith(count + " ");
       }
     }
   }
