@@ -70,7 +70,7 @@ write, so the proof must lie elsewhere. Now each commit carries a number, which 
 
 | Option | |
 | --- | --- |
-| A witness that is synced | Closes the gap after a power cut too, but doubles the syncs. Not built |
+| A witness that is synced | Closes the gap after a power cut too, but doubles the syncs. [Built later](bug-k10-stores-and-leases.md) |
 | An empty commit after each real one | The same second sync, and it goes with a log that is cut short. Not built |
 | A witness of the log's salt and length | No extra page. But a log that another tool had properly emptied would look lost. Not built |
 | The number in a row | Only SQLite can read it, and closing the store then deletes the damaged log. Not built |
@@ -84,8 +84,7 @@ A clean stop deletes the witness, so an old file may replace a stopped store. `S
 
 ## Known limits
 
-- After a power cut the witness may be about 30 s behind. Damage to the log's last commit, or a log cut short within those seconds, then passes for a torn
-  write, and the node has an old disk. Power cuts with the witness were only simulated.
+- Power cuts with the witness were only simulated.
 - The kill test cannot lose unsynced writes, as a power cut would. For that we rely on SQLite and on the syncs seen above.
 - SQLite reports only `ENOSPC` as full, and the driver hides other error numbers. Under `ulimit -f` a write was refused as `FAILED`. So any failed
   write now counts as `FULL`, even on a broken disk; a failed sync or read is `FAILED`. `EDQUOT` takes the same path in SQLite, but was not tried.
