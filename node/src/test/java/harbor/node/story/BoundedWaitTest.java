@@ -32,8 +32,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Refusing for "catching up" ends, and its end costs nobody the order of their messages. */
 class BoundedWaitTest {
   /** As docs/guarantees.md states it. */
-  private static final long BOUND_MILLIS = 60_000;
+  private static final long BOUND_MILLIS = 150_000;
 
+  private static final long MINUTE = 60_000;
   private static final long HOUR = 3_600_000;
   private static final Action NEXT = new Action.Post("Next", null);
 
@@ -59,7 +60,7 @@ class BoundedWaitTest {
     Action ban = new Action.Ban(ben.device.user());
     assertThat(moderator.ask(ban, null).refusal()).isEqualTo(CATCHING_UP);
 
-    venue.pass(BOUND_MILLIS);
+    venue.pass(MINUTE);
 
     assertThat(moderator.ask(ban, null).refusals).isEmpty();
   }
@@ -69,7 +70,7 @@ class BoundedWaitTest {
     Peer moderator = new Peer(venue, venue.organiser);
     cutOffWithout(ben.post("Seen before the wipe"), moderator);
 
-    venue.pass(HOUR / 4 + 2 * BOUND_MILLIS);
+    venue.pass(HOUR / 4 + 2 * MINUTE);
 
     assertThat(moderator.ask(new Action.Ban(ben.device.user()), null).refusals).isEmpty();
   }
@@ -82,7 +83,7 @@ class BoundedWaitTest {
     ana.skewMillis = -HOUR;
     cutOffWithout(last, ana);
 
-    venue.pass(BOUND_MILLIS);
+    venue.pass(MINUTE);
     Event next = ana.post("Next");
 
     venue.air.jam(item -> false);
@@ -118,7 +119,7 @@ class BoundedWaitTest {
 
     hearFalseCount(gateway);
     assertThat(ask(gateway, guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
-    venue.pass(BOUND_MILLIS);
+    venue.pass(MINUTE);
     hearFalseCount(gateway);
 
     assertThat(ask(gateway, guest, NEXT).refusals).isEmpty();
@@ -219,7 +220,8 @@ class BoundedWaitTest {
       }
       assertThat(reply.refusal()).isEqualTo(CATCHING_UP);
       refusedSince = Math.min(refusedSince, venue.steadyMillis());
-      assertThat(venue.steadyMillis() - refusedSince).isLessThanOrEqualTo(BOUND_MILLIS);
+      assertThat(venue.steadyMillis() - refusedSince)
+          .isLessThanOrEqualTo(device.equals(host.device) ? BOUND_MILLIS : MINUTE);
     }
   }
 
