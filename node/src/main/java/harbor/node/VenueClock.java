@@ -37,6 +37,7 @@ final class VenueClock implements TimeExchange.Source {
   /** This clock less the steady one, when it was last read. */
   private long offset;
 
+  private boolean running;
   private boolean confirmed;
 
   VenueClock(Role role, OrderMarks marks, Clock clock) {
@@ -44,18 +45,18 @@ final class VenueClock implements TimeExchange.Source {
     this.marks = marks;
     this.clock = clock;
     correction = marks.get(CORRECTION);
-    offset = clock.wallMillis() + correction - clock.steadyMillis();
   }
 
   @Override
   public long nowMillis() {
     long steady = clock.steadyMillis();
     long wall = clock.wallMillis();
-    if (Math.abs(wall + correction - (steady + offset)) > TOLERANCE_MILLIS) {
+    if (running && Math.abs(wall + correction - (steady + offset)) > TOLERANCE_MILLIS) {
       // The jump may have set the wall clock right, or the machine has slept. Others will know.
       confirmed = false;
       correctTo(steady + offset, wall);
     }
+    running = true;
     offset = wall + correction - steady;
     return wall + correction;
   }
