@@ -11,6 +11,7 @@ import harbor.room.identity.SigningKey;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A browser that keeps its device's key, at two gateways that never meet. */
 class BrowserKeyTest {
@@ -36,6 +37,19 @@ class BrowserKeyTest {
 
     assertThat(client.get("/rooms/" + room + "/state/m.room.name").path("name").asText())
         .isEqualTo("Hall");
+  }
+
+  @Test
+  @ExpectedToFail("The creation is stored before the browser has signed the name")
+  void aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName() {
+    Client client = logIn(east, ana);
+    confirm(client, client.call("POST", "/createRoom", "{'name': 'Hall'}").json(), ana);
+    east.restart();
+
+    for (JsonNode room : client.get("/joined_rooms").path("joined_rooms")) {
+      assertThat(client.call("GET", "/rooms/" + room.asText() + "/state/m.room.name", "").status())
+          .isEqualTo(200);
+    }
   }
 
   @Test

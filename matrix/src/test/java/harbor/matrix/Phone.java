@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.matrix.view.Ids;
 import harbor.node.Clock;
+import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.store.MemoryStore;
@@ -95,6 +96,22 @@ final class Phone implements AutoCloseable {
             replica -> {
               disk.setFull(full);
               return full;
+            })
+        .join();
+  }
+
+  void fillTheDiskAfterTheNextEvents() {
+    Listener filler =
+        new Listener() {
+          @Override
+          public void settled() {
+            disk.setFull(true);
+          }
+        };
+    node.ask(
+            replica -> {
+              replica.listen(filler);
+              return true;
             })
         .join();
   }

@@ -56,6 +56,15 @@ class RoomsTest {
   }
 
   @Test
+  void norIsOneWhoseDiskFillsUpAsItIsMade() {
+    phone.fillTheDiskAfterTheNextEvents();
+
+    ana.post("/createRoom", "{'visibility': 'public', 'name': 'Hall A', 'topic': 'Talks'}");
+
+    assertThat(ana.get("/publicRooms").findValuesAsText("topic")).containsExactly("Talks");
+  }
+
+  @Test
   void aJoinOfARoomThatHasNotArrivedCanBeTriedAgain() {
     String room = ben.creates(JoinRule.PUBLIC);
 

@@ -4,6 +4,7 @@ import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
+import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -164,6 +165,11 @@ public final class Replica {
   /** Requests are answered in the order given. Just after a start they wait, 10 s at most. */
   public void submit(Request request, Answer answer) {
     requests.add(new Submission(request, answer, archive, readiness, clock));
+  }
+
+  /** As {@link #submit}, for a room's creation and the steps that set it up: see {@link Founding}. */
+  public void found(Request creation, List<Action> steps, Answer answer) {
+    requests.add(new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */

@@ -18,7 +18,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   @Override
   public Runnable apply(Group group) throws Refused {
     RoomEvent earlier = earlier();
-    RoomEvent event = earlier != null ? earlier : sign(group);
+    RoomEvent event = earlier != null ? earlier : checkAndSign(group);
     return () -> answer.confirmed(event);
   }
 
@@ -37,8 +37,16 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     return placed == null ? null : placed.roomEvent();
   }
 
-  private RoomEvent sign(Group group) throws Refused {
+  Submission with(Request other) {
+    return new Submission(other, answer, archive, readiness, clock);
+  }
+
+  RoomEvent checkAndSign(Group group) throws Refused {
     readiness.check(request, archive.history());
+    return sign(group);
+  }
+
+  RoomEvent sign(Group group) throws Refused {
     RoomEvent event = compose();
     archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
     archive.add(new Arrival(event, null, false, true, 0));

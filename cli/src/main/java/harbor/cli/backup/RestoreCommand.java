@@ -7,6 +7,7 @@ import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.node.store.Salvage;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.event.Enrolment;
@@ -34,7 +35,7 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "FILE", description = "A file from 'harbor backup'.")
+  @Parameters(index = "0", paramLabel = "FILE", description = "A file from 'harbor backup', or a damaged store's folder.")
   Path file;
 
   @Parameters(
@@ -48,6 +49,10 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
+    if (Files.isDirectory(file)) {
+      out.printf("Handed the %d events that could be read to the node.%n", salvage());
+      return ExitCode.OK;
+    }
     boolean isNew = !Files.exists(data);
     try (Scratch scratch = Scratch.beside(data)) {
       Path unpacked = scratch.folder().resolve("data");
@@ -65,6 +70,17 @@ public final class RestoreCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** The node checks every signature, so nothing of the damaged store is taken on trust. */
+  private int salvage() throws IOException {
+    Venue venue = DataFolder.venueOf(data);
+    Path bundle = data.resolve(DataFolder.RESTORED);
+    if (Files.exists(bundle)) throw new IOException("the node has yet to take in " + bundle);
+    List<Event> events = Salvage.eventsIn(file.resolve(Path.of(DataFolder.DATABASE).getFileName()));
+    events.sort(Comparator.comparing(event -> !(event instanceof Enrolment)));
+    new Bundle(venue, events).write(bundle);
+    return events.size();
   }
 
   private void handOver(Path unpacked) throws IOException {

@@ -87,6 +87,22 @@ class BackupIT {
   }
 
   @Test
+  void messagesThatNeverLeftADamagedStoreAreGotOutOfIt() throws Exception {
+    home.say(venue.room, "unsent");
+    home.kill();
+    Path damaged = Files.move(folder.resolve("home/store"), folder.resolve("damaged"));
+    byte[] bytes = Files.readAllBytes(damaged.resolve("harbor.db"));
+    bytes[0] ^= 1;
+    Files.write(damaged.resolve("harbor.db"), bytes);
+    RunningNode again = venue.start("home --data home --listen 127.0.0.1:0");
+
+    venue.shell.runHarbor("restore damaged home");
+
+    Shell.await("it is taken in", () -> !Files.exists(folder.resolve("home/restored.events")));
+    again.awaitTexts(venue.room, "unsent");
+  }
+
+  @Test
   void aDamagedBackupIsRefusedAndLeavesNothingBehind() throws Exception {
     venue.shell.runHarbor("backup home saved.zip");
     byte[] bytes = Files.readAllBytes(folder.resolve("saved.zip"));

@@ -11,6 +11,8 @@ import harbor.matrix.json.LevelsJson;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.matrix.view.StateKey;
+import harbor.node.Answer;
+import harbor.node.Request;
 import harbor.room.Action;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -27,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Making a room: its creation, and then its settings and invitations, one by one. The whole request
+ * Making a room: its creation, and then its settings and invitations. The whole request
  * is checked first, so that a refusal leaves no room behind.
  */
 final class CreationApi {
@@ -69,12 +71,31 @@ final class CreationApi {
 
   private static CompletableFuture<JsonNode> create(Exchange exchange) {
     List<Action> steps = new CreationApi(exchange.call().body(), exchange.session().user()).steps();
+    Action creation = steps.remove(0);
     CompletableFuture<EventId> room =
-        exchange.submit(EventId.VENUE, steps.remove(0)).thenApply(RoomEvent::id);
+        exchange.session().keyInBrowser()
+            ? oneByOne(exchange, creation, steps)
+            : atOnce(exchange, creation, steps);
+    return room.thenApply(id -> Json.object().put("room_id", Ids.room(id)));
+  }
+
+  private static CompletableFuture<EventId> atOnce(
+      Exchange exchange, Action creation, List<Action> steps) {
+    Request request = new Request(exchange.session().device(), EventId.VENUE, creation, null);
+    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
+    exchange.node().tell(replica -> replica.found(request, steps, Answer.completing(made)));
+    return made.thenApply(RoomEvent::id);
+  }
+
+  /** Each event's id covers its signature, so the next cannot be drafted until it is signed. */
+  private static CompletableFuture<EventId> oneByOne(
+      Exchange exchange, Action creation, List<Action> steps) {
+    CompletableFuture<EventId> room =
+        exchange.submit(EventId.VENUE, creation).thenApply(RoomEvent::id);
     for (Action step : steps) {
       room = room.thenCompose(id -> exchange.submit(id, step).thenApply(event -> id));
     }
-    return room.thenApply(id -> Json.object().put("room_id", Ids.room(id)));
+    return room;
   }
 
   private void refuseWhatHarborLacks() {

@@ -1,0 +1,27 @@
+package harbor.node;
+
+import harbor.room.Action;
+import harbor.room.Refused;
+import harbor.room.event.RoomEvent;
+import java.util.List;
+
+/**
+ * A room's creation and its first settings, in one commit, so that no crash or full disk leaves the
+ * room without them. Nothing can be missing from a new room, so only the creation waits for
+ * catch-up.
+ */
+record Founding(Submission creation, List<Action> steps) implements Write {
+  @Override
+  public Runnable apply(Group group) throws Refused {
+    RoomEvent room = creation.checkAndSign(group);
+    for (Action step : steps) {
+      creation.with(new Request(creation.request().author(), room.id(), step, null)).sign(group);
+    }
+    return () -> creation.answer().confirmed(room);
+  }
+
+  @Override
+  public void refuse(Refused refusal) {
+    creation.refuse(refusal);
+  }
+}

@@ -1,0 +1,77 @@
+package harbor.node.store;
+
+import static harbor.node.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.Event;
+import harbor.room.graph.Placed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SalvageTest {
+  @TempDir Path original;
+  @TempDir Path damaged;
+  private final List<Event> stored = new ArrayList<>();
+  private Path file;
+
+  /** Half of the events are in the file, and half only in its log. Some fill more than a page. */
+  @BeforeEach
+  void killAWriter() throws IOException {
+    file = damaged.resolve("harbor.db");
+    for (int run = 0; run < 2; run++) {
+      try (Store store = Sqlite.open(original.resolve("harbor.db"), Sqlite.NO_QUOTA)) {
+        for (int i = 0; i < 60; i++) {
+          String text = "x".repeat(i % 10 == 0 ? 8_000 : 100);
+          Placed placed = Samples.message(Samples.ANA, Samples.HALL, 200 * run + 2 * i, text);
+          store.events().putPlaced(placed);
+          store.commit();
+          stored.add(placed.event());
+        }
+        if (run == 0) continue;
+        for (String name : List.of("harbor.db", "harbor.db-wal", "harbor.db-witness"))
+          Files.copy(original.resolve(name), damaged.resolve(name));
+      }
+    }
+  }
+
+  @Test
+  void allEventsOutliveTheHeadsOfTheFileAndOfItsLog() throws IOException {
+    for (Path each : List.of(file, Sqlite.logOf(file))) {
+      byte[] bytes = Files.readAllBytes(each);
+      Arrays.fill(bytes, 0, 30, (byte) 0x55);
+      Files.write(each, bytes);
+    }
+    assertFails(StorageException.Reason.DAMAGED, () -> Sqlite.open(file, Sqlite.NO_QUOTA));
+
+    assertThat(Salvage.eventsIn(file)).containsExactlyInAnyOrderElementsOf(stored);
+  }
+
+  @Test
+  void scatteredDamageCostsLittleAndInventsNothing() throws IOException {
+    Random dice = new Random(1);
+    for (Path each : List.of(file, Sqlite.logOf(file))) {
+      byte[] bytes = Files.readAllBytes(each);
+      for (int i = 0; i < bytes.length / 8_000; i++) bytes[dice.nextInt(bytes.length)] ^= 0x5a;
+      Files.write(each, bytes);
+    }
+
+    assertThat(Salvage.eventsIn(file)).isSubsetOf(stored).hasSizeGreaterThan(100);
+  }
+
+  @Test
+  void whatWasNeverCommittedStaysOut() throws IOException {
+    byte[] log = Files.readAllBytes(Sqlite.logOf(file));
+    Files.write(Sqlite.logOf(file), Arrays.copyOf(log, log.length - 1));
+
+    assertThat(Salvage.eventsIn(file))
+        .containsExactlyInAnyOrderElementsOf(stored.subList(0, stored.size() - 1));
+  }
+}
