@@ -1,0 +1,11 @@
+# X5. One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes
+
+- **Status:** fixed
+- **Test:** `BoundedWaitTest.norDoAStrangersFalseCounts`
+- **Cost:** none measured
+
+**How it showed.** Six frames from a stranger had a guest's posts refused for 570 s.
+
+**Cause.** For ten minutes after a start, a guest's first event in a room waited for any gap that anybody spoke of.
+
+**Fix.** That wait comes out of the same [60 s](bug-k6-refusals-without-end.md) as every other, so a liar can spend it once after each start. X5RESULT
