@@ -333,6 +333,10 @@ public final class Sync {
 
     } else if (item instanceof Item.More request) {
       station.listener.overheard(request);
+    } else if (item instanceof Item.TimeQuery && timeExchange != null) {
+      timeExchange.overheardQuery(from.lane);
+    } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
+      timeExchange.overheard(answer, from.lane);
     } else if (item instanceof Item.Recalled answer) {
       reminder.overheard(answer);
     } else if (item instanceof Item.WhoIs question && from.lane.doubt.isGrave()) {

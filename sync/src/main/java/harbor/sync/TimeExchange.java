@@ -11,11 +11,12 @@ import harbor.sync.time.Timers;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks others for the time by which they order events, so that one wrong wall clock does not decide
  * the order. The home server is asked on every new stream, and a neighbour for as long as nothing
- * has confirmed this node's time.
+ * has confirmed this node's time. Where all hear one another, a few ask for everyone.
  */
 public final class TimeExchange {
   /** The node's own idea of that time. */
@@ -43,12 +44,15 @@ public final class TimeExchange {
   private final Local local;
   private final Source source;
   private final Set<Lane> streamsAsked = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Timers.Alarm turn;
+  private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
   private int tries;
 
   TimeExchange(Local local, Source source) {
     this.local = local;
     this.source = source;
+    this.turn = local.timers.alarm(this::takeTurn);
   }
 
   /** For every frame that is heard. */
@@ -59,10 +63,36 @@ public final class TimeExchange {
       ask(from);
     } else if (source.isConfirmed()) {
       tries = 0;
-    } else if (local.timers.since(askedAt) >= gapMillis(lane)) {
-      tries++;
-      ask(from);
+    } else if (!turn.isSet() && isDue(lane)) {
+      toAsk = from;
+      turn.after(lane.turnMillis());
     }
+  }
+
+  /** Just after the start it does not know how many others share the air, and may ask too. */
+  private boolean isDue(Lane lane) {
+    return local.timers.since(askedAt) >= gapMillis(lane)
+        && !lane.isCongested()
+        && (!lane.isBroadcast() || local.timers.since(local.startedAt) >= lane.roundTripMillis());
+  }
+
+  private void takeTurn() {
+    if (toAsk == null || source.isConfirmed()) return;
+    tries++;
+    ask(toAsk);
+  }
+
+  /** Another's question counts as this node's, unless it is an echo of the last one. */
+  void overheardQuery(Lane lane) {
+    if (source.isConfirmed()) return;
+    turn.cancel();
+    if (local.timers.since(askedAt) < lane.roundTripMillis()) return;
+    tries++;
+    askedAt = local.timers.now();
+  }
+
+  void overheard(Item.TimeAnswer answer, Lane lane) {
+    if (!source.isConfirmed()) source.told(answer.millis(), lane.roundTripMillis(), false);
   }
 
   private long gapMillis(Lane lane) {
@@ -77,6 +107,7 @@ public final class TimeExchange {
   }
 
   void heard(Item.TimeQuery query, Neighbour from) {
+    if (from.lane.isBroadcast()) overheardQuery(from.lane);
     long now = source.nowMillis();
     if (!source.isConfirmed() || now < 0 || now > Event.CLOCK_MAX) return;
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
