@@ -8,4 +8,4 @@
 
 **Cause.** For ten minutes after a start, a guest's first event in a room waited for any gap that anybody spoke of.
 
-**Fix.** That wait comes out of the same [60 s](bug-k6-refusals-without-end.md) as every other, so a liar can spend it once after each start. X5RESULT
+**Fix.** That wait comes out of the same [60 s](bug-k6-refusals-without-end.md) as every other, so a liar can spend it once after each start. The test is the reproduction, with two false counts.

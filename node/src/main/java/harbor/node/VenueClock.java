@@ -72,6 +72,11 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   @Override
+  public boolean differsFromWallClock() {
+    return correction != 0;
+  }
+
+  @Override
   public void told(long millis, long roundTripMillis, boolean byHome) {
     long now = nowMillis();
     long wall = now - correction;

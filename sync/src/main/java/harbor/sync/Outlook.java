@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * What lies beyond the neighbours, read from what they say anyway. It is for people to see, and
- * decides nothing: names and presences can be forged.
+ * decides nothing but whether to ask the time: names and presences can be forged.
  */
 public final class Outlook {
   /** It looks up every neighbour's badge, so a crowd of made-up names must not hurry it. */

@@ -79,7 +79,7 @@ public final class Sync {
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
-    timeExchange = new TimeExchange(local, time);
+    timeExchange = new TimeExchange(local, outlook, time);
   }
 
   /** Sets the time for the calls that follow. */

@@ -1,6 +1,7 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
@@ -26,6 +27,8 @@ public final class TimeExchange {
     /** Whether it is known to agree with somebody else's. Only then is it passed on. */
     boolean isConfirmed();
 
+    boolean differsFromWallClock();
+
     /**
      * Another node's time was {@code millis} at some moment in the last {@code roundTripMillis}.
      *
@@ -42,14 +45,17 @@ public final class TimeExchange {
   private static final long ROUND_TRIP_MILLIS_MAX = 60_000;
 
   private final Local local;
+  private final Outlook outlook;
   private final Source source;
   private final Set<Lane> streamsAsked = Collections.newSetFromMap(new WeakHashMap<>());
   private final Timers.Alarm turn;
   private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
   private int tries;
+  private boolean hasSigned;
 
-  TimeExchange(Local local, Source source) {
+  TimeExchange(Local local, Outlook outlook, Source source) {
+    this.outlook = outlook;
     this.local = local;
     this.source = source;
     this.turn = local.timers.alarm(this::takeTurn);
@@ -73,7 +79,16 @@ public final class TimeExchange {
   private boolean isDue(Lane lane) {
     return local.timers.since(askedAt) >= gapMillis(lane)
         && !lane.isCongested()
-        && (!lane.isBroadcast() || local.timers.since(local.startedAt) >= lane.roundTripMillis());
+        && (!lane.isBroadcast() || local.timers.since(local.startedAt) >= lane.roundTripMillis())
+        && isWorthAsking();
+  }
+
+  /** A phone that has signed by its wall clock has set its rooms' clocks, and need not ask again. */
+  private boolean isWorthAsking() {
+    hasSigned =
+        hasSigned
+            || local.holdings.latestOf(local.self()).stream().anyMatch(RoomEvent.class::isInstance);
+    return !hasSigned || source.differsFromWallClock() || outlook.hasGateway();
   }
 
   private void takeTurn() {
