@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.room.History;
 import harbor.room.event.EventId;
@@ -56,6 +57,7 @@ final class OrderClock {
   private final Map<EventId, Unjudged> unjudged = new Latest<>(UNJUDGED_ROOMS_MAX);
 
   private boolean signedSinceSync;
+  private boolean changedSinceSync;
 
   OrderClock(Store store, OrderMarks marks, VenueClock venueClock, Clock clock) {
     this.venueClock = venueClock;
@@ -84,10 +86,19 @@ final class OrderClock {
 
   /** Call it before the commit. Others' events are stored even if the marks cannot be. */
   void save() {
-    if (venueClock.save()) offsets.keySet().forEach(this::saveLead);
-    if (!signedSinceSync) return;
+    if (venueClock.save()) {
+      offsets.keySet().forEach(this::saveLead);
+      changedSinceSync = true;
+    }
+    boolean signed = signedSinceSync;
+    if (!signed && !changedSinceSync) return;
     signedSinceSync = false;
-    marks.sync();
+    changedSinceSync = false;
+    try {
+      marks.sync();
+    } catch (StorageException e) {
+      if (signed) throw e;
+    }
   }
 
   private long floorOf(EventId room) {
@@ -125,6 +136,8 @@ final class OrderClock {
     if (Math.abs(lead - savedLead(room)) <= SAVED_WITHIN_MILLIS) return;
     store.putNote(noteOf(room), Long.toString(lead));
     savedLeads.put(room, lead);
+    marks.put(leadKeyOf(room), lead);
+    changedSinceSync = true;
   }
 
   /**
@@ -157,8 +170,13 @@ final class OrderClock {
         room,
         id -> {
           String note = store.note(noteOf(id));
-          return note == null ? 0 : Math.max(0, Long.parseLong(note));
+          return Math.max(marks.get(leadKeyOf(id)), note == null ? 0 : Long.parseLong(note));
         });
+  }
+
+  /** The lead is in the store for a standby or a backup, and among the marks for a lost store. */
+  private static EventId leadKeyOf(EventId room) {
+    return new EventId(~room.high(), room.middle(), room.low());
   }
 
   private static String noteOf(EventId room) {

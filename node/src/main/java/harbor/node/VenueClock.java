@@ -1,13 +1,10 @@
 package harbor.node;
 
-import harbor.node.store.StorageException;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.sync.TimeExchange;
 import harbor.sync.lane.Arrival;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The time on which a venue's nodes agree, as far as this one knows: each room's {@link OrderClock}
@@ -18,8 +15,6 @@ import org.slf4j.LoggerFactory;
  * never takes the time beyond the wall clock, and a server uses it only to judge a jump.
  */
 final class VenueClock implements TimeExchange.Source {
-  private static final Logger LOG = LoggerFactory.getLogger(VenueClock.class);
-
   /** The key of the correction among the order marks. It is no room's id. */
   private static final EventId CORRECTION = new EventId(0, 0, 1);
 
@@ -82,7 +77,7 @@ final class VenueClock implements TimeExchange.Source {
     long wall = now - correction;
     long from = millis - TOLERANCE_MILLIS;
     long to = millis + roundTripMillis + TOLERANCE_MILLIS;
-    long chosen = from <= wall && wall <= to ? wall : from <= now && now <= to ? now : millis;
+    long chosen = from <= wall && wall <= to ? wall : now <= to ? Math.max(now, millis) : millis;
     if (!byHome) chosen = Math.min(chosen, Math.max(now, wall));
     if (!byHome && role == Role.GATEWAY) chosen = Math.max(chosen, Math.min(now, wall));
     correctTo(chosen, wall);
@@ -100,16 +95,11 @@ final class VenueClock implements TimeExchange.Source {
     return -TOLERANCE_MILLIS <= ageMillis && ageMillis <= DELIVERY_MILLIS;
   }
 
-  /** Keeps the correction for the next start. Returns whether it had changed. */
+  /** Puts the correction among the marks, for the next start. Returns whether it had changed. */
   boolean save() {
     nowMillis();
     if (correction == marks.get(CORRECTION)) return false;
     marks.put(CORRECTION, correction);
-    try {
-      marks.sync();
-    } catch (StorageException e) {
-      LOG.debug("The clock's correction will be saved with the next event that is signed", e);
-    }
     return true;
   }
 }

@@ -42,6 +42,7 @@ public final class TimeExchange {
   private static final int QUICK_TRIES = 3;
   private static final long GAP_MILLIS_MIN = 1_000;
   private static final long GAP_MILLIS_MAX = 600_000;
+  private static final long REFINING_GAP_MILLIS = 15_000;
   private static final long ROUND_TRIP_MILLIS_MAX = 60_000;
 
   private final Local local;
@@ -65,7 +66,7 @@ public final class TimeExchange {
   void heard(Neighbour from) {
     if (local.device.enrolment().badge().role() == Role.HOME) return;
     Lane lane = from.lane;
-    if (lane.isStream() && streamsAsked.add(lane)) {
+    if (lane.isStream() && (streamsAsked.add(lane) || needsRefining())) {
       ask(from);
     } else if (source.isConfirmed()) {
       tries = 0;
@@ -73,6 +74,11 @@ public final class TimeExchange {
       toAsk = from;
       turn.after(lane.turnMillis());
     }
+  }
+
+  /** A corrected clock is only as good as the quickest answer, and the first is often slow. */
+  private boolean needsRefining() {
+    return source.differsFromWallClock() && local.timers.since(askedAt) >= REFINING_GAP_MILLIS;
   }
 
   /** Just after the start it does not know how many others share the air, and may ask too. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Request;
+import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
@@ -15,7 +16,9 @@ import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +88,21 @@ class RoamingOrderTest {
   }
 
   @Test
+  void aHostThatLosesItsStoreStillKnowsHowFarARoomsClockIsAhead() {
+    Event odd = new Peer(venue, venue.organiser, HOUR).post("From the future");
+    Peer gateway = cutOffGateway(0);
+    for (Peer host : List.of(gateway, home)) {
+      host.timeline();
+      host.publish(odd);
+    }
+    venue.pass(600_000);
+    gateway.restartWith(new MemoryStore());
+    List.of(venue.organiser.enrolment(), venue.creation, odd).forEach(gateway::publish);
+
+    assertRoamsInOrder(home, gateway);
+  }
+
+  @Test
   void aClockThatIsSetRightWhileTheNodeRunsCountsOnceANeighbourAgrees() {
     Peer gateway = cutOffGateway(0);
     Peer phone = new Peer(venue, venue.enrol("slow", Role.ATTENDEE), -HOUR);
@@ -117,11 +135,12 @@ class RoamingOrderTest {
   }
 
   private void assertRoamsInOrder(Peer... hosts) {
+    Set<Peer> joined = new HashSet<>();
     List<Long> times = new ArrayList<>();
     for (Peer host : hosts) {
       Device device = Device.enrol(badge, SigningKey.generate(venue.random));
       host.tell(each -> each.host(device.enrolment(), refusal -> assertThat(refusal).isNull()));
-      if (host == home || times.isEmpty()) ask(host, device, new Action.Join());
+      if (joined.add(host)) ask(host, device, new Action.Join());
       Event said = ask(host, device, new Action.Post("At " + host, null));
       times.add(requireNonNull(host.disk.events().placed(said.id())).time());
       venue.pass(2_000);
