@@ -26,7 +26,8 @@ record Drafting(
     readiness.born(request.author().id());
     readiness.check(request, archive.history());
     try {
-      long time = Math.max(notBefore, archive.orderClock.timeToSign(request.room(), archive.history()));
+      long time =
+          Math.max(notBefore, archive.orderClock.timeToSign(request.room(), archive.history()));
       RoomEvent event =
           archive
               .history()

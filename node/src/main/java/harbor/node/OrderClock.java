@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The clock by which this node's events are ordered, one for each room. It is the {@link VenueClock} until
- * an accepted event comes from the future. Then it jumps to that event's time and <em>keeps
- * running</em>, as it does on every other node, so the order still follows real time: also across a
- * split, and between the branches of a forked chain.
+ * The clock by which this node's events are ordered, one for each room. It is the {@link
+ * VenueClock} until an accepted event comes from the future. Then it jumps to that event's time and
+ * <em>keeps running</em>, as it does on every other node, so the order still follows real time:
+ * also across a split, and between the branches of a forked chain.
  *
  * <p>An event always arrives after it was sent, so no node overtakes the fastest clock, and the
  * clocks cannot drive each other further and further ahead.
@@ -123,7 +123,8 @@ final class OrderClock {
   /** As {@link #follow}, once somebody first signs in the room, if the event is accepted then. */
   void followLater(Placed placed) {
     Unjudged early = new Unjudged(placed.id(), placed.time() - clock.steadyMillis());
-    unjudged.merge(placed.room(), early, (one, other) -> one.offset() > other.offset() ? one : other);
+    unjudged.merge(
+        placed.room(), early, (one, other) -> one.offset() > other.offset() ? one : other);
   }
 
   private void moveTo(EventId room, long time) {

@@ -167,7 +167,9 @@ public final class Replica {
     requests.add(new Submission(request, answer, archive, readiness, clock));
   }
 
-  /** As {@link #submit}, for a room's creation and the steps that set it up: see {@link Founding}. */
+  /**
+   * As {@link #submit}, for a room's creation and the steps that set it up: see {@link Founding}.
+   */
   public void found(Request creation, List<Action> steps, Answer answer) {
     requests.add(new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
   }

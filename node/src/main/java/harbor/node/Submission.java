@@ -78,7 +78,10 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   }
 
   private long timeMin(@Nullable EventId lastSigned) {
-    long time = Math.max(archive.orderClock.timeToSign(request.room(), archive.history()), readiness.timeMin(request.room()));
+    long time =
+        Math.max(
+            archive.orderClock.timeToSign(request.room(), archive.history()),
+            readiness.timeMin(request.room()));
     Placed lastOwn = archive.store.events().latestOf(request.room(), request.author().id());
     if (lastOwn == null || lastOwn.id().equals(lastSigned)) return time;
     return Math.max(time, archive.orderClock.estimateAfterLoss(lastOwn, archive.history()));

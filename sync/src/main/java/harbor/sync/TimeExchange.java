@@ -89,7 +89,9 @@ public final class TimeExchange {
         && isWorthAsking();
   }
 
-  /** A phone that has signed by its wall clock has set its rooms' clocks, and need not ask again. */
+  /**
+   * A phone that has signed by its wall clock has set its rooms' clocks, and need not ask again.
+   */
   private boolean isWorthAsking() {
     hasSigned =
         hasSigned
@@ -136,7 +138,7 @@ public final class TimeExchange {
   }
 
   void heard(Item.TimeAnswer answer, Neighbour from) {
-    long roundTrip = (stamp() - answer.stamp()) & STAMP_MASK;
+    int roundTrip = (stamp() - answer.stamp()) & STAMP_MASK;
     if (roundTrip > ROUND_TRIP_MILLIS_MAX || local.timers.since(askedAt) > roundTrip) return;
     boolean byHome = from.lane.isStream();
     if (byHome || !source.isConfirmed()) source.told(answer.millis(), roundTrip, byHome);

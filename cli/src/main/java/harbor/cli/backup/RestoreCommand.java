@@ -35,7 +35,10 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "FILE", description = "A file from 'harbor backup', or a damaged store's folder.")
+  @Parameters(
+      index = "0",
+      paramLabel = "FILE",
+      description = "A file from 'harbor backup', or a damaged store's folder.")
   Path file;
 
   @Parameters(

@@ -163,7 +163,12 @@ abstract class RoleCommand implements Callable<Integer> {
   final void serve(Launch launch, Tenure tenure) throws Exception {
     Device device = launch.device();
     try (Assembly assembly =
-        new Assembly(device, launch.hasRunBefore(), tenure, launch.folder().orderMarks(), Clock.skewed(skewMillis))) {
+        new Assembly(
+            device,
+            launch.hasRunBefore(),
+            tenure,
+            launch.folder().orderMarks(),
+            Clock.skewed(skewMillis))) {
       List<String> facts = new ArrayList<>();
       facts.add("Matrix API on " + openApi(assembly, launch));
       openLinks(assembly, facts::add);

@@ -29,8 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Making a room: its creation, and then its settings and invitations. The whole request
- * is checked first, so that a refusal leaves no room behind.
+ * Making a room: its creation, and then its settings and invitations. The whole request is checked
+ * first, so that a refusal leaves no room behind.
  */
 final class CreationApi {
   private static final int STEPS_MAX = 128;

@@ -173,7 +173,7 @@ class BoundedWaitTest {
         case 6, 7, 8, 9 -> hall.remove(node);
         case 10, 11, 12, 13 -> hall.add(node);
         case 14, 15, 16, 17 -> hearFalseCount(node);
-        case 18, 19 -> node.skewMillis = (dice.nextInt(5) - 2) * 24 * HOUR;
+        case 18, 19 -> node.skewMillis = (dice.nextInt(5) - 2L) * 24 * HOUR;
         case 20 -> {
           ben.skewMillis += HOUR;
           ben.restart();

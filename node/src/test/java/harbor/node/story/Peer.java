@@ -81,7 +81,8 @@ final class Peer implements Clock {
     boolean hasRunBefore = starts++ > 0;
     disk = otherDisk;
     replica =
-        new Replica(device, disk, marks, Notary.PLAIN, this, new Random(conference.random.nextLong()));
+        new Replica(
+            device, disk, marks, Notary.PLAIN, this, new Random(conference.random.nextLong()));
     if (hasRunBefore) replica.hasRunBefore();
     if (takesOver) replica.takesOver();
     tell(each -> links.forEach(each::attach));

@@ -23,7 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whoever speaks at two hosts that cannot hear each other is ordered by time, and by no one clock. */
+/**
+ * Whoever speaks at two hosts that cannot hear each other is ordered by time, and by no one clock.
+ */
 class RoamingOrderTest {
   private static final long HOUR = 3_600_000;
 
@@ -63,7 +65,8 @@ class RoamingOrderTest {
   void aFastPhoneInTheFirstHallDoesNotPutItAhead(boolean fastFromItsFirstStart) {
     Peer gateway = cutOffGateway(0);
     gateway.timeline();
-    Peer phone = new Peer(venue, venue.enrol("fast", Role.ATTENDEE), fastFromItsFirstStart ? HOUR : 0);
+    Peer phone =
+        new Peer(venue, venue.enrol("fast", Role.ATTENDEE), fastFromItsFirstStart ? HOUR : 0);
     venue.air.hall(gateway, phone);
     venue.pass(20_000);
     phone.skewMillis = HOUR;

@@ -57,10 +57,12 @@ public final class Assembly implements AutoCloseable {
   /**
    * @param hasRunBefore whether this device's key may have signed anything yet
    */
-  public Assembly(Device device, boolean hasRunBefore, Tenure tenure, OrderMarks marks, Clock clock) {
+  public Assembly(
+      Device device, boolean hasRunBefore, Tenure tenure, OrderMarks marks, Clock clock) {
     this.device = device;
     this.tenure = tenure;
-    this.replica = new Replica(device, tenure.store(), marks, Notary.PLAIN, clock, new SecureRandom());
+    this.replica =
+        new Replica(device, tenure.store(), marks, Notary.PLAIN, clock, new SecureRandom());
     replica.limitQueuesTo(Runtime.getRuntime().maxMemory() / 4);
     if (hasRunBefore) replica.hasRunBefore();
     if (tenure.isUnbroken()) replica.takesOver();

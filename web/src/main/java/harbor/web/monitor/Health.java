@@ -53,7 +53,8 @@ public final class Health {
     if (!reading.canStore()) throw unwell("STORAGE_FULL", "The disk is full, or has failed.");
     // A balancer has nobody else to turn to, so a gateway's backlog must not close the home server.
     boolean isHome = reading.status().role() == Role.HOME;
-    if (isHome ? monitor.isStarting() : reading.status().catchingUp()) throw unwell("CATCHING_UP", "The node is catching up.");
+    if (isHome ? monitor.isStarting() : reading.status().catchingUp())
+      throw unwell("CATCHING_UP", "The node is catching up.");
     return well();
   }
 
