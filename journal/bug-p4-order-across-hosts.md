@@ -1,8 +1,9 @@
 # P4. A guest who changed hosts had two messages reversed if any clock in the first hall was fast
 
-- **Status:** fixed
-- **Test:** `RoamingOrderTest`
+- **Status:** partly fixed
+- **Test:** `RoamingOrderTest`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`
 - **Cost:** format and protocol: an event's advance may be negative, and sync has two new items, so all nodes must be upgraded together; a question and an answer of about 25 bytes together after each start and on each new stream
+- **Known issue:** If someone with a stock client speaks at two hosts that are cut off from each other, the two messages can be reversed where a fast clock that had nobody to ask has spoken at the first. The app is not affected.
 
 **How it showed.** A guest said "first" at a gateway that was cut off, and "second" at the home server. If the gateway's clock was fast, or that of any phone that had spoken in its hall, every node showed "second, first".
 

@@ -95,6 +95,7 @@ class BackupIT {
     bytes[0] ^= 1;
     Files.write(damaged.resolve("harbor.db"), bytes);
     RunningNode again = venue.start("home --data home --listen 127.0.0.1:0");
+    again.url();
 
     venue.shell.runHarbor("restore damaged home");
 

@@ -22,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whoever speaks at two hosts that cannot hear each other is ordered by time, and by no one clock.
@@ -103,6 +104,15 @@ class RoamingOrderTest {
     List.of(venue.organiser.enrolment(), venue.creation, odd).forEach(gateway::publish);
 
     assertRoamsInOrder(home, gateway);
+  }
+
+  @Test
+  @ExpectedToFail("The first host must follow what it has shown, and the second cannot know of it")
+  void aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead() {
+    Peer gateway = cutOffGateway(0);
+    gateway.publish(new Peer(venue, venue.organiser, HOUR).post("From the future"));
+
+    assertRoamsInOrder(gateway, home);
   }
 
   @Test
