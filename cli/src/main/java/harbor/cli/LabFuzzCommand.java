@@ -51,6 +51,11 @@ final class LabFuzzCommand implements Callable<Integer> {
           "Draw these too: floors, connections, walkers, pockets, frame_sizes, filtered_wifi, overload.")
   Set<Extra> extras = EnumSet.noneOf(Extra.class);
 
+  @Option(
+      names = "--endless",
+      description = "Draw venues whose talk never stops, and whose links change for good.")
+  boolean endless;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -72,7 +77,9 @@ final class LabFuzzCommand implements Callable<Integer> {
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     if (last < first || threads < 1) throw new Failure("that leaves nothing to run");
-    Campaign.run(first, last, extras, threads, this::report);
+    if (endless && !extras.isEmpty()) throw new Failure("--endless takes no extras");
+    if (endless) Campaign.runEndless(first, last, threads, this::report);
+    else Campaign.run(first, last, extras, threads, this::report);
     out().println(failed + " of " + (last - first + 1) + " seeds failed");
     return failed == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }

@@ -11,14 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Tries a range of seeds, side by side. */
 public final class Campaign {
-  /** A seed whose scenario, given as the text of its file, went wrong. */
-  public record Failure(long seed, Set<Extra> extras, String scenario, List<String> findings) {
+  /**
+   * A seed whose scenario, given as the text of its file, went wrong.
+   *
+   * @param options those of the command that draw the same kind of scenario
+   */
+  public record Failure(long seed, String options, String scenario, List<String> findings) {
     public String replay() {
-      String with = extras.stream().sorted().map(Fields::nameOf).collect(joining(","));
-      return "./harbor lab fuzz --seeds " + seed + (extras.isEmpty() ? "" : " --with " + with);
+      return "./harbor lab fuzz --seeds " + seed + options;
     }
   }
 
@@ -29,6 +33,24 @@ public final class Campaign {
    */
   public static void run(
       long firstSeed, long lastSeed, Set<Extra> extras, int threads, Consumer<Failure> failures) {
+    String with = extras.stream().sorted().map(Fields::nameOf).collect(joining(","));
+    String options = extras.isEmpty() ? "" : " --with " + with;
+    run(firstSeed, lastSeed, seed -> Generator.scenario(seed, extras), options, threads, failures);
+  }
+
+  /** As {@link #run}, with the scenarios of {@link EndlessTalk}. */
+  public static void runEndless(
+      long firstSeed, long lastSeed, int threads, Consumer<Failure> failures) {
+    run(firstSeed, lastSeed, EndlessTalk::scenario, " --endless", threads, failures);
+  }
+
+  private static void run(
+      long firstSeed,
+      long lastSeed,
+      LongFunction<String> scenarios,
+      String options,
+      int threads,
+      Consumer<Failure> failures) {
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     try {
       List<CompletableFuture<List<String>>> trials = new ArrayList<>();
@@ -36,13 +58,13 @@ public final class Campaign {
         long seed = next;
         trials.add(
             CompletableFuture.supplyAsync(
-                () -> Trial.findings(Scenario.parse(Generator.scenario(seed, extras))), pool));
+                () -> Trial.findings(Scenario.parse(scenarios.apply(seed))), pool));
       }
       long seed = firstSeed;
       for (CompletableFuture<List<String>> trial : trials) {
         List<String> findings = trial.join();
         if (!findings.isEmpty())
-          failures.accept(new Failure(seed, extras, Generator.scenario(seed, extras), findings));
+          failures.accept(new Failure(seed, options, scenarios.apply(seed), findings));
         seed++;
       }
     } finally {
