@@ -9,3 +9,5 @@
 **Cause.** A stream was hung up after 6.5 s without a whole frame, and catch-up came in frames of 16,000 bytes at a first pace of 4 Mbit/s. Each new stream began the same way.
 
 **Fix.** Frames on streams are small enough to take 2 s at 16 kbit/s, the limit on silence grows with the round trip, and catch-up keeps to a window (see T5).
+
+With real processes on that line, the gateway now had all 1,000 messages after 137 s and five dials.

@@ -12,3 +12,5 @@
 If the delay grows again it is not added to, but tested anew from nothing, so that a real queue cannot creep up to an overflow. This also ends the crawl of catch-up after a step of 300 to 500 ms.
 
 A stranger who forges a steady queue is now learnt as a long path. One who keeps changing the forged delay is not, and can still slow a radio whose peers are mostly that stranger (see SECURITY.md).
+
+The reproduction now holds in all three forms, on seeds 1 and 2.

@@ -9,3 +9,5 @@
 **Cause.** Nothing limited what was written to a stream, so the backlog stood in its buffer, in front of talk and pongs. Requests timed out, and were answered again.
 
 **Fix.** `StreamWindow` limits the catch-up that no pong has confirmed, and scales that limit by the round trip, as FAST TCP does. Talk is not counted, and does not wait for the window.
+
+The reproduction now holds on seeds 1 to 5. On the first three, the new talk had a p90 of 0.5 s.

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class BroadcastStation extends Station implements Cell.Freight {
   final Cell cell;
   private final Aftermath aftermath;
+  private final SleeperDigests sleepers;
 
   BroadcastStation(
       Lane lane, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
     super(lane, local, fetcher, custodian);
     aftermath = new Aftermath(lane, describer, local.timers);
+    sleepers = new SleeperDigests(lane, local, attachments, describer);
     cell =
         new Cell(
             lane,
@@ -47,6 +49,7 @@ final class BroadcastStation extends Station implements Cell.Freight {
   @Override
   void observe(Item item, Neighbour from) {
     cell.heard(item, from);
+    if (item instanceof Item.Summary summary) sleepers.heard(summary, from, cell.isHub());
     if (item instanceof Item.Share
         || (item instanceof Item.Want want && want.bulk() && lane.isGivingCatchUp()))
       aftermath.expect();

@@ -169,11 +169,13 @@ public final class Sync {
         gatherer.reconciler.heardHub(from);
       station.observe(item, from);
       if (!(item instanceof Item.Addressed addressed)) take(item, from, station);
-      else if (addressed.to() == null || local.self().equals(addressed.to()))
-        answer(addressed, from, station);
-      else overhear(addressed, from, station);
+      else if (addressed.to() != null && !local.self().equals(addressed.to()))
+        overhear(addressed, from, station);
+      else if (from.isAsleep()) from.lane.repeatForSleepers(() -> answer(addressed, from, station));
+      else answer(addressed, from, station);
     }
-    if (station.isResponsible() || fromHub) visitor.met(from);
+    // A tour's answers come in parcels, of which a sleeper would hear too little.
+    if ((station.isResponsible() || fromHub) && !station.lane.isAsleep()) visitor.met(from);
     RoomRounds rounds = port(station.lane.link).rounds;
     if (rounds != null) rounds.stir();
   }
@@ -236,6 +238,7 @@ public final class Sync {
   /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */
   private static boolean isLeftToOthers(Item item, Neighbour from, Station station) {
     if (item instanceof Item.Slice || item instanceof Item.Receipt) return false;
+    if (from.isAsleep() || from.lane.isAsleep()) return false;
     boolean offers = item instanceof Item.Have have && have.tone() == Item.Tone.BULK;
     return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
   }
@@ -252,8 +255,9 @@ public final class Sync {
   }
 
   private void leaveToRooms(Item item, Neighbour from) {
-    // What it lacks on purpose is no reason to tell its user that it is catching up.
-    if (!isLevel()) gatherer.reconciler.noteGaps(item, from);
+    // What it lacks on purpose is no reason to tell its user that it is catching up. But what a
+    // listing names may be of its own rooms.
+    if (!isLevel() || item instanceof Item.Listing) gatherer.reconciler.noteGaps(item, from);
     Port connections = ports.connectionsOn(from.lane.link.medium());
     if (connections == null || !(item instanceof Item.Summary summary)) return;
     long more = 0;

@@ -115,6 +115,8 @@ public final class TimeExchange {
   }
 
   void overheard(Item.TimeAnswer answer, Lane lane) {
+    // An answer to a sleeper is repeated for seconds, and only its asker knows how old it is.
+    if (answer.to() != null && lane.crowd.named(answer.to()).isAsleep()) return;
     if (!source.isConfirmed()) source.told(answer.millis(), lane.roundTripMillis(), false);
   }
 

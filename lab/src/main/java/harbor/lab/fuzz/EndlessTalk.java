@@ -160,7 +160,8 @@ public final class EndlessTalk {
     double to = dice.between(from + 10, HEALED_SECONDS);
     List<String> deeds =
         dice.oneOf(
-            List.of(List.of("exit", "enter"), List.of("kill", "start"), List.of("pause", "resume")));
+            List.of(
+                List.of("exit", "enter"), List.of("kill", "start"), List.of("pause", "resume")));
     for (int i = 0; i < 2; i++) {
       ObjectNode step = draft.step(i == 0 ? from : to, deeds.get(i), "nodes", nodes);
       if (deeds.contains("exit")) step.put("cell", cell.id);

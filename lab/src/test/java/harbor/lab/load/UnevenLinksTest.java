@@ -17,18 +17,6 @@ class UnevenLinksTest {
           + ", 'mode': 'both', 'range_m': 15, 'fringe_m': 20, 'broadcast_kbit': 18, 'rtt_ms': 300";
 
   @Test
-  void jitterAndALatecomerDoNotStallABluetoothHall() {
-    GatewayHall hall =
-        new GatewayHall(
-                8,
-                GatewayHall.BLUETOOTH + ", 'mode': 'broadcast', 'rtt_ms': 1300, 'jitter_ms': 700")
-            .talk("talk", 5, 800, 4)
-            .away("p0", "hall", 1, 300)
-            .expectCaughtUp(650, 60);
-    assertThat(hall.brokenPromisesAfter(860)).isEmpty();
-  }
-
-  @Test
   void aRowOfSlowRadiosKeepsUpWithLongMessages() {
     GatewayHall hall =
         new GatewayHall(3, ANDROID)

@@ -19,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node may say, and sign, while it is getting its history back. */
 class RecoveryTest {
@@ -176,6 +177,21 @@ class RecoveryTest {
     venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
     venue.awaitAgreement(moderator, ben);
     assertThat(ben.timeline()).hasSize(200);
+  }
+
+  /** Her node cannot tell this from the case above, in which it must wait. */
+  @Test
+  @ExpectedToFail("a cut waits while events from before the node's start keep coming")
+  void aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    for (int i = 0; i < 2_000; i++) ben.post("Never seen by her " + i);
+    venue.pass(1_000);
+    venue.air.hall(moderator, ben);
+    moderator.restart();
+    venue.pass(10_000);
+
+    venue.within(15_000, () -> !banBen(moderator).confirmations.isEmpty());
   }
 
   @Test

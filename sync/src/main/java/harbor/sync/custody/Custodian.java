@@ -5,7 +5,9 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
 import harbor.sync.time.Latest;
 import java.util.Map;
 
@@ -44,7 +46,9 @@ public final class Custodian {
       // A claim that is repeated has lost a receipt already, and two in one frame are lost
       // together.
       boolean repeated = answers.merge(id.hint(), 1, Integer::sum) > 2;
-      claimant.lane.sendWithin(repeated ? 0 : claimant.lane.lingerMillis(), receipt);
+      Lane lane = claimant.lane;
+      if (claimant.isAsleep()) lane.repeatForSleepers(() -> lane.send(Priority.CONTROL, receipt));
+      else lane.sendWithin(repeated ? 0 : lane.lingerMillis(), receipt);
     }
   }
 }

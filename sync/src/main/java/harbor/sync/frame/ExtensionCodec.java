@@ -12,6 +12,7 @@ final class ExtensionCodec {
   private static final int ROOM_SKETCH = 1;
   private static final int ROOM_WANT = 2;
   private static final int BEHIND = 3;
+  private static final int ASLEEP = 4;
 
   private static final int NAMES_DEVICE = 0x80;
   private static final int CARRIED = 0x40;
@@ -21,9 +22,9 @@ final class ExtensionCodec {
 
   /** An extension of an unknown kind is returned as it is. */
   static Item unwrap(Item.Extension extension) {
-    if (extension.kind() == BEHIND) {
+    if (extension.kind() == BEHIND || extension.kind() == ASLEEP) {
       Malformed.unless(extension.body().length == 0, Flaw.BAD_SHAPE);
-      return new Item.Behind();
+      return extension.kind() == BEHIND ? new Item.Behind() : new Item.Asleep();
     }
     if (extension.kind() != ROOM_SKETCH && extension.kind() != ROOM_WANT) return extension;
     WireReader in = new WireReader(extension.body());
@@ -58,6 +59,10 @@ final class ExtensionCodec {
     WireWriter out = head(want.to(), want.room(), want.carried(), 0);
     Fields.hints(want.hints(), out);
     return new Item.Extension(ROOM_WANT, out.toBytes());
+  }
+
+  static Item.Extension asleep() {
+    return new Item.Extension(ASLEEP, new byte[0]);
   }
 
   static Item.Extension behind() {

@@ -495,6 +495,11 @@ public sealed interface Item {
   /** You lack so much that fetching it all would jam the air here. Compare single rooms. */
   record Behind() implements Item {}
 
+  /**
+   * I hear about a tenth of the broadcasts, and have no connection. Repeat what is meant for me.
+   */
+  record Asleep() implements Item {}
+
   /** Send me the enrolments of these devices. */
   record WhoIs(@Nullable DeviceId to, List<DeviceId> devices) implements Addressed {}
 }

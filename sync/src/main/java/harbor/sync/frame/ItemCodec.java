@@ -226,6 +226,8 @@ final class ItemCodec {
       head(Type.RECALL, TIME | ANSWER, answer.to(), out);
       out.fixed(Item.TimeQuery.STAMP_BYTES, answer.stamp()).fixed(6, answer.millis());
       out.fixed(CHECKSUM_BYTES, checksum(answer));
+    } else if (item instanceof Item.Asleep) {
+      return write(ExtensionCodec.asleep());
     } else if (item instanceof Item.Extension extension) {
       out.u8(EXTENSION).varint(extension.kind());
       out.varint(extension.body().length).bytes(extension.body());

@@ -7,8 +7,11 @@ import harbor.sync.frame.Piece;
 import harbor.sync.held.Local;
 import harbor.sync.link.Link;
 import harbor.sync.time.Fading;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,6 +33,8 @@ public final class AnswerBudget {
 
   /** About what a header and the link's framing add. */
   private static final int FRAME_BYTES = 27;
+
+  private static final long SLEEPER_MILLIS = 60_000;
 
   private final class Reserve {
     private final Fading drawn = new Fading(local.timers, RESERVE_SPAN_MILLIS);
@@ -56,6 +61,11 @@ public final class AnswerBudget {
   /** Apart from those, since one empty listing calls for offers of everything. */
   private final Reserve offers;
 
+  /** Copies for phones that hardly listen: three times everything, with all its copies. */
+  private final Reserve repeats;
+
+  private final Map<Integer, Long> firstHeardAt = new Latest<>(256);
+  private long sleeperAt = Timers.LONG_AGO;
   private double paidPerItem;
   private double purse;
 
@@ -68,6 +78,7 @@ public final class AnswerBudget {
                 AIRINGS
                     * ((long) USUAL_EVENT_BYTES * local.held.size()
                         + local.longEvents.excessBytes()));
+    this.repeats = new Reserve(() -> Repeater.COPIES * events.forHistory.getAsLong());
     this.names = new Reserve(() -> 100L * local.held.size());
     this.offers = new Reserve(() -> 100L * local.held.size());
   }
@@ -80,7 +91,7 @@ public final class AnswerBudget {
   /** What is afforded from now on answers this item of the last frame. */
   public void open(Item item) {
     purse = paidPerItem;
-    if (!shared) return;
+    if (!shared || isRepeat(item)) return;
     if (item instanceof Item.Bead bead) {
       open(bead.asSlice());
     } else if (item instanceof Item.Slice slice && slice.hops() == Item.Slice.HOPS_MAX) {
@@ -93,6 +104,22 @@ public final class AnswerBudget {
     } else if (item instanceof Item.Have have && have.tone() == Item.Tone.BULK) {
       overheard(offers, Integer.BYTES * have.hints().size());
     }
+  }
+
+  /** A phone that hardly listens is near, and answers to it come in many copies. */
+  void expectRepeats() {
+    sleeperAt = local.timers.now();
+  }
+
+  /** The copies are paid from their sender's reserve for repeats, and are one answer here. */
+  private boolean isRepeat(Item item) {
+    if (local.timers.since(sleeperAt) > SLEEPER_MILLIS) return false;
+    if (!(item instanceof Item.Slice || item instanceof Item.Listing)) return false;
+    int hash = Arrays.hashCode(Frame.encode(item));
+    Long firstAt = firstHeardAt.get(hash);
+    if (firstAt != null && local.timers.since(firstAt) <= Repeater.PERIOD_MILLIS) return true;
+    firstHeardAt.put(hash, local.timers.now());
+    return false;
   }
 
   /** For slices in frames of their own. If so, it is spent. */
@@ -114,6 +141,11 @@ public final class AnswerBudget {
   /** For what many may be about to say. If so, it is spent. */
   boolean affordsOffer() {
     return affords(offers, Offers.BYTES);
+  }
+
+  /** For the {@link Repeater}. If so, it is spent. */
+  boolean affordsRepeats(int bytes) {
+    return affords(repeats, bytes);
   }
 
   public boolean isShortOfEvents() {

@@ -50,6 +50,10 @@ public final class Crowd {
   }
 
   /** A node that another has spoken of. It is not counted as heard. */
+  boolean isAsleep(DeviceId device) {
+    return named(device).isAsleep();
+  }
+
   public Neighbour named(DeviceId device) {
     Neighbour known = neighbours.get(device);
     return known != null ? known : new Neighbour(lane, device, timers);

@@ -54,6 +54,8 @@ public final class Lane {
   private static final double OUT_OF_RANGE_SHARE = 0.5;
   private static final double SECOND_HAND_SHARE_MAX = 0.33;
 
+  private static final byte[] ASLEEP = Frame.encode(new Item.Asleep());
+
   public final Link link;
   public final long peer;
   public final Crowd crowd;
@@ -77,6 +79,7 @@ public final class Lane {
   private final @Nullable StreamWindow window;
 
   private final Train train;
+  private final Repeater repeater;
   private final Restraint restraint;
   private final Spell catchUp;
   private final Timers.Alarm flush;
@@ -98,6 +101,8 @@ public final class Lane {
   private boolean known;
   private long namedAt = Timers.LONG_AGO;
   private boolean hub;
+  private boolean asleep;
+  private boolean repeating;
   private boolean speaker;
 
   public Lane(Link link, long peer, Local local, AnswerBudget budget) {
@@ -122,6 +127,7 @@ public final class Lane {
     this.traffic = new Fading(local.timers, 15_000);
     this.pacer = new Pacer(link.medium(), local.timers);
     this.window = isStream() ? new StreamWindow(local.timers) : null;
+    this.repeater = new Repeater(this, pacer, local.timers);
     this.train = new Train(local.timers);
     this.restraint = new Restraint(this, local);
     this.ownTalk = new OwnTalk(restraint.rota, local.timers);
@@ -161,7 +167,8 @@ public final class Lane {
 
   /** How long an answer may take. Every timer is a multiple of this. */
   public int roundTripMillis() {
-    return channel.allowFor(pacer.roundTripMillis());
+    int millis = channel.allowFor(pacer.roundTripMillis());
+    return asleep ? Math.max(millis, Repeater.PERIOD_MILLIS) : millis;
   }
 
   /** As {@link #roundTripMillis}, for what is repeated to a peer until it answers. */
@@ -243,6 +250,7 @@ public final class Lane {
       catchUp.claimed();
     }
     Neighbour from = crowd.heard(frame);
+    if (isBroadcast() && !isHurried()) noteAsleep(frame, bytes, from);
     restraint.heard(frame, from, bytes + FRAMING_BYTES);
     pacer.noteUnpaced(restraint.unpacedBytesPerSecond());
     // A full channel has shown what it carries, which may be far less than the first guess.
@@ -250,6 +258,13 @@ public final class Lane {
     if (isBroadcast() && !doubt.isRaised())
       train.heard(frame, from, bytes + FRAMING_BYTES).ifPresent(pacer::expect);
     return from;
+  }
+
+  /** A sleeper says so in every frame that has room, so one frame of its own undoes a forgery. */
+  private void noteAsleep(Frame frame, int bytes, Neighbour from) {
+    boolean says = frame.items().contains(new Item.Asleep());
+    if (says) budget.expectRepeats();
+    if (says || hasRoomForAsleep(bytes)) from.setAsleep(says);
   }
 
   /** An event that came over this lane has been stored. Nobody can fake that. */
@@ -284,8 +299,43 @@ public final class Lane {
   }
 
   public void send(Priority priority, Item item) {
-    outbox.add(priority, fitting(item));
+    byte[] encoded = fitting(item);
+    if (!(repeating || isForSleeper(item)) || !repeater.add(encoded)) sendOnce(priority, encoded);
+  }
+
+  void sendOnce(Priority priority, byte[] item) {
+    outbox.add(priority, item);
     flush.within(0);
+  }
+
+  private boolean isForSleeper(Item item) {
+    return item instanceof Item.Addressed addressed
+        && addressed.to() != null
+        && crowd.isAsleep(addressed.to());
+  }
+
+  /** What the action sends is repeated, so that a phone that hardly listens hears it. */
+  public void repeatForSleepers(Runnable action) {
+    boolean before = repeating;
+    repeating = true;
+    try {
+      action.run();
+    } finally {
+      repeating = before;
+    }
+  }
+
+  public boolean hasRoomToRepeat() {
+    return repeater.hasRoom();
+  }
+
+  /** Whether this node hears few of the lane's broadcasts, and has no connection in their place. */
+  public boolean isAsleep() {
+    return asleep;
+  }
+
+  public void setAsleep(boolean asleep) {
+    this.asleep = asleep;
   }
 
   /** Sends a small item with the next frame that has room, or after {@code millis}. */
@@ -454,7 +504,7 @@ public final class Lane {
   /** For a ping or a pong, whose delay someone will take for a queue on the air. */
   private void sendTimed(Item item) {
     if (pacer.letsProbeJumpAhead()) local.timers.alarm(() -> transmitAlone(item)).after(0);
-    else send(Priority.CONTROL, item);
+    else sendOnce(Priority.CONTROL, fitting(item));
   }
 
   public void pong(int serial, Neighbour from) {
@@ -530,6 +580,7 @@ public final class Lane {
   }
 
   private void emit(WireWriter frame) {
+    if (asleep && hasRoomForAsleep(frame.size())) frame.bytes(ASLEEP);
     List<byte[]> parts = Fragments.split(frame.toBytes(), link.mtu());
     int airBytes = parts.stream().mapToInt(part -> part.length + FRAMING_BYTES).sum();
     framesSent++;
@@ -539,6 +590,10 @@ public final class Lane {
     pacer.sent(airBytes);
     sentAt = local.timers.now();
     for (byte[] part : parts) link.send(peer, part);
+  }
+
+  private boolean hasRoomForAsleep(int frameBytes) {
+    return frameBytes + ASLEEP.length <= Fragments.frameBytesMax(link);
   }
 
   private boolean takesCatchUp() {

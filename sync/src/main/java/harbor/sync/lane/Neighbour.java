@@ -17,6 +17,8 @@ public final class Neighbour {
 
   private static final long GUIDED_MEMORY_MILLIS = 30_000;
 
+  private static final long ASLEEP_MEMORY_MILLIS = 30_000;
+
   public final Lane lane;
   public final DeviceId device;
   final Distance distance = new Distance();
@@ -27,6 +29,7 @@ public final class Neighbour {
   private long gaveCatchUpAt = Timers.LONG_AGO;
   private long onlineAt = Timers.LONG_AGO;
   private long guidedAt = Timers.LONG_AGO;
+  private long asleepAt = Timers.LONG_AGO;
   private boolean backlogged;
   private boolean speaker;
   private boolean real;
@@ -75,6 +78,15 @@ public final class Neighbour {
   /** Whether this node is its guide: it knows how much it lacks, and asks at its own pace. */
   public boolean isGuided() {
     return timers.since(guidedAt) < GUIDED_MEMORY_MILLIS;
+  }
+
+  void setAsleep(boolean asleep) {
+    asleepAt = asleep ? timers.now() : Timers.LONG_AGO;
+  }
+
+  /** Whether it has said that it hears few broadcasts, and has no other way to get events. */
+  public boolean isAsleep() {
+    return timers.since(asleepAt) < ASLEEP_MEMORY_MILLIS;
   }
 
   public boolean saysOnline() {

@@ -117,6 +117,10 @@ final class Pacer {
     return samples > 0;
   }
 
+  double bytesIn(long millis) {
+    return rate * millis;
+  }
+
   /** How long so many bytes take at the present pace. */
   int millisFor(int bytes) {
     return (int) (bytes / rate);

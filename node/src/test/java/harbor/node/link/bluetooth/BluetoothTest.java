@@ -64,6 +64,17 @@ class BluetoothTest {
   }
 
   @Test
+  void aDialThatConnectsLateStillHasTimeForItsGreeting() {
+    Pipe slow = dial(7);
+    bench.pass(8_000);
+    bench.reports().opened(slow);
+    bench.pass(5_500);
+    assertThat(slow.closed).isFalse();
+    bench.pass(Channel.FIRST_GREETING_MILLIS);
+    assertThat(slow.closed).isTrue();
+  }
+
+  @Test
   void aRadioWhoseDialsAllFailTriesLessAndLess() {
     for (int second = 0; second < 120; second++) {
       bench.sight(bench.mate(second, 0), -60);

@@ -1,0 +1,44 @@
+package harbor.lab.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A few seeds of each kind of venue that {@link FuzzTest} does not simulate. */
+class ExtrasTest {
+  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  private final List<String> failures = new ArrayList<>();
+
+  /** These seeds once failed. */
+  @ParameterizedTest
+  @ValueSource(longs = {12, 15, 20})
+  void messagesAreShownWhileTheTalkGoesOn(long seed) {
+    Campaign.runEndless(seed, seed, THREADS, this::note);
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void venuesWithOneExtraKeepEveryPromise(Extra extra) {
+    Campaign.run(1, 3, Set.of(extra), THREADS, this::note);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void venuesWithAllExtrasKeepEveryPromise() {
+    Campaign.run(1, 4, EnumSet.allOf(Extra.class), THREADS, this::note);
+    assertThat(failures).isEmpty();
+  }
+
+  private void note(Campaign.Failure failure) {
+    failures.add(failure.replay() + ": " + failure.findings());
+  }
+}

@@ -1,0 +1,83 @@
+package harbor.sync;
+
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.link.Attachments;
+import harbor.sync.link.Link;
+import harbor.sync.reconcile.Describer;
+import harbor.sync.time.Timers;
+
+/**
+ * Starts comparisons with phones that hear a tenth of the broadcasts, and have no connection to
+ * make up for it. Such a phone would seldom hear a digest, so it gives its own, and those who hold
+ * something else answer with theirs, repeated until it must have been heard.
+ */
+final class SleeperDigests {
+  private static final long REVIEW_MILLIS = 1_000;
+
+  /** A phone that can connect has done so by then. */
+  private static final long CONNECTING_MILLIS = 30_000;
+
+  private static final long BRISK_GAP_MILLIS = 10_000;
+  private static final long CALM_GAP_MILLIS = 20_000;
+
+  /** For so long after a change, its digests are repeated for other sleepers. */
+  private static final long NEWS_MILLIS = 45_000;
+
+  /** And so seldom otherwise, for one that has just come near. */
+  private static final long REPEAT_GAP_MILLIS = 90_000;
+
+  /** About so many neighbours answer one digest. */
+  private static final int ANSWERS = 2;
+
+  private final Lane lane;
+  private final Local local;
+  private final Attachments attachments;
+  private final Describer describer;
+  private final Timers.Alarm review;
+  private long servedAt;
+  private long nextAt = Timers.LONG_AGO;
+  private long changedAt = Timers.LONG_AGO;
+  private long repeatedAt = Timers.LONG_AGO;
+  private int count;
+
+  SleeperDigests(Lane lane, Local local, Attachments attachments, Describer describer) {
+    this.lane = lane;
+    this.local = local;
+    this.attachments = attachments;
+    this.describer = describer;
+    this.review = local.timers.alarm(this::review);
+    this.servedAt = local.timers.now();
+    if (lane.link.medium() == Link.Medium.BLUETOOTH) review.after(REVIEW_MILLIS);
+  }
+
+  void heard(Item.Summary summary, Neighbour from, boolean isHub) {
+    if (!from.isAsleep() || local.timers.since(repeatedAt) < BRISK_GAP_MILLIS) return;
+    boolean holdsMore =
+        summary.digests().stream().anyMatch(each -> local.held.count(each.range()) > each.count());
+    if (holdsMore && (isHub || local.random.nextInt(lane.crowd.size() + 1) < ANSWERS)) repeat();
+  }
+
+  private void review() {
+    review.after(REVIEW_MILLIS);
+    long now = local.timers.now();
+    if (local.power().listens() || attachments.hasConnections()) servedAt = now;
+    lane.setAsleep(local.timers.since(servedAt) > CONNECTING_MILLIS);
+    if (count != local.held.size()) changedAt = now;
+    count = local.held.size();
+    if (!lane.isAsleep() || now < nextAt || !local.canStore()) return;
+
+    boolean hasNews = local.timers.since(changedAt) < NEWS_MILLIS;
+    nextAt = now + local.about((double) (hasNews ? BRISK_GAP_MILLIS : CALM_GAP_MILLIS));
+    if (hasNews || local.timers.since(repeatedAt) > REPEAT_GAP_MILLIS) repeat();
+    else lane.send(Priority.CONTROL, describer.summary(0));
+  }
+
+  private void repeat() {
+    repeatedAt = local.timers.now();
+    lane.repeatForSleepers(() -> lane.send(Priority.CONTROL, describer.summary(0)));
+  }
+}
