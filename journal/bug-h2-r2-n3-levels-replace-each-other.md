@@ -22,8 +22,7 @@ event lists the levels in force.
 
 Judging each event by the levels in force at its place in the walk would need no second table. But a late change that is ordered earlier would then alter what an event had meant. This was reasoned, and not built.
 
-Two changes to the *same* entry still end as the later in the resolved order says. If a user's entry is removed on one side while the default is raised on the other, no event grants that user the new default, and they are refused
-openly until they are listed again. The random stories found that; Harbor's app and tools never change the default.
+Two changes to the *same* entry still end as the later in the resolved order says. One rare case is left: [R40](bug-r40-raised-default-is-not-granted.md).
 
 In a history of the old code, a demotion that a concurrent change had undone now stands. What its subject did afterwards with the lost level is withdrawn, as after any demotion.
 

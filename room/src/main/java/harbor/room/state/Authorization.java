@@ -257,11 +257,13 @@ final class Authorization {
     return all.subList(isStale ? first - 1 : first, all.size());
   }
 
+  /** An earlier demotion takes neither what was given back since, nor what a lower default took. */
   private long levelLeftBy(Step demotion, Placed placed) {
     Step power = walk.standingPower(placed);
+    long listed = StateGraph.levelsListedIn(demotion.event()).of(senderOf(placed));
     return demotion.isAfter(power)
-        ? StateGraph.levelsListedIn(demotion.event()).of(senderOf(placed))
-        : walk.levelAfter(power, senderOf(placed));
+        ? listed
+        : Math.max(listed, walk.levelAfter(power, senderOf(placed)));
   }
 
   /** A power event's author may have made up the levels that it cites, to require nothing. */

@@ -127,12 +127,15 @@ final class Promises {
     if (!outcome.isAccepted(power) || !levels(power).users().containsKey(user)) return;
     for (Placed act : outcome.beside(event, SET_POWER).filter(outcome::isAccepted).toList()) {
       if (sender(act).equals(user) || !room.power(act).equals(power)) continue;
+      // An act that claims not to have seen the user's entry, and lists none, leaves it alone.
+      if (!room.replaced(act).users().containsKey(user) && !levels(act).users().containsKey(user))
+        continue;
       int left = room.level(user, levels(act));
       outcome.require(
           outcome.signedBefore(event, act)
               || left >= room.level(user, room.replaced(act))
               || left >= room.level(user, levels(power))
-              || left >= room.required(event, levels(power), room.namedPowers(event)),
+              || left >= room.required(event, room.granted(power), room.namedPowers(event)),
           event,
           "got round a demotion");
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the levels that were made without knowing of each other. */
 class ConcurrentLevelsTest extends Story {
@@ -155,6 +156,18 @@ class ConcurrentLevelsTest extends Story {
   }
 
   @Test
+  void aLoweredDefaultWithdrawsNoTalkOfSomeoneWhoWasDemotedToTheOldOne() throws Refused {
+    Site garden = hall.split();
+    hall.act(ana, new Action.SetPower(new PowerLevels(levels.needed(), -1, levels.users())));
+    garden.act(admin, new Action.SetPower(PowerLevels.USUAL.with(admin.user(), 100)));
+    garden.post(mod, "plain talk");
+
+    hall.meet(garden);
+
+    assertThat(hall.texts()).containsExactly("plain talk");
+  }
+
+  @Test
   void morePromotionsThanCanBeNamedAllStand() throws Refused {
     List<Device> helpers = new ArrayList<>();
     List<Site> corners = new ArrayList<>();
@@ -197,5 +210,32 @@ class ConcurrentLevelsTest extends Story {
     hall.meet(garden);
 
     assertThat(garden.room.stateDigest()).isNotEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("No one event both raises the default and leaves the user unlisted")
+  void whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault() throws Refused {
+    unlistBenAndRaiseTheDefaultApart();
+
+    hall.act(ben, new Action.Configure("topic", "Ben's"));
+  }
+
+  @Test
+  void andCanOnceListedAgain() throws Refused {
+    unlistBenAndRaiseTheDefaultApart();
+
+    hall.setLevel(admin, ben, 50);
+
+    hall.act(ben, new Action.Configure("topic", "Ben's"));
+  }
+
+  private void unlistBenAndRaiseTheDefaultApart() throws Refused {
+    hall.setLevel(admin, ben, 10);
+    Site garden = hall.split();
+    hall.act(
+        admin,
+        new Action.SetPower(new PowerLevels(levels.needed(), 50, hall.room.levels().users())));
+    garden.act(admin, new Action.SetPower(levels));
+    hall.meet(garden);
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KicksTest extends Story {
   @Test
@@ -114,5 +115,18 @@ class KicksTest extends Story {
 
     assertThat(backdated.bytes()).isEqualTo(late.bytes());
     assertThat(hall.verdict(backdated)).isEqualTo(isDemotion ? Verdict.DEMOTED : Verdict.KICKED);
+  }
+
+  @Test
+  @ExpectedToFail("No rule can tell it from a backdated message, as the test above shows")
+  void aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit() throws Refused {
+    hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
+    Site garden = hall.split();
+    garden.post(ben, "earlier");
+    hall.act(mod, new Action.Kick(ben.user()));
+
+    hall.meet(garden);
+
+    assertThat(hall.texts()).containsExactly("earlier");
   }
 }
