@@ -2,17 +2,15 @@ import { render } from "preact";
 import { useEffect, useMemo } from "preact/hooks";
 import { arrive } from "./entry/arrival";
 import { Entry, type Login } from "./entry/Entry";
-import { identityOf, isOfLogin, keptLogin, restoreLogin } from "./entry/login";
+import { identityOf, isOfLogin, keptLogin } from "./entry/login";
 import { advice } from "./entry/signIn";
 import { storage } from "./entry/storage";
-import { pause, requestWithin } from "./model/requests";
+import { requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
 import { keepAppOffline } from "./roaming/offline";
 import { followRoaming, hostsFor } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
 import { holdPressedControls } from "./ui/presses";
-
-const RESTORE_PATIENCE_MILLIS = 5_000;
 
 function sessionOf(login: Login): Session {
   const hosts = login.device && hostsFor(login, login.device);
@@ -57,12 +55,9 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
   return <Shell session={session} signOut={() => leave()} />;
 }
 
-// IndexedDB can hang, and the app must open all the same.
-void Promise.race([restoreLogin(), pause(RESTORE_PATIENCE_MILLIS)]).then(() =>
-  render(
-    <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>,
-    document.body,
-  ),
+render(
+  <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>,
+  document.body,
 );
 holdPressedControls();
 keepAppOffline();

@@ -2,6 +2,7 @@ import { type ComponentChildren, Fragment } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { android } from "../../common/android";
 import { Refusal } from "../../common/api";
+import { pause } from "../model/requests";
 import { toast } from "../ui/Toasts";
 import { Badge } from "./Badge";
 import {
@@ -10,6 +11,7 @@ import {
   keptLogin,
   type Login,
   loginOf,
+  restoreLogin,
   takeFromAddress,
   wouldOustAnother,
 } from "./login";
@@ -23,14 +25,21 @@ interface Props {
 }
 
 type Stage =
+  | { at: "start" }
   | { at: "token"; token: string }
   | { at: "onboarding"; code?: string; problem?: string }
   | { at: "app"; login: Login };
 
-function stageInAddress(): Stage | undefined {
-  const token = takeFromAddress("token");
+/** IndexedDB can hang, and the app must open all the same. */
+const RESTORE_PATIENCE_MILLIS = 5_000;
+
+const restored = Promise.race([restoreLogin(), pause(RESTORE_PATIENCE_MILLIS)]);
+
+async function stageInAddress(): Promise<Stage | undefined> {
+  // At once, since whoever opened the page may lead it on to a room as soon as it has loaded.
+  const [token, code] = [takeFromAddress("token"), takeFromAddress("badge")];
+  await restored;
   if (token) return { at: "token", token };
-  const code = takeFromAddress("badge");
   return code && !isSignedInWith(code) ? { at: "onboarding", code } : undefined;
 }
 
@@ -56,7 +65,7 @@ function withArrival(login: Login): Login {
 
 /** Shows onboarding until there is a login, and then its child. */
 export function Entry({ children }: Props) {
-  const [stage, setStage] = useState(() => stageInAddress() ?? keptStage());
+  const [stage, setStage] = useState<Stage>({ at: "start" });
 
   async function enter(login: Login) {
     await keepLogin(login);
@@ -64,9 +73,10 @@ export function Entry({ children }: Props) {
   }
 
   useLayoutEffect(() => {
+    void stageInAddress().then((asked) => setStage(asked ?? keptStage()));
     // A link that is opened in a tab with the app in it does not load the page again.
-    const follow = () => {
-      const asked = stageInAddress();
+    const follow = async () => {
+      const asked = await stageInAddress();
       if (asked) setStage(asked);
     };
     addEventListener("hashchange", follow);
@@ -87,7 +97,7 @@ export function Entry({ children }: Props) {
     }
   }, [stage]);
 
-  if (stage.at === "token") return null;
+  if (stage.at === "start" || stage.at === "token") return null;
   if (stage.at === "onboarding") return <Onboarding {...stage} onLogin={enter} />;
 
   const identity = identityOf(stage.login);
