@@ -1,0 +1,18 @@
+# R20. An overdraft still undoes those of its own badge's deletions and bans that nobody retains
+
+- **Status:** no fix exists
+- **Test:** `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion`, `RetentionTest.threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail)
+- **Cost:** none measured
+- **Known issue:** a hostile moderator who has not been removed can undo her own deletions and bans by signing more than her badge may, and so can one whom an attendee banned along with two more flooders; revoke her badge with a history, which brings them back.
+
+**How it showed.** These are the two cases that [retention](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) leaves. Neither is open to a badge that is revoked, or banned from the venue.
+
+**Cause.** Each follows from the bound on a disk.
+
+1. *A deletion that nobody retains.* Suppose that a rule never undid an accepted deletion. A moderator gives each of *n* separated nodes a different allowance of deletions. Each node sees an honest history, and accepts its own.
+   When they meet they must agree, so each must store all *n* allowances, for any *n*. So convergence, a bounded disk and "never undone" exclude each other. The same holds for bans, and for her own messages.
+2. *A moderator's budget.* Suppose that whatever an attendee's cut keeps always stayed. Take *k* moderators, each alone on a node, and *k* others who give each of those nodes a different allowance of deletions and are banned there.
+   Each node again sees an honest history. When they meet, each must store *k*² allowances for 2*k* badges. So a cost that is linear in the number of hostile badges needs some budget, and enough flooders can exceed any budget.
+
+**Fix.** None exists for either in general. The budget's size is a choice: at two allowances it takes more than one hostile badge, or one that floods several of the moderator's devices while they are apart. A guest who relies on that many floods loses her invitations in the same way,
+unless someone else retains them. A finer rule could drop only a retainer's heaviest authors, for a cost that grows as *k* log *k*. That would spare a light fourth badge, but not the flooders' own deletions, and was not built.
