@@ -1,17 +1,17 @@
-# R21. Whoever is removed or demoted 33 times loses what they said before the first
+# R21. Whoever was removed or demoted 33 times lost what they had said before the first
 
-- **Status:** open
-- **Test:** `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt` (expected to fail)
+- **Status:** fixed
+- **Test:** `LimitsTest.talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem`, `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt`
 - **Cost:** none measured
-- **Known issue:** the 33rd ban, kick from a closed room or demotion of one user in one room withdraws what they said before the first, and a room that was closed 32 times cannot be opened again; use a new room before that.
 
-**How it showed.** These are among the prices in section 9.2 of the protocol. No honest run has met them.
+**How it showed.** It was one of the prices in section 9.2 of the protocol. A speaker who was given the floor and had it taken back for each of 33 sessions would have met it.
 
-**Cause.** Each event is held against every later cut of its sender, and each join against every later closing. One badge can sign 700 of those, and another 2,400 joins, and a resolution may take 12 walks. That is 20 million checks of a cut for one pair of badges,
-where the bound for a whole batch is 20 million steps for each badge. So some limit is needed. Beyond it a cut must keep nothing: if it were ignored, an accomplice could put 32 harmless kicks ahead of a real ban.
+**Cause.** A verdict reads at most 32 cuts, so every later one counted as keeping nothing. Some limit is needed: one badge can sign 700 cuts and another 2,400 joins, and a resolution may take 12 walks. That would be 20 million checks of a cut,
+where a whole batch may take 20 million steps for each badge. Nor can later cuts be ignored, or an accomplice could put 32 harmless kicks ahead of a real ban.
 
-All are far from honest use. One user must be banned, kicked from a closed room or demoted 33 times in one room, or one room opened and closed 32 times, which is refused openly and loses nothing.
-The end of a room's time takes 2¹⁹ steps, which are thirteen hostile allowances, and no honest clock comes within 2⁴⁹ ms of where the steps begin. It loses nothing either, and [R4](bug-r4-one-badge-holds-up-talk.md) says why there must be a last time.
+**Fix.** An honest cut keeps all that the one before it kept. That is checked once for each cut, and while it holds, whatever the 32nd keeps stays. `CostFuzzTest` has a graph of such cuts.
+The old limit binds only if a 33rd or later cut of one user in one room is hostile, or races the one before it and misses something. A hostile author could have withdrawn everything with an empty cut anyway.
 
-**Fix.** Not built. An honest cut keeps all that the one before it kept. So the 33rd and later cuts could keep whatever the 32nd does, as long as each keeps the tips of the one before: that is one check for each cut, not for each event.
-`Admissions` would also have to stop holding such joins against each new cut.
+**The other prices of section 9.2** stay, since each is needed for a bound, and loses no message.
+- *32 closings.* Each join is held against every later closing, which is the same product as above. A room that was opened and closed 32 times refuses openly to open again.
+- *The end of a room's time.* Events have a bounded size, so [there must be a last time](bug-r4-one-badge-holds-up-talk.md). Reaching it takes 2¹⁹ signed steps, which are thirteen whole allowances. An honest clock stays below a quarter of the time at which those steps begin.

@@ -138,6 +138,14 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
                 step(SET_POWER, ABOUT_SELF, CITES_FIRST_LEVELS, BACKDATED),
                 step(KICK, KEEPS),
                 step(SET_POWER, KEEPS, CITES_FIRST_LEVELS))));
+    // Each cut keeps all that the one before it did, so the joins outlast hundreds of them.
+    known.put(
+        "nested-cuts",
+        of(
+            deepJoins,
+            phase(0.002, step(JOIN, CITES_MEMBERSHIP)),
+            phase(0.002, step(SET_JOIN_RULE, KEEPS)),
+            phase(0.48, step(KICK, KEEPS, FOLLOWS))));
     known.put("settings", of(phase(0.99, step(SETTING, LARGE))));
     known.put("rooms", of(phase(0.99, step(CREATE))));
     known.put("backwards", new HostileGraph(List.of(phase(0.99, step(MESSAGE))), true));

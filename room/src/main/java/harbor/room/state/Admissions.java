@@ -24,14 +24,17 @@ import org.jspecify.annotations.Nullable;
  * is first asked about, and then held against each new step that concerns it.
  */
 final class Admissions {
+  /** A join or an invitation, and how far the walk had got when it was first judged. */
+  private record Judged(Placed event, int position) {}
+
   private final StateGraph graph;
   private final Walk walk;
   private final Authorization authorization;
   private final Map<EventId, Boolean> accepted = new HashMap<>();
 
   // Of the judged events. Those that are rejected are dropped when next met.
-  private final Map<UserId, List<Placed>> joinsBySender = new HashMap<>();
-  private final Map<UserId, List<Placed>> invitationsBySender = new HashMap<>();
+  private final Map<UserId, List<Judged>> joinsBySender = new HashMap<>();
+  private final Map<UserId, List<Judged>> invitationsBySender = new HashMap<>();
   private final Map<EventId, List<Placed>> byMembership = new HashMap<>();
 
   Admissions(StateGraph graph, Walk walk, Cuts cuts, Revocations revocations) {
@@ -68,7 +71,7 @@ final class Admissions {
     accepted.put(link.id(), authorization.ofOther(link, null).isAccepted());
     (link.kind() == Kind.JOIN ? joinsBySender : invitationsBySender)
         .computeIfAbsent(link.roomEvent().sender(), unused -> new ArrayList<>())
-        .add(link);
+        .add(new Judged(link, walk.position()));
     Placed membership = graph.membershipOf(link);
     if (membership != null) {
       byMembership.computeIfAbsent(membership.id(), unused -> new ArrayList<>()).add(link);
@@ -80,21 +83,37 @@ final class Admissions {
     int closings = walk.closings().size();
     Set<UserId> cut = walk.stand(event);
     Step step = walk.footing(event);
+    boolean demotes = event.kind() == Kind.SET_POWER;
     for (UserId user : cut) {
-      review(invitationsBySender.get(user), step);
-      // A join requires no level.
-      if (event.kind() != Kind.SET_POWER) review(joinsBySender.get(user), step);
+      List<Step> steps = demotes ? walk.demotionsOf(user) : walk.removalsOf(user);
+      review(affectedByLastOf(steps, user, invitationsBySender), step);
+      // A join requires no level, and outlasts a kick from a public room.
+      List<Step> exclusions = walk.exclusionsOf(user);
+      if (!exclusions.isEmpty() && exclusions.get(exclusions.size() - 1).equals(step))
+        review(affectedByLastOf(exclusions, user, joinsBySender), step);
     }
     if (walk.closings().size() > closings) {
-      for (List<Placed> joins : joinsBySender.values()) review(joins, step);
+      for (List<Judged> joins : joinsBySender.values()) review(joins, step);
     }
   }
 
-  private void review(@Nullable List<Placed> links, Step step) {
-    if (links == null) return;
-    links.removeIf(link -> !isAccepted(link));
-    for (Placed link : links)
+  /** So no event is held against more of its sender's cuts than a verdict reads. */
+  private List<Judged> affectedByLastOf(
+      List<Step> steps, UserId user, Map<UserId, List<Judged>> bySender) {
+    List<Judged> links = bySender.get(user);
+    if (links == null) return new ArrayList<>(0);
+    int position = authorization.nestedCuts().unaffectedBefore(steps, user);
+    int first = links.size();
+    while (first > 0 && links.get(first - 1).position() >= position) first--;
+    return links.subList(first, links.size());
+  }
+
+  private void review(List<Judged> links, Step step) {
+    links.removeIf(link -> !isAccepted(link.event()));
+    for (Judged each : links) {
+      Placed link = each.event();
       if (isAccepted(link) && !authorization.survives(link, step)) reject(link);
+    }
   }
 
   private void reject(Placed first) {

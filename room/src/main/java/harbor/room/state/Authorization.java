@@ -15,18 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
 final class Authorization {
-  /**
-   * How many of its sender's removals, or demotions, can keep one event. A later one takes it
-   * whatever its cut says, as its author could have chosen to. So no verdict reads more cuts.
-   */
-  private static final int CUTS_READ_MAX = 32;
-
   /** Each join is held against every later closing, so after this many the room stays closed. */
   private static final int CLOSINGS_MAX = 32;
 
   private final StateGraph graph;
   private final Walk walk;
   private final Cuts cuts;
+  private final NestedCuts nested;
   private final Revocations revocations;
   private final Predicate<Placed> isAccepted;
 
@@ -40,8 +35,13 @@ final class Authorization {
     this.graph = graph;
     this.walk = walk;
     this.cuts = cuts;
+    this.nested = new NestedCuts(cuts);
     this.revocations = revocations;
     this.isAccepted = isAccepted;
+  }
+
+  NestedCuts nestedCuts() {
+    return nested;
   }
 
   /** Judges a contender against the walk so far. */
@@ -108,11 +108,11 @@ final class Authorization {
     if (anchor.banned()) return Verdict.BANNED;
     UserId sender = senderOf(placed);
     boolean isTalk = isTalk(placed, target);
-    List<Step> removals =
-        anchor.laterOf(isTalk ? walk.exclusionsOf(sender) : walk.removalsOf(sender));
+    List<Step> all = isTalk ? walk.exclusionsOf(sender) : walk.removalsOf(sender);
+    List<Step> removals = nested.toRead(anchor.laterOf(all), all, placed);
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
-      if (counts.test(step) && (i >= CUTS_READ_MAX || !step.keeps(placed, cuts))) {
+      if (counts.test(step) && (i >= NestedCuts.READ_MAX || !step.keeps(placed, cuts))) {
         return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
       }
     }
@@ -219,7 +219,7 @@ final class Authorization {
     for (int i = 0; i < demotions.size(); i++) {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
-      if (i >= CUTS_READ_MAX) return true;
+      if (i >= NestedCuts.READ_MAX) return true;
       if (leavesTooLow(demotion, placed, required) && !demotion.keeps(placed, cuts)) {
         return true;
       }
@@ -234,7 +234,7 @@ final class Authorization {
     for (int i = 0; i < demotions.size(); i++) {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
-      if (i >= CUTS_READ_MAX) return ResolvedOrder.BELOW_EVERY_LEVEL;
+      if (i >= NestedCuts.READ_MAX) return ResolvedOrder.BELOW_EVERY_LEVEL;
       if (!demotion.keeps(placed, cuts)) {
         level = Math.min(level, levelLeftBy(demotion, placed));
       }
@@ -254,7 +254,7 @@ final class Authorization {
     boolean isStale =
         first > 0
             && walk.levelAfter(power, sender) < graph.levelsGrantedBy(power.event()).of(sender);
-    return all.subList(isStale ? first - 1 : first, all.size());
+    return nested.toRead(all.subList(isStale ? first - 1 : first, all.size()), all, placed);
   }
 
   /** An earlier demotion takes neither what was given back since, nor what a lower default took. */

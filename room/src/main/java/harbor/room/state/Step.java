@@ -1,5 +1,6 @@
 package harbor.room.state;
 
+import harbor.room.identity.UserId;
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.graph.Cuts;
@@ -22,9 +23,17 @@ record Step(Placed event, int position, boolean banned) {
 
   /** Whether the cut of this removal or demotion keeps an event. */
   boolean keeps(Placed other, Cuts cuts) {
+    return cuts.keeps(event.event(), cut(), other);
+  }
+
+  /** Whether its cut keeps all of this user's that an earlier one's does. */
+  boolean keepsAllOf(Step earlier, UserId user, Cuts cuts) {
+    return cuts.contains(event.event(), cut(), earlier.event.event(), earlier.cut(), user);
+  }
+
+  private Cut cut() {
     Body body = event.roomEvent().body();
-    Cut cut = body instanceof Body.SetPower power ? power.cut() : ((Body.SetMembership) body).cut();
-    return cuts.keeps(event.event(), cut, other);
+    return body instanceof Body.SetPower power ? power.cut() : ((Body.SetMembership) body).cut();
   }
 
   /** Those of some steps, which are in the resolved order, that come after this one. */

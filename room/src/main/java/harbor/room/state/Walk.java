@@ -151,6 +151,11 @@ final class Walk {
     return footing(event).event().id().equals(event.id());
   }
 
+  /** That of the last event that stands so far. */
+  int position() {
+    return position;
+  }
+
   Placed levelsEvent() {
     return powers.get(powers.size() - 1).event();
   }

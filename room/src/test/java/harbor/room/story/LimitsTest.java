@@ -37,36 +37,76 @@ class LimitsTest extends Story {
   private static final int CUTS_READ = 32;
 
   @Test
-  void talkSurvivesThirtyTwoKicksFromAClosedRoomButNotOneMore() throws Refused {
+  void talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem() throws Refused {
     hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
-    hall.post(ben, "first");
-    for (int i = 0; i < CUTS_READ; i++) {
-      hall.act(mod, new Action.Kick(ben.user()));
-      hall.act(mod, new Action.Invite(ben.user()));
-      hall.join(ben);
+    hall.act(ben, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.setLevel(ana, stranger, 50);
+    hall.post(stranger, "guest");
+    hall.act(stranger, new Action.Ban(cy.user()));
+
+    for (int i = 0; i < 3 * CUTS_READ; i++) {
+      hall.post(ben, "talk");
+      kickBenAndLetHimBack();
     }
-    hall.post(ben, "last");
-    assertThat(hall.texts()).containsExactly("first", "last");
 
-    hall.act(mod, new Action.Kick(ben.user()));
-
-    assertThat(hall.texts()).containsExactly("last");
+    assertThat(hall.texts()).hasSize(1 + 3 * CUTS_READ);
+    assertThat(hall.membership(cy)).isEqualTo(Membership.BANNED);
   }
 
   @Test
-  void talkSurvivesThirtyTwoDemotionsButNotOneMore() throws Refused {
+  void aKickAfterFortyOthersStillWithdrawsWhatItDoesNotKeep() throws Refused {
+    hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.act(ben, new Action.Invite(stranger.user()));
+    hall.join(stranger);
+    hall.setLevel(ana, stranger, 50);
+    hall.act(stranger, new Action.Ban(cy.user()));
     hall.post(ben, "first");
-    for (int i = 0; i < CUTS_READ; i++) {
-      hall.setLevel(admin, ben, 10);
-      hall.setLevel(admin, ben, 0);
+    Site elsewhere = hall.split();
+    elsewhere.post(ben, "unseen");
+    for (int i = 0; i < 40; i++) kickBenAndLetHimBack();
+    hall.meet(elsewhere);
+    assertThat(hall.texts()).containsExactly("first");
+
+    RoomEvent honest = hall.history.compose(admin, hall.roomId, new Action.Kick(ben.user()), 0);
+    Body empty = new Body.SetMembership(Kind.KICK, ben.user(), null, Cut.KEEPS_NOTHING);
+    hall.forge(admin, honest.citations(), null, empty);
+
+    assertThat(hall.texts()).isEmpty();
+    assertThat(hall.membership(stranger)).isNotEqualTo(Membership.JOINED);
+  }
+
+  private void kickBenAndLetHimBack() throws Refused {
+    hall.act(mod, new Action.Kick(ben.user()));
+    hall.act(mod, new Action.Invite(ben.user()));
+    hall.join(ben);
+  }
+
+  @Test
+  void talkSurvivesAnyNumberOfDemotionsThatHadSeenIt() throws Refused {
+    for (int i = 0; i < 3 * CUTS_READ; i++) {
+      hall.setLevel(ana, ben, 10);
+      hall.post(ben, "talk");
+      hall.setLevel(ana, ben, 0);
     }
+
+    assertThat(hall.texts()).hasSize(3 * CUTS_READ);
+  }
+
+  @Test
+  void talkSurvivesThirtyTwoDemotionsThatKeepNothingButNotOneMore() throws Refused {
+    hall.post(ben, "first");
+    for (int i = 0; i < CUTS_READ; i++) promoteBenAndDemoteHimKeepingNothing();
+    assertThat(hall.texts()).containsExactly("first");
+
+    promoteBenAndDemoteHimKeepingNothing();
+
+    assertThat(hall.texts()).isEmpty();
+  }
+
+  private void promoteBenAndDemoteHimKeepingNothing() throws Refused {
     hall.setLevel(admin, ben, 10);
-    hall.post(ben, "last");
-    assertThat(hall.texts()).containsExactly("first", "last");
-
-    hall.setLevel(admin, ben, 0);
-
-    assertThat(hall.texts()).containsExactly("last");
+    hall.forge(admin, new Body.SetPower(hall.room.levels().with(ben.user(), 0), Cut.KEEPS_NOTHING));
   }
 
   @Test
