@@ -20,7 +20,10 @@ Each badge has a budget for what it retains, or one accomplice could have a floo
   Its bounds are unchanged. One cost is outside them: once all badges together retain over two allowances, each one's part is added up separately, in memory, at each start. That grows with the number of honest retainers too.
 - A chain is known to be retained only from its end. `RefusedEvents` keeps the last megabyte of refused events, so a late node needs 8 s for 100 of them on simulated Bluetooth, where a round trip for each took 7 minutes. Beyond that megabyte it still takes a round trip for each.
 
-**Old stores.** Every migration now places all events again: see [migrating a store](migrations.md). A gateway's folder and its backup, both written by `6803a93`, were also opened by hand with real processes.
+`LateFloodTest` lets a badge that is revoked or banned from the venue sign anything and then overdraw, and holds that no other user's verdict changes. It has two exceptions, and neither hides a message.
+Nobody need hold a void event, so a reaction to one falls with it, and a hostile reply that was rejected for coming before it is accepted. And another hostile user's event that waited for one that never came is placed.
+
+**Old stores.** Every migration now places all events again: see [migrating a store](migrations.md). A gateway's folder and its backup, both written by `6803a93`, were also opened by hand with real processes. A first start with 200,000 events in SQLite took 9 s of processor time, where a later one took 3 s.
 
 **Considered, and not built.**
 - Keeping every grant and ban. See [what cannot be kept](bug-r20-what-an-overdraft-still-voids.md).
