@@ -58,21 +58,22 @@ public final class Retention {
     }
   }
 
-  /** An overdrawn badge's id that something names. Its other fields are set once it is held. */
+  /**
+   * An overdrawn badge's id that something names. Its other fields are set once it is held. A badge
+   * can have 80,000 of these kept, so most have no object of their own but the id.
+   */
   private static final class Node {
     final EventId id;
     final int serial;
-    final List<Node> authEvents = new ArrayList<>(1);
-
-    /** The tallies that reached it before it was held. */
-    final List<Tally> waiting = new ArrayList<>(0);
-
     boolean wasLookedUp;
     boolean isHeld;
     int weight;
     int roomHint;
-    @Nullable EventId previous;
     @Nullable DeviceId device;
+
+    // Its own auth events.
+    @Nullable Node previous;
+    List<Node> others = List.of();
 
     /** From retainers, and from retained events. It is retained while there is one. */
     int references;
@@ -80,6 +81,11 @@ public final class Retention {
     Node(EventId id, int serial) {
       this.id = id;
       this.serial = serial;
+    }
+
+    void addAuthEventsTo(Collection<Node> nodes) {
+      if (previous != null) nodes.add(previous);
+      nodes.addAll(others);
     }
   }
 
@@ -104,7 +110,7 @@ public final class Retention {
         if (reached.get(node.serial)) continue;
         reached.set(node.serial);
         if (isHeld(node)) add(node);
-        else node.waiting.add(this);
+        else talliesAwaiting.computeIfAbsent(node, unused -> new ArrayList<>(1)).add(this);
       }
       return false;
     }
@@ -113,7 +119,7 @@ public final class Retention {
       weight += held.weight;
       // A node may have to store an enrolment to verify a device's events.
       if (held.device != null && devices.add(held.device)) weight += Event.ENROLMENT_WEIGHT;
-      unread.addAll(held.authEvents);
+      held.addAuthEventsTo(unread);
     }
   }
 
@@ -135,6 +141,11 @@ public final class Retention {
   private final Accounts accounts;
   private final Map<EventId, Node> nodes = new HashMap<>();
   private final List<Node> bySerial = new ArrayList<>();
+  private final Map<DeviceId, DeviceId> internedDevices = new HashMap<>();
+
+  /** The tallies that have reached a node before it is held. */
+  private final Map<Node, List<Tally>> talliesAwaiting = new HashMap<>();
+
   private final Map<UserId, Retainer> retainers = new TreeMap<>();
 
   /**
@@ -160,7 +171,7 @@ public final class Retention {
   /** The event before this one in its chain, if there is one and this one has been read here. */
   public @Nullable EventId knownPreviousOf(EventId id) {
     Node node = nodes.get(id);
-    return node == null ? null : node.previous;
+    return node == null || node.previous == null ? null : node.previous.id;
   }
 
   /** Takes in a new overdraft. Any event of any overdrawn badge may change. */
@@ -183,9 +194,11 @@ public final class Retention {
       return changes;
     }
     fill(node, event);
-    if (node.references > 0) retain(node.authEvents, changes);
-    List<Tally> tallies = List.copyOf(node.waiting);
-    node.waiting.clear();
+    List<Node> authEvents = new ArrayList<>();
+    node.addAuthEventsTo(authEvents);
+    if (node.references > 0) retain(authEvents, changes);
+    List<Tally> tallies = talliesAwaiting.getOrDefault(node, List.of());
+    talliesAwaiting.remove(node);
     for (Tally tally : tallies) tally.add(node);
     reviewShared(changes);
     for (Tally tally : tallies) {
@@ -249,7 +262,7 @@ public final class Retention {
       if (node.references++ > 0 || !isHeld(node)) continue;
       changes.retained.add(node.id);
       changes.roomHints.add(node.roomHint);
-      ahead.addAll(node.authEvents);
+      node.addAuthEventsTo(ahead);
     }
   }
 
@@ -257,7 +270,7 @@ public final class Retention {
     for (Deque<Node> ahead = new ArrayDeque<>(roots); !ahead.isEmpty(); ) {
       Node node = ahead.remove();
       if (--node.references > 0 || !node.isHeld) continue;
-      ahead.addAll(node.authEvents);
+      node.addAuthEventsTo(ahead);
     }
   }
 
@@ -275,13 +288,15 @@ public final class Retention {
     node.isHeld = true;
     node.weight = event.weight();
     node.roomHint = EventId.VENUE.hint();
-    if (event instanceof RoomEvent signed) {
-      node.device = signed.device();
-      node.previous = signed.previous();
-      node.roomHint = event.kind() == Kind.CREATE ? event.id().hint() : signed.roomHint();
-    }
     // It is placed only after these, so an honest retainer has held all that they lead to.
-    node.authEvents.addAll(nodesOf(event.ownAuthEvents()));
+    List<Node> own = nodesOf(event.ownAuthEvents());
+    if (event instanceof RoomEvent signed) {
+      node.device = internedDevices.computeIfAbsent(signed.device(), device -> device);
+      node.roomHint = event.kind() == Kind.CREATE ? event.id().hint() : signed.roomHint();
+      Node previous = nodes.get(signed.previous());
+      if (own.remove(previous)) node.previous = previous;
+    }
+    if (!own.isEmpty()) node.others = own;
   }
 
   /** Of those ids that are an overdrawn badge's. */
