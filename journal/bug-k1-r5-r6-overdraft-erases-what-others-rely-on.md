@@ -18,6 +18,7 @@ Each badge has a budget for what it retains, or one accomplice could have a floo
 - A `CREATE` has the time 0, since an event of an overdrawn badge's room may be placed before its creation is held.
 - A node reads only the events that cite the overdrawn badge, by the table `citations`, and each retained event once. `CostFuzzTest` now counts the rows that a visitor is given, and has four graphs of retention, one with 3,000 retainers.
   Its bounds are unchanged. One cost is outside them: once all badges together retain over two allowances, each one's part is added up separately, in memory, at each start. That grows with the number of honest retainers too.
+- When a held event comes to be retained, its room is resolved again and its readers are told to read it again, once for a batch. An accomplice of an overdrawn badge can cause that with each event that it signs.
 - A chain is known to be retained only from its end. `RefusedEvents` keeps the last megabyte of refused events, so a late node needs 8 s for 100 of them on simulated Bluetooth, where a round trip for each took 7 minutes. Beyond that megabyte it still takes a round trip for each.
 
 `LateFloodTest` lets a badge that is revoked or banned from the venue sign anything and then overdraw, and holds that no other user's verdict changes. It has two exceptions, and neither hides a message.

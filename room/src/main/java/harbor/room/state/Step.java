@@ -1,10 +1,10 @@
 package harbor.room.state;
 
-import harbor.room.identity.UserId;
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +28,7 @@ record Step(Placed event, int position, boolean banned) {
 
   /** Whether its cut keeps all of this user's that an earlier one's does. */
   boolean keepsAllOf(Step earlier, UserId user, Cuts cuts) {
-    return cuts.contains(event.event(), cut(), earlier.event.event(), earlier.cut(), user);
+    return cuts.contains(event, cut(), earlier.event, earlier.cut(), user);
   }
 
   private Cut cut() {

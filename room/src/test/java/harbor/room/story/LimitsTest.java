@@ -76,6 +76,26 @@ class LimitsTest extends Story {
     assertThat(hall.membership(stranger)).isNotEqualTo(Membership.JOINED);
   }
 
+  @Test
+  void aLateTipInAnotherRoomChangesNothingOnARunningNodeOrARestartedOne() throws Refused {
+    hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
+    hall.post(ben, "first");
+    for (int i = 0; i < CUTS_READ; i++) kickBenAndLetHimBack();
+    Event name = hall.history.compose(ben, EventId.VENUE, new Action.Rename("Ben"), 0);
+    RoomEvent honest = hall.history.compose(mod, hall.roomId, new Action.Ban(ben.user()), 0);
+    List<EventId> tips = new ArrayList<>(((Body.SetMembership) honest.body()).cut().tips());
+    tips.add(name.id());
+    Body ban = new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.at(tips));
+    hall.forge(mod, honest.citations(), null, ban);
+    hall.act(mod, new Action.Ban(ben.user()));
+    assertThat(hall.texts()).containsExactly("first");
+
+    hall.history.add(name);
+
+    assertThat(hall.texts()).containsExactly("first");
+    hall.checkAgainstRestart();
+  }
+
   private void kickBenAndLetHimBack() throws Refused {
     hall.act(mod, new Action.Kick(ben.user()));
     hall.act(mod, new Action.Invite(ben.user()));
