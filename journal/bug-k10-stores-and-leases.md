@@ -15,3 +15,5 @@
 - **The witness** of the last commit was not synced, so after a power cut it could be 30 s behind, and damage to the log in those seconds passed for a torn write. It is now synced before the commit is confirmed. The test asks the kernel how the file is written; no real power cut was tried for it.
 
 **Left to try.** A browser signs a room's events one by one, since each names the one before. The host could keep the signed ones in memory, draft the next on top of them, and store all at the end.
+
+**Review.** The code was read for a way round the fix, and none was seen. No attack was run.

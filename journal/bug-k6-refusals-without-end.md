@@ -23,3 +23,5 @@ A message whose room, join or target has not come back cannot be signed at all, 
 Three tests asserted a refusal after 4 to 10 minutes, and now assert it within the bound. Both cases of the reproduction are in `BoundedWaitTest`, with shorter waits.
 
 **Promotions (from K9).** A change of levels that lowers nobody withdraws nothing, and nor does opening a room. After a plain restart neither waits for catch-up any more: `aPromotionDoesNotWaitForTheCatchUpAfterARestartAsABanDoes`. Fuzz seeds 923929 and 104 now hold, with the extras that showed it.
+
+**Review.** The code was read, and no attack was run. The three changed tests asserted a refusal that this bug's fix must end. They keep their other assertions, and `BoundedWaitTest` holds the order once the wait is over.

@@ -13,3 +13,5 @@
 `harbor restore` makes a folder with no such file. It notes that in the store, and the node then signs nothing until a neighbour has brought it up to date, or [its minute](bug-k6-refusals-without-end.md) is over. The reproduction with real processes passed, and so did the one in virtual time.
 
 **Where no fix can exist.** Take two runs. In the first, a device is copied whole, hears a fast clock, signs "First", is put back from the copy, and signs "Second" while alone. In the second it is copied, switched off, put back, and signs "Second" at the same moment. Its disk, its clocks and all that it hears are the same in both, so it signs the same bytes. An event's place in the order is fixed by its bytes and those of its needs, and the fast clock may have put "First" beyond any place that those bytes give. So it must either refuse for as long as it is alone, or sometimes be out of order. Harbor refuses for a minute when it knows of the restore.
+
+**Review.** The code was read for a way round the fix, and none was seen. No attack was run.

@@ -9,3 +9,5 @@
 **Cause.** `Lease.claim` waited for the lease's end, however far off that was.
 
 **Fix.** A lease that ends more than its own length from now is over. That is safe, since the epoch and not the clock keeps out a second writer. In the reproduction the home server was back after 1 s.
+
+**Review.** The code was read for a way round the fix, and none was seen. No attack was run.

@@ -9,3 +9,5 @@
 **Cause.** SQLite writes a fresh log over the old one. If the writer overtook the copier, the copy had old frames and then new commits under one header, which is what damage looks like.
 
 **Fix.** `Snapshot` compares the copy with the log, and cuts it at the first byte that has changed. Frames that were committed before the copy began never change, so nothing confirmed is cut, and real damage is still reported. The reproduction made all of its 40 backups.
+
+**Review.** The code was read for a way round the fix, and none was seen. No attack was run.

@@ -9,3 +9,5 @@
 **Cause.** `Lease.claim` ended the holder's sessions in one statement and took the lease in another, and each tested the expiry for itself. If the lease ran out between them, nothing was ended, and the holder's name was overwritten.
 
 **Fix.** The first statement returns the epoch whose sessions it has ended, and the second takes only that epoch. A lease that runs out in between is claimed at the next try, 200 ms later. In the reproduction the standby now confirmed a message after 5 s.
+
+**Review.** The code was read for a way round the fix, and none was seen. No attack was run.

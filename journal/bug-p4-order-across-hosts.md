@@ -23,3 +23,5 @@ We also considered ignoring events that are far ahead, but a reply to one would 
 **Where no fix can exist.** A stock client carries nothing from one host to the next. The second host, which is cut off from the first, signs the same bytes whether or not "first" was said. So if the first host has accepted an event from beyond the second's time, "first" must follow that event, which its sender saw, and "second" cannot. It takes a member who does that on purpose, or a wrong clock that has had nobody to ask since it went wrong. The app is not exposed, since it carries its last time from host to host.
 
 **Left to try.** One run of the outside check, on an overloaded machine, had one guest reversed in 37 cases, at a cut-off gateway with a wrong clock that had been wiped shortly before. Its record does not show the order's times. Two likely causes were mended afterwards: a room's lead is now kept beside the keys too, and a corrected clock asks the home server again every 15 s. That has not been checked with real processes. A room's creation has no advance, so a room that is made under a fast clock starts ahead, though only until each host has seen one event in it. A gateway with no home server keeps the time that it first started with.
+
+**Review.** Two attacks worked, and both are mended: a slow host that is corrected after a restart ([N20](bug-n20-corrected-clock-pushes-rooms-ahead.md)), and a forged answer ([N21](bug-n21-stranger-puts-a-phones-time-back.md)).

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clock by which this node's events are ordered, one for each room. It is the {@link
@@ -56,6 +57,9 @@ final class OrderClock {
 
   private final Map<EventId, Unjudged> unjudged = new Latest<>(UNJUDGED_ROOMS_MAX);
 
+  /** The venue's clock less the steady one, when it was last read. */
+  private @Nullable Long venueOffset;
+
   private boolean signedSinceSync;
   private boolean changedSinceSync;
 
@@ -86,6 +90,7 @@ final class OrderClock {
 
   /** Call it before the commit. Others' events are stored even if the marks cannot be. */
   void save() {
+    venueMillis();
     if (venueClock.save()) {
       offsets.keySet().forEach(this::saveLead);
       changedSinceSync = true;
@@ -106,13 +111,30 @@ final class OrderClock {
   }
 
   long nowMillis(EventId room) {
-    long venueTime = venueClock.nowMillis();
+    long venueTime = venueMillis();
     Long offset = offsets.get(room);
     if (offset != null) return Math.max(venueTime, clock.steadyMillis() + offset);
     // A request may name any id for its room, and must leave nothing behind if it is refused.
     boolean known =
         savedLeads.containsKey(room) || room.equals(EventId.VENUE) || store.events().holds(room);
     return known ? venueTime + savedLead(room) : venueTime;
+  }
+
+  /**
+   * A saved lead may only make up for a slow venue clock. So when that clock is put forward, the
+   * rooms that have one run on as they were, and do not jump with it.
+   */
+  private long venueMillis() {
+    long now = venueClock.nowMillis();
+    long offset = now - clock.steadyMillis();
+    if (venueOffset != null && offset - venueOffset > SAVED_WITHIN_MILLIS) {
+      List<EventId> rooms = new ArrayList<>(List.of(EventId.VENUE));
+      for (Placed creation : store.events().creations()) rooms.add(creation.id());
+      for (EventId room : rooms)
+        if (savedLead(room) > 0) offsets.putIfAbsent(room, venueOffset + savedLead(room));
+    }
+    venueOffset = offset;
+    return now;
   }
 
   /** Takes in an accepted event. It may write to the store, so call it before the commit. */

@@ -85,10 +85,13 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   void note(Arrival arrival) {
-    if (confirmed || arrival.from() == null || arrival.bulk()) return;
+    if (arrival.from() == null || arrival.bulk()) return;
     if (!(arrival.event() instanceof RoomEvent event)) return;
     long now = nowMillis();
-    confirmed = isRecent(now - event.clock()) || isRecent(now - event.clock() - event.advance());
+    long time = event.clock() + event.advance();
+    if (isRecent(now - event.clock()) || isRecent(now - time)) confirmed = true;
+    // It was put back, but others go by its wall clock. That may have been a lie, so it asks again.
+    else if (correction < 0 && isRecent(now - correction - time)) confirmed = false;
   }
 
   private static boolean isRecent(long ageMillis) {

@@ -8,6 +8,7 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -116,6 +117,26 @@ class RoamingOrderTest {
   }
 
   @Test
+  void aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead() {
+    venue.pass(HOUR);
+    Event recent = new Peer(venue, venue.organiser).post("On time");
+    home.publish(recent);
+    Peer gateway = new Peer(venue, venue.enrol("gateway", Role.GATEWAY), -1_000 * HOUR);
+    List.of(venue.organiser.enrolment(), venue.creation).forEach(gateway::publish);
+    gateway.timeline();
+    gateway.publish(recent);
+    gateway.restart();
+    venue.internet.connect(gateway);
+    venue.pass(30_000);
+    venue.internet.cut();
+    venue.pass(180_000);
+
+    assertRoamsInOrder(gateway, home);
+    gateway.restart();
+    assertThat(gateway.act(new Action.Join()).advance()).isLessThan(1_001 * HOUR);
+  }
+
+  @Test
   void aClockThatIsSetRightWhileTheNodeRunsCountsOnceANeighbourAgrees() {
     Peer gateway = cutOffGateway(0);
     Peer phone = new Peer(venue, venue.enrol("slow", Role.ATTENDEE), -HOUR);
@@ -129,12 +150,36 @@ class RoamingOrderTest {
   @ValueSource(longs = {HOUR, -HOUR})
   void aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead(long lieMillis) {
     Peer victim = lieMillis > 0 ? venue.bystander("ana") : venue.gateway("gateway");
-    Item lie = new Item.TimeAnswer(victim.device.id(), 0, venue.wallMillis() + lieMillis);
+    Item lie = new Item.TimeAnswer(home.device.id(), 0, venue.wallMillis() + lieMillis);
     int tag = Frame.tagOf(victim.device.venue());
     byte[] frame = new Frame(tag, venue.organiser.id(), false, List.of(lie)).encode();
     victim.tell(each -> each.heard(victim.radio, Link.EVERYONE, frame));
 
     assertThat(victim.act(new Action.Join()).advance()).isZero();
+  }
+
+  @Test
+  void aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk() {
+    Peer victim = venue.bystander("ana");
+    Item lie = new Item.TimeAnswer(home.device.id(), 0, venue.wallMillis() - HOUR);
+    int tag = Frame.tagOf(victim.device.venue());
+    byte[] frame = new Frame(tag, venue.organiser.id(), false, List.of(lie)).encode();
+    victim.tell(each -> each.heard(victim.radio, Link.EVERYONE, frame));
+    Peer gateway = cutOffGateway(0);
+    venue.air.hall(gateway, victim);
+    venue.pass(30_000);
+    gateway.act(new Action.Join());
+    for (int i = 0; i < 3; i++) {
+      venue.pass(10_000);
+      gateway.post("Talk");
+    }
+
+    // No event has set the clock of the venue's own room.
+    Reply reply = new Reply();
+    Request rename = new Request(victim.device, EventId.VENUE, new Action.Rename("Ana"), null);
+    victim.tell(each -> each.submit(rename, reply));
+    venue.within(10_000, reply::hasCome);
+    assertThat(reply.event().advance()).isZero();
   }
 
   private Peer cutOffGateway(long skewMillis) {
