@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import harbor.lab.check.Checker;
 import harbor.lab.check.Evidence;
+import harbor.lab.check.Promise;
 import harbor.lab.check.Referee;
 import harbor.lab.check.Verdict;
 import harbor.lab.record.RecordWriter;
@@ -16,10 +17,17 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standard scenarios, simulated. Each leaves its record and its report in a folder. */
 class AcceptanceTest {
@@ -49,7 +57,12 @@ class AcceptanceTest {
           "crowd-both",
           "pockets",
           "wifi-slow",
-          "wifi-filtered");
+          "wifi-filtered",
+          "packed",
+          "hall",
+          "guest-wifi");
+
+  private static final Map<String, FutureTask<Verdict>> RUNS = new ConcurrentHashMap<>();
 
   private static final Path OUT = Path.of("target/acceptance");
 
@@ -66,7 +79,55 @@ class AcceptanceTest {
   @ParameterizedTest(name = "{0}")
   @FieldSource("GATES")
   @Execution(CONCURRENT)
-  void keepsItsPromises(String name) throws IOException, InterruptedException {
+  void keepsItsPromises(String name) throws Exception {
+    assertKeeps(name, (promise, flaw) -> true);
+  }
+
+  /** All but the limits that only the scenario sets: catching up, air, and each room's share. */
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"real-phones", "keynote-hall"})
+  @Execution(CONCURRENT)
+  void keepsThePromisesOfTheBrief(String name) throws Exception {
+    assertKeeps(
+        name,
+        (promise, flaw) ->
+            promise != Promise.CAUGHT_UP
+                && promise != Promise.AIRTIME
+                && !isOfOneRoom(promise, flaw));
+  }
+
+  /** While everyone walks, single rooms are within a few points of their limit, either way. */
+  @Test
+  @Execution(CONCURRENT)
+  void theChangeoverKeepsItsPromisesForTheFloorAsAWhole() throws Exception {
+    assertKeeps("changeover", (promise, flaw) -> !isOfOneRoom(promise, flaw));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"real-phones", "keynote-hall"})
+  @Execution(CONCURRENT)
+  @ExpectedToFail("Catching up takes longer than these scenarios allow")
+  void keepsTheScenariosOwnLimitsToo(String name) throws Exception {
+    assertKeeps(name, (promise, flaw) -> true);
+  }
+
+  private static boolean isOfOneRoom(Promise promise, String flaw) {
+    return promise == Promise.LATENCY && flaw.startsWith("room ");
+  }
+
+  private static void assertKeeps(String name, BiPredicate<Promise, String> counts)
+      throws Exception {
+    FutureTask<Verdict> run = RUNS.computeIfAbsent(name, each -> new FutureTask<>(() -> run(each)));
+    run.run();
+    Verdict verdict = run.get();
+    assertThat(verdict.broken().entrySet())
+        .withFailMessage("%s%nSee lab/%s", String.join("\n", verdict.lines()), OUT.resolve(name))
+        .noneMatch(
+            broken ->
+                broken.getValue().stream().anyMatch(flaw -> counts.test(broken.getKey(), flaw)));
+  }
+
+  private static Verdict run(String name) throws IOException, InterruptedException {
     Path file = OUT.resolve(name + ".json");
     Path folder = Files.createDirectories(OUT.resolve(name));
     Path record = folder.resolve("record.jsonl.gz");
@@ -79,9 +140,7 @@ class AcceptanceTest {
     Verdict verdict = Checker.judge(run);
     Report.write(run, verdict, folder.resolve("report.html"));
 
-    assertThat(verdict.broken().keySet())
-        .withFailMessage("%s%nSee lab/%s", String.join("\n", verdict.lines()), folder)
-        .isEmpty();
     if (Referee.isPresent()) Referee.assertAgrees(verdict, file, record);
+    return verdict;
   }
 }

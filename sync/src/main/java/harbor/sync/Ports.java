@@ -1,5 +1,6 @@
 package harbor.sync;
 
+import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.link.Attachments;
@@ -110,13 +111,18 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean isWithheld(Event event) {
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.isWithheld(event));
+  }
+
+  @Override
   public boolean isKnownCalm(Link.Medium medium) {
     return any(medium, port -> port.channel.isKnownCalm());
   }
 
   @Override
   public void noteQueue(Link.Medium medium, long millis) {
-    for (Port port : all()) if (port.link.medium() == medium) port.channel.overheard(millis);
+    for (Port port : all()) if (port.link.medium() == medium) port.mesh.overheardQueue(millis);
   }
 
   @Override
@@ -126,8 +132,13 @@ final class Ports implements Attachments {
 
   @Override
   public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-    return medium == Link.Medium.WIFI
-        && any(Link.Medium.BLUETOOTH, port -> isHub(port) || port.mesh.addChildrensRooms(rooms));
+    if (medium != Link.Medium.WIFI) return false;
+    boolean wantsAll = any(Link.Medium.BLUETOOTH, Ports::isHub);
+    Port connections = connectionsOn(Link.Medium.BLUETOOTH);
+    if (connections == null) return wantsAll;
+    // Even a node that wants everything names these, since it compares them first.
+    if (!wantsAll || connections.mesh.isFlooded()) rooms.addAll(connections.mesh.wantedRooms());
+    return wantsAll || connections.mesh.addChildrensRooms(rooms);
   }
 
   private OptionalInt wifiNetwork() {

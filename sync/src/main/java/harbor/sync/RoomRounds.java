@@ -74,7 +74,8 @@ final class RoomRounds {
     long roundTrip = feeder == null ? 0 : feeder.lane.roundTripMillis();
     next.after(local.about((double) Math.max(GAP_MIN_MILLIS, ROUND_TRIPS * roundTrip)));
     mesh.tellBacklogs();
-    if (++round % ROUNDS_PER_BACKUP != 0 && !mesh.isFed()) return;
+    boolean othersWait = ports.all().stream().anyMatch(each -> each.mesh.isFlooded());
+    if (++round % ROUNDS_PER_BACKUP != 0 && !mesh.isFed() && !othersWait) return;
     if (!local.canStore()) return;
     int carried = nextCarriedRoom();
     for (Station station : others) {

@@ -63,6 +63,15 @@ abstract class Station {
     return false;
   }
 
+  /** Whether the other end is working through a backlog for this node, unasked. */
+  boolean isBringingBacklog() {
+    return false;
+  }
+
+  void answer(Item.Want want, Neighbour asker) {
+    server.take(want, asker);
+  }
+
   /** Whether the lane is the way between this node's basin and another. */
   boolean isCrossing() {
     return false;

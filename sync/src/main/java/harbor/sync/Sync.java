@@ -13,6 +13,7 @@ import harbor.sync.custody.Receipted;
 import harbor.sync.custody.Reminder;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
@@ -70,6 +71,7 @@ public final class Sync {
 
     diversion = new Diversion(local, ports, gatherer.reconciler);
     gatherer.onFarAhead = diversion::suspect;
+    gatherer.isLeftToNetwork = this::isLeftToNetwork;
     guide = new Guide(local);
     visitor = new Visitor(local, gatherer.fetcher);
     census = new Census(local.timers, this::lanes);
@@ -212,6 +214,7 @@ public final class Sync {
       gatherer.heard(span, from, station);
     } else if (item instanceof Item.Have have) {
       boolean bulk = have.tone() == Item.Tone.BULK;
+      if (bulk && from.lane.isBroadcast() && isByRoom(from.lane)) return;
       if (bulk) gatherer.reconciler.offered(have.hints(), from);
       if (bulk && have.hints().size() >= BACKLOG_FROM && from.lane.floor.isLeftToTour()) return;
       // A speaker names an event only when no repair of it is coming, and a peer when no push is.
@@ -250,8 +253,27 @@ public final class Sync {
   private boolean isByRoom(Lane lane) {
     Port connections = ports.connectionsOn(lane.link.medium());
     if (connections == null || !connections.mesh.isFlooded()) return false;
-    if (lane.isBroadcast() && !(lane.isSlow() && connections.hasPeers())) return false;
+    boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
+    if (lane.isBroadcast() && !(lane.isSlow() && hasOtherWay)) return false;
     return !isTakingStock() && !(local.startedEmpty && !isLevel());
+  }
+
+  /**
+   * In a flood, a leaf on a faster network asks for nothing on the broadcasts. What they name is on
+   * its way over that network, or is a hub's to bring there.
+   */
+  private boolean isLeftToNetwork(Lane lane) {
+    if (!lane.isBroadcast() || !lane.isSlow() || lane.isSpeaker()) return false;
+    Port connections = ports.connectionsOn(lane.link.medium());
+    return connections != null && connections.mesh.isWellInAFlood();
+  }
+
+  /** To follow such an event's references would fetch its whole room, a step at a time. */
+  private boolean lacksPastOnPurpose(Event event, Lane lane) {
+    if (!lane.isBroadcast() || !isByRoom(lane)) return false;
+    Port connections = Objects.requireNonNull(ports.connectionsOn(lane.link.medium()));
+    int room = HeldRooms.roomOf(event);
+    return room != HeldRooms.VENUE && !connections.mesh.wantedRooms().contains(room);
   }
 
   private void leaveToRooms(Item item, Neighbour from) {
@@ -284,7 +306,7 @@ public final class Sync {
   private void answer(Item.Addressed item, Neighbour from, Station station) {
     if (item.to() == null && !station.isResponsible()) return;
     if (item instanceof Item.Want want) {
-      station.server.take(want, from);
+      station.answer(want, from);
     } else if (item instanceof Item.RoomSketch sketch) {
       compareRoom(sketch, from, station);
     } else if (item instanceof Item.RoomWant want) {
@@ -384,7 +406,8 @@ public final class Sync {
         boolean leadsAway =
             (arrival.bulk() && !gatherer.isNeededByTalk(arrival.event()))
                 || station.leavesCatchUpToConnections();
-        if (!leadsAway || !station.lane.floor.isLeftToTour())
+        if ((!leadsAway || !station.lane.floor.isLeftToTour())
+            && !lacksPastOnPurpose(arrival.event(), station.lane))
           gatherer.followReferences(arrival, station);
       }
     }

@@ -87,6 +87,16 @@ final class UnicastStation extends Station {
   }
 
   @Override
+  boolean isBringingBacklog() {
+    return partner.isSendingBacklog();
+  }
+
+  @Override
+  void answer(Item.Want want, Neighbour asker) {
+    if (!partner.takesOn(want)) super.answer(want, asker);
+  }
+
+  @Override
   boolean isCrossing() {
     return partner.isCrossing();
   }

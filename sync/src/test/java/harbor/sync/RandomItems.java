@@ -33,7 +33,8 @@ public final class RandomItems {
   }
 
   public Item next() {
-    return switch (random.nextInt(26)) {
+    return switch (random.nextInt(27)) {
+      case 26 -> ofARoom();
       case 25 ->
           flag()
               ? new Item.Tour(
@@ -77,6 +78,18 @@ public final class RandomItems {
       case 18, 19, 20 -> pairwise();
       default -> new Item.Recalled(Objects.requireNonNullElse(to(), Samples.ANA.id()), hints());
     };
+  }
+
+  private Item ofARoom() {
+    int room = random.nextInt(3);
+    List<Integer> hints = new ArrayList<>(some(Item.RoomSketch.SUMS_MAX - 1, this::hint));
+    if (flag()) return flag() ? new Item.Behind() : new Item.RoomWant(to(), room, flag(), hints);
+    hints.add(hint());
+    int bits = flag() ? 0 : random.nextInt(Item.Part.BITS_MAX + 1);
+    Item.Part part = new Item.Part(bits, random.nextInt(1 << bits));
+    boolean carried = flag();
+    return new Item.RoomSketch(
+        to(), room, carried, carried ? count() : 0, part, flag() ? 0 : count(), hints);
   }
 
   /** Random sums would never decode, so half are those of nearly what a node may hold. */

@@ -18,17 +18,17 @@ class BusyVenueTest {
 
   @Test
   void whatEachSideMissedComesWhileTheTalkGoesOn() {
-    begin(260);
+    begin(330);
     List<String> seated = plan.nodes("a", "phone", 6, 5, 4);
     List<String> walkers = plan.nodes("b", "phone", 3, 5, 3);
     plan.cell("floor", Plan.ANDROID, all(gateway, seated, walkers));
-    plan.otherRooms(online, 5, 250, 6);
+    plan.otherRooms(online, 5, 325, 6);
     plan.room("session", all(home, seated, walkers));
-    plan.walk(40, walkers, 60);
-    plan.talk("session", all(seated, walkers), 10, 120, 0.4);
-    plan.befall(135, "pocket", walkers);
-    plan.walk(140, walkers, 5);
-    plan.expectCaughtUp(150, 60);
+    plan.walk(60, walkers, 60);
+    plan.talk("session", all(seated, walkers), 10, 140, 0.6);
+    plan.befall(175, "pocket", walkers);
+    plan.walk(180, walkers, 5);
+    plan.expectCaughtUp(190, 60);
     plan.assertHolds();
   }
 

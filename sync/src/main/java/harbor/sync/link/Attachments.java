@@ -1,5 +1,6 @@
 package harbor.sync.link;
 
+import harbor.room.event.Event;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -29,6 +30,14 @@ public interface Attachments {
 
   /** Whether this node's Bluetooth radio broadcasts far more slowly than its connections send. */
   default boolean broadcastsSlowly() {
+    return false;
+  }
+
+  /**
+   * Whether the crowd is behind on purpose in the event's room, as far as this node knows. Then it
+   * is not to be broadcast as catch-up.
+   */
+  default boolean isWithheld(Event event) {
     return false;
   }
 

@@ -1,6 +1,7 @@
 package harbor.sync.mesh;
 
 import harbor.sync.held.HeldRooms;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -65,7 +66,7 @@ final class Arrears {
   }
 
   boolean hasBacklogOf(int room) {
-    return lines.containsKey(new Line(room, Sort.CATCH_UP)) || isBacklog(new Line(room, Sort.TALK));
+    return lines.containsKey(new Line(room, Sort.CATCH_UP));
   }
 
   int unwantedCount() {
@@ -93,6 +94,31 @@ final class Arrears {
       takeFrom(last);
     }
     if (lines.computeIfAbsent(line, each -> new LinkedHashSet<>()).add(hint)) count++;
+    if (line.sort() == Sort.TALK && isBacklog(line)) demote(line);
+  }
+
+  /** Talk that has piled up becomes catch-up, so that what is said next need not wait behind it. */
+  private void demote(Line talk) {
+    Set<Integer> hints = Objects.requireNonNull(lines.remove(talk));
+    Line catchUp = new Line(talk.room(), Sort.CATCH_UP);
+    lines.computeIfAbsent(catchUp, each -> new LinkedHashSet<>()).addAll(hints);
+  }
+
+  /** Returns whether it was among the room's catch-up. */
+  boolean removeCatchUp(int hint, int room) {
+    return remove(hint, new Line(room, Sort.CATCH_UP));
+  }
+
+  void remove(int hint) {
+    for (Line line : new ArrayList<>(lines.keySet())) remove(hint, line);
+  }
+
+  private boolean remove(int hint, Line line) {
+    Set<Integer> hints = lines.get(line);
+    if (hints == null || !hints.remove(hint)) return false;
+    count--;
+    if (hints.isEmpty()) lines.remove(line);
+    return true;
   }
 
   /** The rank of what is next: the lower, the more urgent. */
@@ -122,7 +148,7 @@ final class Arrears {
     oldest.remove();
     count--;
     if (!hints.isEmpty()) lines.put(line, hints);
-    return new Debt(hint, line.sort() != Sort.TALK || hints.size() >= BACKLOG_FROM);
+    return new Debt(hint, line.sort() != Sort.TALK);
   }
 
   /** A rush is catch-up to all who cannot keep up with it. */
@@ -133,6 +159,6 @@ final class Arrears {
   private int rankOf(Line line) {
     if (line.sort() == Sort.CARRIED || !isWanted.test(line.room()))
       return line.room() == HeldRooms.RECEIPTS ? RECEIPTS : UNWANTED;
-    return line.sort() == Sort.CATCH_UP || isBacklog(line) ? TALK + 1 : TALK;
+    return line.sort() == Sort.CATCH_UP ? TALK + 1 : TALK;
   }
 }

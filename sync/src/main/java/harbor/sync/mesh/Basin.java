@@ -140,15 +140,28 @@ final class Basin {
         || (feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful());
   }
 
+  boolean hadCrowdsRush() {
+    return topics.hadCrowdsRush();
+  }
+
+  boolean isDense() {
+    return flood.isDense();
+  }
+
+  /** Whether the peer is this node's feeder, and is working through a backlog for it. */
+  boolean isSendingBacklog(Partner partner) {
+    return partner == feeder && !hasTrees() && local.timers.since(caughtUpAt) < FLOW_MILLIS;
+  }
+
   void heardBehind() {
-    if (flood.isDense() && !isOnNetwork()) flood.noteBacklog();
+    if (flood.isDense()) flood.noteBacklog();
   }
 
   /** A neighbour on the lane holds so many more events than this node, or fewer if negative. */
   void heardCount(Lane lane, long more) {
-    if (isFlooded() && !isOnNetwork() && flood.wouldJam(more)) flood.noteBacklog();
+    if (isFlooded() && flood.wouldJam(more)) flood.noteBacklog();
     for (Partner partner : partners)
-      if (partner.lane == lane && isHeavy() && flood.wouldJam(-more)) flood.noteBacklogOf(partner);
+      if (partner.lane == lane && flood.wouldJam(-more)) flood.noteBacklogOf(partner);
   }
 
   boolean isOnNetwork() {
@@ -160,6 +173,10 @@ final class Basin {
   /** Its own rooms, and those of the nodes that depend on it. */
   Set<Integer> wanted() {
     return partners.isEmpty() ? topics.own() : wanted;
+  }
+
+  boolean isAdopted(int room) {
+    return adoptedAt.containsKey(room);
   }
 
   void adopt(int room) {
@@ -183,7 +200,7 @@ final class Basin {
   }
 
   boolean isHeavy() {
-    return topics.isHeavy() || isFlooded();
+    return topics.isHeavy() || isFlooded() || flood.hasPeerBehind();
   }
 
   boolean isIdle(Partner partner) {
@@ -418,6 +435,11 @@ final class Basin {
     feeder = takesPart ? nearestPeer(ownDepth) : null;
     // Until its neighbours have had time to say how far behind it is.
     if (isSwamped()) heardBehind();
+    // A well is part of the flood for as long as it has a backlog to take in, or to pass on.
+    if (isOnNetwork()
+        && isFlooded()
+        && (local.held.hasJustCaughtUp() || partners.stream().anyMatch(flood::isFarBehind)))
+      heardBehind();
     depth = feeder == null ? ownDepth : feeder.tie.heard().depth() + 1;
     name = feeder == null ? wellName : feeder.tie.heard().basin();
     if (feeder != null || (isInside() && isOnNetwork())) unreported.enter(name);

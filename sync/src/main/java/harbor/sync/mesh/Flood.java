@@ -30,6 +30,7 @@ final class Flood {
   private final Timers timers;
   private final Map<Partner, Long> peerBehindAt = new Latest<>(PEERS_MAX);
   private long behindAt = Timers.LONG_AGO;
+  private long anyPeerBehindAt = Timers.LONG_AGO;
 
   Flood(Link link, Timers timers) {
     this.link = link;
@@ -56,11 +57,19 @@ final class Flood {
   void noteBacklogOf(Partner partner) {
     peerBehindAt.keySet().removeIf(each -> !each.lane.isOpen());
     peerBehindAt.put(partner, timers.now());
+    anyPeerBehindAt = timers.now();
+  }
+
+  boolean hasPeerBehind() {
+    return timers.since(anyPeerBehindAt) < MEMORY_MILLIS;
   }
 
   /** Whether the peer is far behind this node, or is fed by it while it is behind itself. */
   boolean isBehind(Partner partner) {
-    if (partner.tie.isChild() && hasLeftBacklog()) return true;
+    return (partner.tie.isChild() && hasLeftBacklog()) || isFarBehind(partner);
+  }
+
+  boolean isFarBehind(Partner partner) {
     return timers.since(peerBehindAt.getOrDefault(partner, Timers.LONG_AGO)) < MEMORY_MILLIS
         || (isDense() && wouldJam(partner.queue.unwantedCount()));
   }

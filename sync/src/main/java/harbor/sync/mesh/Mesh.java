@@ -1,7 +1,9 @@
 package harbor.sync.mesh;
 
+import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
@@ -35,6 +37,7 @@ public final class Mesh {
   /** Where all are in reach of all, a few give as good a choice of routes as all would. */
   private static final int EXCHANGES = 7;
 
+  private static final long JAM_MILLIS = 400;
   private static final int CLAIMS = 2;
   private static final int RECENT_MAX = 256;
   private static final int NO_ROOT = -1;
@@ -98,6 +101,32 @@ public final class Mesh {
   /** One name for this node's basin and those of the other wells that it reaches. */
   public OptionalInt networkName() {
     return basin.networkName();
+  }
+
+  /** A hub's broadcasts have waited so long. */
+  public void overheardQueue(long millis) {
+    channel.overheard(millis);
+    if (!basin.isDense()) return;
+    // Only after a rush is everyone owed a backlog. Otherwise a share each would starve the few.
+    if (basin.hadCrowdsRush()) scheduler.airShare.limit();
+    if (millis <= JAM_MILLIS && !channel.isFull()) return;
+    scheduler.holdSpare();
+    if (scheduler.airShare.isShort()) scheduler.airShare.cut();
+  }
+
+  /** Whether a dense crowd is behind on purpose, and none who rely on this node want the event. */
+  public boolean isWithheld(Event event) {
+    int room = Topics.roomOf(event);
+    return isFlooded() && basin.isDense() && room != HeldRooms.VENUE && !basin.isAdopted(room);
+  }
+
+  public boolean isDense() {
+    return basin.isDense();
+  }
+
+  /** Whether this node is in such a crowd, and gets everything from a faster network. */
+  public boolean isWellInAFlood() {
+    return isOnNetwork() && basin.isDense() && isFlooded();
   }
 
   /** Whether a feeder serves this node better than broadcasts could. */

@@ -119,6 +119,11 @@ public final class Partner {
     return mesh.basin.isIdle(this);
   }
 
+  /** Whether it is this node's feeder, and is working through a backlog for it. */
+  public boolean isSendingBacklog() {
+    return mesh.basin.isSendingBacklog(this);
+  }
+
   public boolean isCrossing() {
     return tie.isCrossing();
   }
@@ -128,10 +133,26 @@ public final class Partner {
     queue.repair(event, bulk, carried);
   }
 
+  /**
+   * While the air is short, catch-up that the peer asks for waits its turn like any other.
+   *
+   * @return whether the request has been seen to
+   */
+  public boolean takesOn(Item.Want want) {
+    boolean canWait = want.bulk() && want.pieces().isEmpty();
+    if (canWait && mesh.scheduler.airShare.isShort()) return queue.answer(want.hints());
+    if (lane.link.isLossless()) queue.withdraw(want.hints());
+    return false;
+  }
+
   /** Whether the peer has yet to be sent so much that a comparison would only find it again. */
   public boolean isOwedBacklog(int room, boolean carried) {
     boolean waitsLong = carried && room != HeldRooms.RECEIPTS;
     return queue.hasBacklogOf(room) || (waitsLong && queue.unwantedCount() > Flood.BACKLOG_MIN);
+  }
+
+  boolean isInBasin() {
+    return mesh.basin.isInside();
   }
 
   boolean isTalkHeavy() {

@@ -1,6 +1,7 @@
 package harbor.sync.mesh;
 
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
@@ -10,6 +11,7 @@ import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +29,9 @@ final class PeerSendQueue {
   private static final long SENT_MILLIS = 600_000;
   private static final long REPEAT_GAP_MILLIS = 60_000;
   private static final int PREFACES_MAX = 1_024;
+  private static final int NEEDS_HURRIED_MAX = 3;
+  private static final int TRUNK_SHARES = 8;
   private static final long NEWS_MILLIS = 5_000;
-
-  /**
-   * What all radios in range of each other may spend on rooms that nobody there wants: about a
-   * seventh of a Bluetooth channel. Delay cannot set this pace. Phones at the edge of a crowd see
-   * no queue, while those in its middle hear them all.
-   */
-  private static final int SPARE_AIR_BYTES_PER_SECOND = 12_000;
-
-  /** Senders are waiting to be shown these. */
-  private static final int RECEIPTS_SPEED_UP = 3;
 
   private final Partner partner;
   private final Lane lane;
@@ -49,7 +43,9 @@ final class PeerSendQueue {
   private final Map<Integer, List<Item>> prefaces = new Latest<>(PREFACES_MAX);
 
   private long repeatedAt = Timers.LONG_AGO;
-  private long spareFreeAt = Timers.LONG_AGO;
+
+  /** For each rank, when it may next take air. */
+  private final long[] freeAt = new long[Arrears.UNWANTED + 1];
 
   PeerSendQueue(Partner partner, Local local, Scheduler scheduler) {
     this.partner = partner;
@@ -59,6 +55,7 @@ final class PeerSendQueue {
     this.arrears = new Arrears(this::isWanted);
     this.recap = new Recap(partner, local.timers);
     this.inFlight = new Fading(local.timers, FLIGHT_MILLIS);
+    Arrays.fill(freeAt, Timers.LONG_AGO);
   }
 
   /**
@@ -68,7 +65,10 @@ final class PeerSendQueue {
    */
   void add(Arrival arrival, List<Item> preface, boolean calm, boolean claimed, boolean vital) {
     int room = Topics.roomOf(arrival.event());
-    boolean prompt = !arrival.bulk() && isWanted(room) && !arrears.hasTalkOf(room) && hasRoom();
+    // A rush stays in order behind what is left of it.
+    boolean bulk = arrival.bulk() || (!calm && arrival.from() != null && hasBacklogOf(room));
+    if (!bulk && isFeed() && isWanted(room)) hurryNeedsOf(arrival.event(), NEEDS_HURRIED_MAX);
+    boolean prompt = !bulk && isWanted(room) && !arrears.hasTalkOf(room) && hasRoom();
     boolean admitted =
         !lane.channel.isCongested()
             || scheduler.hasBacklogToCut()
@@ -77,7 +77,20 @@ final class PeerSendQueue {
       push(arrival, claimed, vital && !lane.channel.isFull(), preface);
     } else {
       if (!preface.isEmpty()) prefaces.put(arrival.event().id().hint(), preface);
-      owe(arrival.event(), arrival.bulk());
+      owe(arrival.event(), bulk);
+    }
+  }
+
+  /** Talk that overtakes a backlog cannot be shown without its author's earlier events. */
+  private void hurryNeedsOf(Event event, int depth) {
+    int room = Topics.roomOf(event);
+    if (depth == 0 || !hasBacklogOf(room)) return;
+    for (EventId need : event.needs()) {
+      if (!arrears.removeCatchUp(need.hint(), room)) continue;
+      for (Event needed : local.withHint(need.hint())) {
+        hurryNeedsOf(needed, depth - 1);
+        push(new Arrival(needed, null, true, false, 0), false, false, List.of());
+      }
     }
   }
 
@@ -94,6 +107,25 @@ final class PeerSendQueue {
     scheduler.add(this);
   }
 
+  /** Returns false if any of them is not an event, but stands for a proof. */
+  boolean answer(List<Integer> hints) {
+    if (hints.stream().anyMatch(local.proofs.markers()::contains)) return false;
+    for (int hint : hints) {
+      if (arrears.contains(hint) || lane.ledger.wasAiredWithin(RESENT_MILLIS, hint)) continue;
+      for (Event event : local.withHint(hint)) {
+        lane.budget.allowFor(event);
+        if (!lane.budget.affordsEvents(1, event.bytes().length)) return true;
+        repair(event, true, false);
+      }
+    }
+    return true;
+  }
+
+  /** The peer has asked for these, and gets them another way. */
+  void withdraw(List<Integer> hints) {
+    if (!isEmpty()) hints.forEach(arrears::remove);
+  }
+
   boolean hasBacklogOf(int room) {
     return arrears.hasBacklogOf(room);
   }
@@ -103,9 +135,9 @@ final class PeerSendQueue {
     return arrears.unwantedCount();
   }
 
-  /** Whether what the peer does not want has had its share of the air for now. */
-  boolean isOutOfSpareAir() {
-    return local.timers.now() < spareFreeAt;
+  /** Whether what has this rank has had its {@link AirShare} for now. */
+  boolean hasHadItsShare(int rank) {
+    return local.timers.now() < freeAt[rank];
   }
 
   /**
@@ -179,7 +211,8 @@ final class PeerSendQueue {
       // What has waited for spare air is no news, and must not be taken for a new flood.
       boolean stale =
           rank >= Arrears.RECEIPTS && !local.held.isAnyNewsWithin(NEWS_MILLIS, Set.of(debt.hint()));
-      boolean late = ((debt.late() || stale) && partner.tie.isFeeding()) || (stale && debt.late());
+      boolean late =
+          (debt.late() || stale) && (isFeed() || (lane.link.isLossless() && partner.isInBasin()));
       push(
           new Arrival(event, null, late, false, 0),
           false,
@@ -188,12 +221,14 @@ final class PeerSendQueue {
       if (debt.late() || lane.channel.isFull()) inFlight.add(1);
       bytes += event.bytes().length;
     }
-    if (rank >= Arrears.RECEIPTS) {
-      long millis = 1_000L * bytes * lane.link.radiosInRange() / SPARE_AIR_BYTES_PER_SECOND;
-      spareFreeAt =
-          Math.max(spareFreeAt, local.timers.now())
-              + (rank == Arrears.RECEIPTS ? millis / RECEIPTS_SPEED_UP : millis);
-    }
+    long pause = scheduler.airShare.pauseMillis(rank, bytes, lane.link.radiosInRange());
+    // A peer that wants many rooms, or all, is the way to many nodes.
+    if (rank < Arrears.RECEIPTS)
+      pause /=
+          partner.tie.isTrunk()
+              ? TRUNK_SHARES
+              : Math.max(1, partner.tie.heard().rooms().size() - 1);
+    if (pause > 0) freeAt[rank] = Math.max(freeAt[rank], local.timers.now()) + pause;
     return bytes;
   }
 

@@ -22,6 +22,8 @@ final class Scheduler {
   /** For so many steps of the controller, cutting what can wait is given time to work. */
   private static final int STEPS_TO_CUT = 4;
 
+  final AirShare airShare;
+
   private final SharedChannel channel;
   private final Timers timers;
   private final Timers.Alarm serve;
@@ -33,6 +35,7 @@ final class Scheduler {
   Scheduler(SharedChannel channel, Timers timers) {
     this.channel = channel;
     this.timers = timers;
+    this.airShare = new AirShare(timers);
     this.serve = timers.alarm(this::serve);
   }
 
@@ -83,6 +86,9 @@ final class Scheduler {
   private int takeTurn(PeerSendQueue queue) {
     int rank = queue.rank();
     if (rank != Arrears.TALK && queue.isFeed()) backlogSentAt = timers.now();
+    // The neighbours most likely have catch-up to send too, and need the spare air for it.
+    if (rank == Arrears.TALK + 1 && queue.lane().link.radiosInRange() >= Flood.DENSE_FROM)
+      holdSpare();
     int bytes = 0;
     int bytesMax = Math.max(TURN_BYTES_MIN, queue.lane().room() * 7 / 8);
     while (bytes < bytesMax && queue.rank() == rank) bytes += queue.sendNext();
@@ -98,7 +104,7 @@ final class Scheduler {
     for (PeerSendQueue queue : waiting) {
       int rank = queue.rank();
       if (rank > bestRank || !queue.hasRoom()) continue;
-      if (rank >= Arrears.RECEIPTS && queue.isOutOfSpareAir()) continue;
+      if (queue.hasHadItsShare(rank)) continue;
       if (rank < bestRank) due.clear();
       bestRank = rank;
       due.add(queue);

@@ -46,6 +46,8 @@ final class Topics {
   private static final double COPIES_BYTES_PER_SECOND_MAX = 60_000;
 
   private static final double RUSH_PER_SECOND = 4;
+  private static final double CROWDS_RUSH_PER_SECOND = 6;
+  private static final long RUSH_MEMORY_MILLIS = 30_000;
   private static final long RUSH_SPAN_MILLIS = 3_000;
   private static final long CATCH_UP_MILLIS = 30_000;
   private static final int ROOMS_MAX = 256;
@@ -60,6 +62,7 @@ final class Topics {
   private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
   private final Map<Integer, ArrayDeque<Integer>> latest = new Latest<>(ROOMS_MAX);
   private @Nullable Set<Integer> own;
+  private long crowdsRushAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long swampedAt = Timers.LONG_AGO;
 
@@ -89,8 +92,10 @@ final class Topics {
       caughtUpAt.put(room, local.timers.now());
       return joined;
     }
-    talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS)).add(1);
+    Fading inRoom = talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS));
+    inRoom.add(1);
     if (!own().contains(room)) foreignTalk.add(1);
+    if (inRoom.perSecond() > CROWDS_RUSH_PER_SECOND) crowdsRushAt = local.timers.now();
     // A rush in one room, or a crowd that joins the next sessions, is soon over.
     if (!own().contains(room) && isCalm(room) && event.kind() != Kind.JOIN) steadyTalk.add(1);
     // It ends at a lower rate than it begins, or talk near the limit would switch to and fro.
@@ -134,6 +139,11 @@ final class Topics {
   /** Whether much has lately been said that this node only carries. */
   boolean isHeavy() {
     return local.timers.since(heavyAt) < HEAVY_MILLIS;
+  }
+
+  /** Whether one room has lately had more talk than any but a whole crowd makes. */
+  boolean hadCrowdsRush() {
+    return local.timers.since(crowdsRushAt) < RUSH_MEMORY_MILLIS;
   }
 
   boolean isHeavyNow() {

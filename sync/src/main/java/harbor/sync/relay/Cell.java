@@ -286,6 +286,7 @@ public final class Cell {
     int hint = arrival.event().id().hint();
     caughtUpAt = local.timers.now();
     if (leavesCatchUpToConnections() && local.held.hasJustCaughtUp()) return;
+    if (isWithheld(arrival)) return;
     if ((forwards() || !known) && feedsUnasked(arrival)) {
       freight.send(arrival, forwards());
     } else if (lane.isSpeaker()) {
@@ -297,6 +298,10 @@ public final class Cell {
       if (reachesSeveral) uncarried.put(hint, local.timers.now());
       if (!known) lane.offers.add(hint, Item.Tone.BULK, 2L * lane.roundTripMillis());
     }
+  }
+
+  private boolean isWithheld(Arrival arrival) {
+    return !lane.isHurried() && lane.isSlow() && attachments.isWithheld(arrival.event());
   }
 
   /** To name catch-up and wait to be asked for it would take a slow cell longer than to send it. */
@@ -323,7 +328,7 @@ public final class Cell {
       repairs.add(arrival, true);
     } else if (overflow.takes(arrival.event(), freight.isUnderWay())
         || wouldDelayRepairs(arrival)) {
-      freight.send(arrival, forwards());
+      if (!isWithheld(arrival)) freight.send(arrival, forwards());
     } else {
       lane.sendEvent(arrival.event(), false, false, arrival.cameOver(lane) ? arrival.hops() : 0);
       repairs.add(arrival, true);

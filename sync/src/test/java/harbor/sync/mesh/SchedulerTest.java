@@ -41,6 +41,7 @@ class SchedulerTest {
   private final Partner first = connect(1);
   private final Partner second = connect(2);
   private int clock;
+  private int radiosInRange;
 
   @Test
   void aBacklogIsPacedAndComesWholeInOrderAndOnce() {
@@ -116,6 +117,45 @@ class SchedulerTest {
     assertThat(sentTo(first)).hasSizeLessThan(30);
   }
 
+  @Test
+  void talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds() {
+    List<Event> rush = new ArrayList<>();
+    while (rush.size() < 200) rush.add(talk(first, WANTED));
+    bench.pass(5_000);
+    Event needed = rush.get(190);
+    Body body = new Body.Message("and another thing");
+    Draft draft =
+        new Draft(WANTED, 1, needed.id(), ++clock, null, Citations.INHERITED, List.of(), body);
+    Event talk = add(first, Samples.BEN.sign(draft), false);
+    bench.pass(500);
+    assertThat(sentTo(first)).containsSubsequence(needed, talk).hasSizeLessThan(100);
+
+    bench.pass(600_000);
+    assertThat(sentTo(first)).hasSize(201).containsAll(rush);
+  }
+
+  @Test
+  void afterARushInAJammedCrowdCatchUpKeepsASmallShareAndIsQuickAgainAMinuteLater() {
+    radiosInRange = 100;
+    List<Event> asked = new ArrayList<>();
+    while (asked.size() < 30) asked.add(store(message(WANTED), true));
+    for (int i = 0; i < 30; i++)
+      mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
+    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
+    List<Integer> hints = asked.stream().map(event -> event.id().hint()).toList();
+    assertThat(first.takesOn(new Item.Want(null, hints, List.of(), true, Item.Manner.PLAIN)))
+        .isTrue();
+    for (int second = 0; second < 60; second++) {
+      mesh.overheardQueue(1_000);
+      bench.pass(1_000);
+      if (second == 20) assertThat(sentTo(first)).hasSizeBetween(10, 22);
+    }
+    assertThat(sentTo(first)).isEqualTo(asked);
+
+    bench.pass(60_000);
+    assertThat(mesh.scheduler.airShare.isShort()).isFalse();
+  }
+
   private Partner connect(int peer) {
     Lane lane = bench.lane(radio, peer, channel);
     Partner partner = mesh.add(lane);
@@ -144,12 +184,23 @@ class SchedulerTest {
   }
 
   private Event add(Partner partner, EventId room, boolean bulk) {
+    return add(partner, message(room), bulk);
+  }
+
+  private Event message(EventId room) {
     Body body = new Body.Message("hello");
-    Event event =
-        Samples.BEN.sign(
-            new Draft(room, 0, null, ++clock, null, Citations.INHERITED, List.of(), body));
+    return Samples.BEN.sign(
+        new Draft(room, 0, null, ++clock, null, Citations.INHERITED, List.of(), body));
+  }
+
+  private Event store(Event event, boolean bulk) {
     bench.shelf.add(event);
     bench.local.held.add(event, !bulk);
+    return event;
+  }
+
+  private Event add(Partner partner, Event event, boolean bulk) {
+    store(event, bulk);
     Neighbour from = speak(partner == first ? second : first);
     partner.queue.add(new Arrival(event, from, bulk, false, 1), List.of(), true, false, false);
     return event;
@@ -179,6 +230,11 @@ class SchedulerTest {
     @Override
     public int mtu() {
       return 244;
+    }
+
+    @Override
+    public int radiosInRange() {
+      return radiosInRange;
     }
 
     @Override
