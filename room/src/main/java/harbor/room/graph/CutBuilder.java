@@ -26,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  * Chooses the tips of one honest cut: section 7 of the protocol.
  *
  * <p>The last event of each of the subject's chains is enough to keep all that is placed. Other
- * tips are for two cases. A ban takes effect before its tips have come, so it also names what other
- * users depend on, which then counts without the talk after it. And a hostile subject can sign more
- * chains than a cut can name, so then the tips are ranked.
+ * tips are for two cases. A ban takes effect before its tips have come, and a tip turns void if
+ * both its author and the cut's overdraw. So a cut also names what other users depend on, which
+ * then counts without the talk after it. And a hostile subject can sign more chains than a cut can
+ * name, so then the tips are ranked.
  */
 public final class CutBuilder {
-  /** How many of its subject's latest actions on others a ban names, besides the cited ones. */
+  /** How many of its subject's latest actions on others a cut names, besides the cited ones. */
   private static final int ACTIONS_NAMED = 32;
 
   /** The last event of a chain, and the last in it that is an {@link #isActionOnOthers action}. */
@@ -85,13 +86,13 @@ public final class CutBuilder {
     };
   }
 
-  /** For a kick or a demotion. */
+  /** For a closing. */
   public Cut keepingAll(int tipsMax) {
     return cutOf(keeping(Chain::end, tipsMax), tipsMax);
   }
 
-  /** For a ban from a room. */
-  public Cut forBan(int tipsMax) {
+  /** For a ban from a room, a kick or a demotion. */
+  public Cut forSanction(int tipsMax) {
     Set<EventId> tips = keeping(Chain::end, tipsMax);
     nameActions(tips);
     return cutOf(tips, tipsMax);

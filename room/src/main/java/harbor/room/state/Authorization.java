@@ -197,7 +197,7 @@ final class Authorization {
 
   private long requiredUnder(Levels cited, Placed placed) {
     List<Levels> named = new ArrayList<>();
-    for (Step step : walk.powersNamedBy(placed)) named.add(graph.levelsGrantedBy(step.event()));
+    for (Step step : walk.powersReliedOnBy(placed)) named.add(graph.levelsGrantedBy(step.event()));
     return cited.requiredFor(placed.roomEvent().body(), named);
   }
 
@@ -220,7 +220,7 @@ final class Authorization {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= NestedCuts.READ_MAX) return true;
-      if (leavesTooLow(demotion, placed, required) && !demotion.keeps(placed, cuts)) {
+      if (leavesTooLow(demotion, placed, required) && !spares(demotion, placed)) {
         return true;
       }
     }
@@ -235,7 +235,7 @@ final class Authorization {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;
       if (i >= NestedCuts.READ_MAX) return ResolvedOrder.BELOW_EVERY_LEVEL;
-      if (!demotion.keeps(placed, cuts)) {
+      if (!spares(demotion, placed)) {
         level = Math.min(level, levelLeftBy(demotion, placed));
       }
     }
@@ -257,13 +257,28 @@ final class Authorization {
     return nested.toRead(all.subList(isStale ? first - 1 : first, all.size()), all, placed);
   }
 
+  /**
+   * Of the earlier demotions only the last is read, and its subject could sign one for the purpose.
+   * So its cut counts only if it is the one that took the level which the event relies on.
+   */
+  private boolean spares(Step demotion, Placed placed) {
+    Step power = walk.standingPower(placed);
+    UserId sender = senderOf(placed);
+    return demotion.keeps(placed, cuts)
+        && (demotion.isAfter(power)
+            || walk.levelBefore(demotion, sender)
+                >= graph.levelsGrantedBy(power.event()).of(sender));
+  }
+
   /** An earlier demotion takes neither what was given back since, nor what a lower default took. */
   private long levelLeftBy(Step demotion, Placed placed) {
     Step power = walk.standingPower(placed);
-    long listed = StateGraph.levelsListedIn(demotion.event()).of(senderOf(placed));
-    return demotion.isAfter(power)
-        ? listed
-        : Math.max(listed, walk.levelAfter(power, senderOf(placed)));
+    UserId sender = senderOf(placed);
+    long listed = StateGraph.levelsListedIn(demotion.event()).of(sender);
+    if (demotion.isAfter(power)) return listed;
+    // Its author may have made up the default that it lists.
+    long left = Math.min(listed, walk.levelBefore(demotion, sender));
+    return Math.max(left, walk.levelAfter(power, sender));
   }
 
   /** A power event's author may have made up the levels that it cites, to require nothing. */

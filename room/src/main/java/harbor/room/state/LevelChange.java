@@ -32,20 +32,25 @@ record LevelChange(PowerLevels from, PowerLevels to) {
     return new PowerLevels(needed, (changesDefault() ? to : levels).usersDefault(), users);
   }
 
-  /** As {@link #applyTo}, but only where that lowers a right, or raises a user or the default. */
+  /**
+   * As {@link #applyTo}, but only for a right that it lowers, or a user or default that it raises,
+   * and only where these levels grant less.
+   */
   @Nullable PowerLevels applyGrantsTo(PowerLevels levels) {
     Map<Right, Integer> needed = new EnumMap<>(levels.needed());
     for (Right right : Right.values()) {
-      if (changes(right)) needed.merge(right, to.neededFor(right), Math::min);
+      int level = to.neededFor(right);
+      if (level < from.neededFor(right)) needed.merge(right, level, Math::min);
     }
     Map<UserId, Integer> users = new TreeMap<>(levels.users());
     to.users()
         .forEach(
             (user, level) -> {
-              if (changes(user) && level > levels.of(user)) users.put(user, level);
+              if (level > Math.max(from.of(user), levels.of(user))) users.put(user, level);
             });
     if (users.size() > PowerLevels.USERS_MAX) return null;
-    boolean raisesDefault = changesDefault() && to.usersDefault() > levels.usersDefault();
+    boolean raisesDefault =
+        to.usersDefault() > Math.max(from.usersDefault(), levels.usersDefault());
     return new PowerLevels(needed, (raisesDefault ? to : levels).usersDefault(), users);
   }
 
@@ -78,7 +83,7 @@ record LevelChange(PowerLevels from, PowerLevels to) {
     return !Objects.equals(from.users().get(user), to.users().get(user));
   }
 
-  private boolean changes(Right right) {
+  boolean changes(Right right) {
     return from.neededFor(right) != to.neededFor(right);
   }
 

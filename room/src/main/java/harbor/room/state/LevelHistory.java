@@ -35,12 +35,10 @@ final class LevelHistory {
   }
 
   /** Of anyone but the creator. */
-  int levelAfter(Step step, UserId user) {
+  int levelAfter(int position, UserId user) {
     NavigableMap<Integer, Integer> own = entries.get(user);
-    Map.Entry<Integer, Integer> last = own == null ? null : own.floorEntry(step.position());
+    Map.Entry<Integer, Integer> last = own == null ? null : own.floorEntry(position);
     int entry = last == null ? first.users().getOrDefault(user, UNLISTED) : last.getValue();
-    return entry != UNLISTED
-        ? entry
-        : requireNonNull(defaults.floorEntry(step.position())).getValue();
+    return entry != UNLISTED ? entry : requireNonNull(defaults.floorEntry(position)).getValue();
   }
 }

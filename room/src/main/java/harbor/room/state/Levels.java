@@ -1,6 +1,7 @@
 package harbor.room.state;
 
 import harbor.room.event.Body;
+import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.identity.UserId;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Power levels as they apply in one room, and the level rule of Matrix's room version 12. */
 record Levels(PowerLevels table, UserId creator) {
@@ -47,16 +49,22 @@ record Levels(PowerLevels table, UserId creator) {
   }
 
   long rightFor(Body body) {
-    return switch (body.kind()) {
-      case BAN -> needed(Right.BAN);
-      case KICK -> needed(Right.KICK);
-      case UNBAN -> Math.max(needed(Right.BAN), needed(Right.KICK));
-      case SET_JOIN_RULE, SET_POWER -> needed(Right.GOVERN);
-      case MESSAGE, EDIT, REACTION -> needed(Right.POST);
-      case SETTING -> needed(Right.SETTINGS);
-      case INVITE -> needed(Right.INVITE);
-      case REDACTION -> needed(Right.REDACT);
-      default -> NOTHING_REQUIRED;
+    if (body.kind() == Kind.UNBAN) return Math.max(needed(Right.BAN), needed(Right.KICK));
+    Right right = soleRightOf(body.kind());
+    return right == null ? NOTHING_REQUIRED : needed(right);
+  }
+
+  /** Null for a kind that needs none, or two. */
+  static @Nullable Right soleRightOf(Kind kind) {
+    return switch (kind) {
+      case BAN -> Right.BAN;
+      case KICK -> Right.KICK;
+      case SET_JOIN_RULE, SET_POWER -> Right.GOVERN;
+      case MESSAGE, EDIT, REACTION -> Right.POST;
+      case SETTING -> Right.SETTINGS;
+      case INVITE -> Right.INVITE;
+      case REDACTION -> Right.REDACT;
+      default -> null;
     };
   }
 

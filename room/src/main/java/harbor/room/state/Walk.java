@@ -7,6 +7,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -32,6 +33,10 @@ final class Walk {
   private final Map<UserId, Placed> lastBans = new HashMap<>();
   private final Map<UserId, List<Step>> demotions = new HashMap<>();
   private final Set<EventId> nearMisses = new HashSet<>();
+
+  /** For each standing power and right: the position where it, or one it rests on, last set it. */
+  private final Map<EventId, int[]> rightsSetAt = new HashMap<>();
+
   private final LevelHistory history;
   private Levels levels;
   private Placed ruleEvent;
@@ -41,6 +46,7 @@ final class Walk {
     this.graph = graph;
     start = new Step(graph.creation(), 0, false);
     powers.add(start);
+    rightsSetAt.put(graph.creation().id(), new int[Right.values().length]);
     levels = graph.levelsGrantedBy(graph.creation());
     history = new LevelHistory(levels.table());
     ruleEvent = graph.creation();
@@ -70,6 +76,11 @@ final class Walk {
       levels = graph.levels(next);
       for (UserId user : demoted) append(demotions, user, step);
       powers.add(step);
+      int[] setAt = rightsSetAtBy(standingPower(event)).clone();
+      LevelChange change = graph.changeBy(event);
+      for (Right right : Right.values())
+        if (change.changes(right)) setAt[right.ordinal()] = position;
+      rightsSetAt.put(event.id(), setAt);
       return demoted;
     }
     if (rule() == JoinRule.PUBLIC && StateGraph.ruleSetBy(event) == JoinRule.INVITE) {
@@ -166,14 +177,36 @@ final class Walk {
 
   /** The level that was in force just after a step, for anyone but the creator. */
   long levelAfter(Step step, UserId user) {
-    return history.levelAfter(step, user);
+    return history.levelAfter(step.position(), user);
+  }
+
+  long levelBefore(Step step, UserId user) {
+    return history.levelAfter(step.position() - 1, user);
   }
 
   /** The standing {@code SET_POWER} events that an event names in {@code after}. */
-  List<Step> powersNamedBy(Placed event) {
+  private List<Step> powersNamedBy(Placed event) {
     List<Step> steps = new ArrayList<>();
     for (Placed named : graph.powersNamedBy(event)) if (stands(named)) steps.add(footing(named));
     return steps;
+  }
+
+  /**
+   * Those of them whose right it may rely on. Its own power may have raised that right since, and
+   * no levels ever allowed today's level with yesterday's right. A power event needs no such check,
+   * since it is also held to the levels so far.
+   */
+  List<Step> powersReliedOnBy(Placed event) {
+    List<Step> steps = powersNamedBy(event);
+    Right right = Levels.soleRightOf(event.kind());
+    if (steps.isEmpty() || right == null || event.kind().governs()) return steps;
+    int setAt = rightsSetAtBy(standingPower(event))[right.ordinal()];
+    steps.removeIf(step -> step.position() < setAt);
+    return steps;
+  }
+
+  private int[] rightsSetAtBy(Step power) {
+    return requireNonNull(rightsSetAt.get(power.event().id()));
   }
 
   /** The position of the latest levels that an event names, as its power or in {@code after}. */

@@ -129,15 +129,19 @@ final class Terms {
 
   /** The same, but only where it lowers a right, or raises a listed user or the default. */
   static PowerLevels withGrants(PowerLevels levels, PowerLevels old, PowerLevels next) {
-    PowerLevels all = merged(levels, old, next);
     PowerLevels result = levels;
     for (Right right : Right.values()) {
-      result = result.requiring(right, Math.min(levels.neededFor(right), all.neededFor(right)));
+      int level = next.neededFor(right);
+      if (level < old.neededFor(right) && level < levels.neededFor(right))
+        result = result.requiring(right, level);
     }
-    for (UserId user : all.users().keySet()) {
-      if (all.of(user) > levels.of(user)) result = result.with(user, all.of(user));
+    for (UserId user : next.users().keySet()) {
+      int level = next.of(user);
+      if (level > old.of(user) && level > levels.of(user)) result = result.with(user, level);
     }
-    int usersDefault = Math.max(levels.usersDefault(), all.usersDefault());
+    boolean raises =
+        next.usersDefault() > old.usersDefault() && next.usersDefault() > levels.usersDefault();
+    int usersDefault = (raises ? next : levels).usersDefault();
     return new PowerLevels(result.needed(), usersDefault, result.users());
   }
 
@@ -224,7 +228,7 @@ final class Terms {
     return is(event, BAN, KICK, UNBAN) ? Math.max(right, subject + 1) : right;
   }
 
-  private int right(Placed event, PowerLevels levels) {
+  int right(Placed event, PowerLevels levels) {
     int ban = levels.neededFor(Right.BAN);
     int kick = levels.neededFor(Right.KICK);
     return switch (event.kind()) {

@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Right;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +63,27 @@ class AnnouncementsTest extends Story {
     assertThat(hall.verdict(forged)).isEqualTo(Verdict.LEVEL_TOO_LOW);
     assertThat(hall.room.setting(key)).isEqualTo("Ana's");
     hall.act(mod, new Action.Configure("pin.0123", "pinned"));
+  }
+
+  @Test
+  void aSettingCountsOnceItsDeviceIsAlsoEnrolledWithAnOrganisersBadge() throws Refused {
+    Random random = new Random(5);
+    SigningKey key = SigningKey.generate(random);
+    Function<Role, Device> enrolAs =
+        role ->
+            Device.enrol(
+                PrintedBadge.issue(conference.organiser, new UserId(77), role, "Olga", random),
+                key);
+    Device olga = enrolAs.apply(Role.ATTENDEE);
+    hall.add(olga.enrolment());
+    hall.join(olga);
+    Citations promoted = new Citations(hall.setLevel(ana, olga, 50).id(), null, List.of());
+    hall.forge(olga, promoted, null, new Body.Setting("event", "Hers"));
+    assertThat(hall.room.setting("event")).isNull();
+
+    hall.add(enrolAs.apply(Role.ORGANISER).enrolment());
+
+    assertThat(hall.room.setting("event")).isEqualTo("Hers");
   }
 
   @Test

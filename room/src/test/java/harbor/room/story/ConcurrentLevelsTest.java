@@ -1,5 +1,6 @@
 package harbor.room.story;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -8,6 +9,7 @@ import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.PowerLevels;
@@ -16,6 +18,8 @@ import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,6 +202,85 @@ class ConcurrentLevelsTest extends Story {
 
     assertThat(hall.room.levels()).isEqualTo(levels.with(cy.user(), 1));
     assertThat(hall.verdict(redaction)).isEqualTo(Verdict.LEVEL_TOO_LOW);
+  }
+
+  @Test
+  void aChangeThatBuildsOnAnOverruledOneUnmutesNobody() throws Refused {
+    Site garden = hall.split();
+    hall.setLevel(admin, cy, -1);
+    garden.setLevel(admin, mod, 60);
+    hall.meet(garden);
+    hall.setLevel(ana, ben, 100);
+    Event overruled = garden.setLevel(admin, ben, 50);
+    garden.setLevel(admin, stranger, 10);
+
+    hall.meet(garden);
+
+    assertThat(hall.verdict(overruled)).isEqualTo(Verdict.OVERRULED);
+    assertThat(hall.room.levels().of(stranger.user())).isEqualTo(10);
+    assertThat(hall.room.levels().of(cy.user())).isEqualTo(-1);
+  }
+
+  @Test
+  void aNewModeratorCannotNameTheLevelsFromBeforeARightWasRaised() throws Refused {
+    Event note = hall.post(cy, "note");
+    Event early = hall.setLevel(admin, cy, 1);
+    hall.act(admin, new Action.SetPower(hall.room.levels().requiring(Right.REDACT, 100)));
+    Event promotion = hall.setLevel(admin, ben, 50);
+    Citations both = new Citations(promotion.id(), null, List.of(early.id()));
+
+    Event redaction = hall.forge(ben, both, note.id(), new Body.Redaction());
+
+    assertThat(hall.verdict(redaction)).isEqualTo(Verdict.LEVEL_TOO_LOW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRightThatIsLoweredAgainAddsUpWithAPromotion(boolean loweringFirst) throws Refused {
+    hall.act(admin, new Action.SetPower(levels.requiring(Right.POST, 100)));
+    Site garden = hall.split();
+    Action lowering = new Action.SetPower(levels.requiring(Right.POST, 50));
+    if (loweringFirst) hall.act(admin, lowering);
+    garden.setLevel(admin, ben, 50);
+    if (!loweringFirst) hall.act(admin, lowering);
+    hall.meet(garden);
+
+    hall.post(ben, "news");
+
+    assertThat(hall.texts()).containsExactly("news");
+  }
+
+  /** He may still change the levels, so he signs a change that repeats his old level, to cite. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDemotedAdminCannotHideHisDemotionBehindOneOfHisOwn(boolean byMadeUpDefault) throws Refused {
+    Event note = hall.post(cy, "note");
+    PowerLevels was =
+        new PowerLevels(levels.needed(), 40, levels.users())
+            .requiring(Right.GOVERN, 40)
+            .requiring(Right.REDACT, 100);
+    Event old = hall.act(ana, new Action.SetPower(was));
+    Event demotion = hall.setLevel(ana, admin, 50);
+    EventId joined = requireNonNull(hall.room.member(admin.user())).since().id();
+    Citations underOld = new Citations(old.id(), joined, List.of(demotion.id()));
+    Event repeat = forkByAdmin(9, null, underOld, new Body.SetPower(was, Cut.KEEPS_NOTHING, null));
+    Citations underRepeat = new Citations(repeat.id(), joined, List.of());
+    Event redaction = forkByAdmin(10, note.id(), underRepeat, new Body.Redaction());
+    PowerLevels madeUp = new PowerLevels(was.needed(), 100, Map.of());
+    Body stepDown =
+        byMadeUpDefault
+            ? new Body.SetPower(madeUp, Cut.KEEPS_NOTHING, madeUp.with(admin.user(), 101))
+            : new Body.SetPower(was.with(admin.user(), 49), Cut.at(List.of(redaction.id())), null);
+
+    Event own = forkByAdmin(1, null, underOld, stepDown);
+
+    assertThat(List.of(own, repeat)).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
+    assertThat(hall.verdict(redaction)).isEqualTo(Verdict.DEMOTED);
+  }
+
+  private Event forkByAdmin(long clock, @Nullable EventId target, Citations citations, Body body) {
+    return hall.add(
+        admin.sign(new Draft(hall.roomId, 0, null, clock, target, citations, List.of(), body)));
   }
 
   @Test

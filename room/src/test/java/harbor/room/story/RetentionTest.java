@@ -59,6 +59,19 @@ class RetentionTest extends Story {
   }
 
   @Test
+  void aKickStillKeepsAnInvitationOnceItsAuthorAndItsSubjectHaveBothOverdrawn() throws Refused {
+    benInvitesAGuestWhoTalks();
+    hall.post(ben, "Spam");
+    hall.act(mod, new Action.Kick(ben.user()));
+    hall.overdraw(ben);
+    hall.actIn(EventId.VENUE, ana, new Action.Ban(mod.user()));
+
+    hall.overdraw(mod);
+
+    assertThat(hall.texts()).containsExactly("Thanks");
+  }
+
+  @Test
   void aMemberCannotEraseSomeoneByInvitingHerAgain() throws Refused {
     hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
     hall.act(ana, new Action.Invite(stranger.user()));
