@@ -92,6 +92,15 @@ final class Peer implements Clock {
     replica = null;
   }
 
+  /** It hears nothing and runs no timer for so long, and then goes on where it was. */
+  void freezeFor(long millis) {
+    Replica frozen = replica;
+    replica = null;
+    conference.pass(millis);
+    replica = frozen;
+    tell(each -> {});
+  }
+
   void plugIn(Link link) {
     links.add(link);
     tell(each -> each.attach(link));

@@ -266,6 +266,20 @@ class RecoveryTest {
   }
 
   @Test
+  void aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze() {
+    ana.post("Before");
+    venue.meet(ana, ben);
+    ana.restartWith(new MemoryStore());
+    venue.air.jam(item -> item instanceof Item.Recalled);
+    venue.air.hall(ana, ben);
+    venue.within(60_000, () -> ana.ask(new Action.Post("Again", null), "t1").refusals.isEmpty());
+
+    ana.freezeFor(200_000);
+
+    assertThat(ana.ask(new Action.Post("Awake", null), null).refusals).isEmpty();
+  }
+
+  @Test
   void aWipedPhoneThatIsBrieflyCutOffHalfWayDoesNotFork() {
     RoomEvent last = ana.post("Last");
     venue.meet(ana, ben);
