@@ -9,7 +9,7 @@ from urllib.parse import quote
 import doors
 import faults
 from client import API, EXTENSIONS
-from venue import BANNED, BANNED_GUEST, GUESTS, HALLS, MODERATOR, NEW_DEVICE
+from venue import BANNED, BANNED_GUEST, GUESTS, HALLS, KICKED, MODERATOR, NEW_DEVICE
 
 GATHER_S = 120
 SETTLE_S = 180
@@ -22,6 +22,7 @@ class Story:
     def __init__(self, venue):
         self.venue, self.record = venue, venue.record
         self.hush, self.end = threading.Event(), threading.Event()
+        self.has_rejoined = False  # the kicked user
 
     def run(self):
         venue = self.venue
@@ -95,7 +96,12 @@ class Story:
                 client.read(life, room)  # what its host held when it first signed
             if status == 403:
                 drafts.pop()
-                client.join(room, seconds=0)
+                self._rejoin(client, room)
+
+    def _rejoin(self, client, room):
+        status, _ = client.join(room, seconds=0)
+        if status == 200 and (client.name, room) == (KICKED, self.venue.rooms["moderated"]):
+            self.has_rejoined = True
 
     def _roam(self, name):
         random = self.venue.random(f"talk {name}")
@@ -158,9 +164,16 @@ class Story:
     def _await_agreement(self, kind, seconds):
         until, calm = time.monotonic() + seconds, 0
         while calm < 3 and time.monotonic() < until:
+            self._rejoin_after_a_late_kick()
             calm = calm + 1 if self._is_calm() else 0
             time.sleep(1)
         self.record.note(kind, in_time=calm == 3)
+
+    def _rejoin_after_a_late_kick(self):
+        """The kicked user comes back when a post is refused. One who learns of the kick after the talk has ended must come back too."""
+        client, room = self.venue.clients[KICKED], self.venue.rooms["moderated"]
+        if self.hush.is_set() and not self.has_rejoined and room not in client.screen:
+            self._rejoin(client, room)
 
     def _is_calm(self):
         screens = {}
