@@ -1,7 +1,7 @@
 # D1. One reply stopped the node on every Android phone in the room
 
 - **Status:** fixed
-- **Test:** `MessageNoticesTest.tellsOfAMentionThatRepliesToABannedUsersEnrolment`, `ReadersTest`
+- **Test:** `MessageNoticesTest.tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment`, `ReadersTest`
 - **Cost:** none measured
 
 **How it showed.** Once anybody was banned from the venue, a reply to that user's enrolment was accepted, since its target was void. Each phone in the room then
@@ -11,4 +11,4 @@ showed "Harbor cannot run".
 
 **Fix.** It compares the author in the target's id. And a listener's fault no longer stops a node: see R1.
 
-`HostileNoticesTest`, a fuzzer, finds the bug in the old code. The reproduction passes.
+`HostileNoticesTest`, a fuzzer, finds the bug in the old code. The reproduction passes. A ban from the venue no longer makes an enrolment void, so the test uses an overdraft, which still does.

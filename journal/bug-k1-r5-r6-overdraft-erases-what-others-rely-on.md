@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract`
-- **Cost:** a hostile badge can add three allowances to a disk, not one, and a staff badge more; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together
+- **Cost:** a hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together
 
 **How it showed.** A badge signed 32 long settings, which need not be accepted anywhere. All talk in its rooms then vanished, and so did the talk of its guests. Its bans and deletions were lifted.
 A thief could do this after the badge was revoked, and so erase what the revocation had kept. Someone banned from the venue could sign in again.

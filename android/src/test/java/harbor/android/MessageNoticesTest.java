@@ -9,8 +9,12 @@ import android.content.Intent;
 import harbor.android.notice.MessageNotices;
 import harbor.android.notice.StatusNotice;
 import harbor.node.link.lan.LocalNetwork;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import java.io.IOException;
@@ -80,18 +84,31 @@ public class MessageNoticesTest {
   }
 
   @Test
-  public void tellsOfAMentionThatRepliesToABannedUsersEnrolment() {
-    Enrolment spammer =
-        Device.enrol(phone.badge(10, Role.ATTENDEE, "Spam"), SigningKey.generate(new Random(1)))
-            .enrolment();
-    peer.assembly.node().tell(replica -> replica.publish(spammer, refusal -> {}));
-    String ban = "{\"user_id\":\"@u10:harbor\"}";
-    phone.await(() -> ben.call("POST", "unstable/chat.harbor/ban", ban).status() == 200);
+  public void tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment() {
+    Device spammer =
+        Device.enrol(phone.badge(10, Role.ATTENDEE, "Spam"), SigningKey.generate(new Random(1)));
+    peer.assembly.node().tell(replica -> replica.publish(spammer.enrolment(), refusal -> {}));
+    publishInVenue(spammer, 0, new Body.Profile("Solvent"));
+    phone.await(() -> spammersProfile().contains("Solvent"));
+    for (int i = 0; i < 33; i++)
+      publishInVenue(spammer, i, new Body.Setting("", "x".repeat(8_000)));
+    phone.await(() -> !spammersProfile().contains("Solvent"));
     receive(ben.say(room, "The spammer is gone"));
 
-    receive(ben.reply(room, "$" + spammer.id(), "Hi @Ana"));
+    receive(ben.reply(room, "$" + spammer.enrolment().id(), "Hi @Ana"));
 
     assertThat(told()).containsExactly("mentions: Ben in Hall A | Hi @Ana");
+  }
+
+  private String spammersProfile() {
+    return ana.call("GET", "v3/profile/@u10:harbor/displayname", "").body().toString();
+  }
+
+  private void publishInVenue(Device author, long clock, Body body) {
+    Event event =
+        author.sign(
+            new Draft(EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), body));
+    peer.assembly.node().tell(replica -> replica.publish(event, refusal -> {}));
   }
 
   @Test
