@@ -18,6 +18,8 @@ export interface Fields {
   device?: string;
   room?: string;
   time?: number;
+  /** The bytes of its advance. */
+  advance?: number[];
   target?: string;
   /** Bytes, or a text. */
   body: number[] | string;
@@ -27,15 +29,16 @@ const idBytes = (id: string) => hexToBytes(id.slice(1, 41));
 
 /** The first event of a chain, by default a message of Ana's browser. */
 export function bytesOf(fields: Fields): string {
-  const { kind = MESSAGE, user = 1, room = ROOM, time = 0, target, body } = fields;
+  const { kind = MESSAGE, user = 1, room = ROOM, time = 0, advance, target, body } = fields;
   const { device = hashOf(fromBase64(KEY.publicKey)).slice(0, 6) } = fields;
   const isSalted = kind >= MESSAGE && kind <= MESSAGE + 2;
   return toBase64(
     join(
-      [0x40 | kind, target ? 1 : 0, user],
+      [0x40 | kind, (target ? 1 : 0) | (advance ? 64 : 0), user],
       hexToBytes(device),
       [0],
       hexToBytes(time.toString(16).padStart(12, "0")),
+      advance ?? [],
       idBytes(room),
       target ? idBytes(target) : [],
       isSalted ? crypto.getRandomValues(new Uint8Array(8)) : [],
@@ -63,6 +66,12 @@ export class Gateway {
   /** What it makes of each draft before it offers it. */
   tamper = (fields: Fields) => fields;
   fitness = 4;
+  /** Needs that it gives with every draft. */
+  extraNeeds: string[] = [];
+  /** Whether it can read an event. One that it cannot fails the whole request. */
+  reads = (_event: string) => true;
+  /** The least time that each request for a draft has named. */
+  readonly notBefores: number[] = [];
 
   constructor(private readonly name: string) {}
 
@@ -81,6 +90,9 @@ export class Gateway {
     if (path.includes("not_before")) return this.draft(path, body);
     if (this.isFull) return [507, { errcode: "CHAT.HARBOR_STORAGE_FULL" }];
     if (path.includes("/drafts/")) return [200, {}];
+    if (JSON.stringify(body).length > 65_536) return [413, { errcode: "M_TOO_LARGE" }];
+    if (!body.events.every(({ draft }: { draft: string }) => this.reads(draft)))
+      return [400, { errcode: "M_BAD_JSON" }];
     for (const need of body.needs ?? [])
       if (need !== DEVICE.enrolment) this.others.set(eventIdOf(need), need);
     const events = body.events.map(({ draft, signature }: Record<string, string>) => {
@@ -93,7 +105,10 @@ export class Gateway {
   }
 
   private draft(path: string, request: any): [status: number, json: unknown] {
-    const notBefore = Number(new URL(path, WEST).searchParams.get("chat.harbor.not_before"));
+    const asked = new URL(path, WEST).searchParams.get("chat.harbor.not_before")!;
+    if (!/^[0-9]{1,18}$/.test(asked)) return [400, { errcode: "M_INVALID_PARAM" }];
+    const notBefore = Number(asked);
+    this.notBefores.push(notBefore);
     const time = Math.min(notBefore, this.timeMax);
     const target = request["m.relates_to"]?.["m.in_reply_to"]?.event_id;
     if (target && !this.others.has(target)) return [404, { errcode: "M_NOT_FOUND" }];
@@ -101,6 +116,6 @@ export class Gateway {
       ? { kind: KIND.join, body: [0], time }
       : { body: request.body, time, target };
     const more_needs = target ? [...this.others.keys()] : [];
-    return [428, { draft: bytesOf(this.tamper(fields)), time, more_needs }];
+    return [428, { draft: bytesOf(this.tamper(fields)), time, needs: this.extraNeeds, more_needs }];
   }
 }

@@ -4,7 +4,7 @@ import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
 import { check, intentsOf, VENUE } from "../../../main/ts/chat/roaming/intents";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { HARBOR } from "../../../main/ts/common/api";
-import { BEN } from "./fakes";
+import { BEN, expectedToFail } from "./fakes";
 import { bytesOf, type Fields, KIND, ROOM } from "./gateway";
 
 const [ONE, OTHER] = [`$${"01".repeat(20)}`, `$${"02".repeat(20)}`];
@@ -19,7 +19,10 @@ const LEVELS = {
   events: { "m.room.power_levels": 100 },
   users_default: 0,
   users: { "@u1:harbor": 1_000_001, [BEN]: 50, "@u3:harbor": undefined },
+  "chat.harbor.member": BEN,
 };
+/** The levels that Ben's promotion replaces. */
+const BEFORE = [...USUAL, 0];
 
 const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fields>[]][] = [
   [
@@ -63,12 +66,15 @@ const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fiel
   [
     `/rooms/${ROOM}/state/m.room.power_levels`,
     LEVELS,
-    { kind: KIND.power, body: [...USUAL, 1, 2, 100, 0] },
+    { kind: KIND.power, body: [...USUAL, 1, 2, 100, 0, ...BEFORE] },
     [
-      { body: [...USUAL, 1, 3, 100, 0] },
-      { body: [...USUAL, 1, 2, 102, 0] },
-      { body: [...USUAL, 2, 2, 3, 100, 100, 0] },
-      { body: [2, ...USUAL.slice(1), 1, 2, 100, 0] },
+      { body: [...USUAL, 1, 3, 100, 0, ...BEFORE] },
+      { body: [...USUAL, 1, 2, 102, 0, ...BEFORE] },
+      { body: [...USUAL, 2, 2, 3, 100, 100, 0, ...BEFORE] },
+      { body: [2, ...USUAL.slice(1), 1, 2, 100, 0, ...BEFORE] },
+      { body: [...USUAL, 1, 2, 100, 0] },
+      { body: [...USUAL, 1, 2, 100, 0, ...USUAL, 1, 3, 100] },
+      { body: [...USUAL, 1, 2, 100, 0, 2, ...BEFORE.slice(1)] },
     ],
   ],
   [
@@ -93,4 +99,25 @@ for (const [path, request, right, wrong] of cases) {
 test("a request that writes no event has nothing signed", () => {
   for (const path of ["/search", "/publicRooms", "/logout", `/user/${BEN}/account_data/x`])
     assert.deepEqual(intentsOf("POST", path, {}), []);
+});
+
+test("levels that the host made up change nobody but the member who was chosen", () => {
+  const withStranger = { ...LEVELS, users: { ...LEVELS.users, "@u9:harbor": 50 } };
+  const [intent] = intentsOf("PUT", `/rooms/${ROOM}/state/m.room.power_levels`, withStranger);
+  const judge = (replaced: number[]) => {
+    const body = [...USUAL, 2, 2, 9, 100, 100, 0, ...replaced];
+    check(parse(fromBase64(bytesOf({ kind: KIND.power, body }))), intent!, ROOM);
+  };
+
+  assert.throws(() => judge([]), BadDraft);
+  assert.throws(() => judge(BEFORE), BadDraft);
+  judge([...USUAL, 1, 9, 100]);
+});
+
+test("known issue: a ban whose cut keeps nothing that the moderator has seen is not signed", () => {
+  const request = { user_id: BEN, "chat.harbor.seen": [OTHER] };
+  const [intent] = intentsOf("POST", `/rooms/${ROOM}/ban`, request);
+  const draft = parse(fromBase64(bytesOf({ kind: KIND.ban, body: [2, 0, 1, ...TIP] })));
+
+  expectedToFail(() => assert.throws(() => check(draft, intent!, ROOM), BadDraft));
 });

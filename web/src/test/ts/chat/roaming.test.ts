@@ -2,11 +2,14 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Outbox } from "../../../main/ts/chat/model/Outbox";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
+import { parse } from "../../../main/ts/chat/roaming/drafts";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
 import { Unconfirmed } from "../../../main/ts/chat/model/requests";
+import { VENUE } from "../../../main/ts/chat/roaming/intents";
 import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
-import { ANA, memoryStorage, memoryTable, settle } from "./fakes";
+import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
+import { ANA, expectedToFail, memoryStorage, memoryTable, settle } from "./fakes";
 import { bytesOf, DEVICE, eventIdOf, Gateway, KIND, ROOM, WEST } from "./gateway";
 
 /** Two gateways and one browser, in virtual time. */
@@ -176,6 +179,128 @@ test("a host that drafts something else gets no signature, and is left", async (
 
   assert.deepEqual(east.texts(), []);
   assert.deepEqual(west.texts(), ["Good morning"]);
+});
+
+test("once the order has been given up, her later messages keep theirs and do not wait", async (context) => {
+  const { east, west, log, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, time: 5_000 });
+  [west.timeMax, west.online] = [4_000, true];
+  const tab = openTab();
+  tab.say("one");
+  await pass(500);
+  east.power = "off";
+  tab.say("two");
+  tab.say("three");
+  await pass(150_000);
+  tab.outbox.stop();
+  openTab().say("four");
+  await pass(10_000);
+
+  assert.deepEqual(west.texts(), ["one", "two", "three", "four"]);
+  const times = (await log.events.all()).map(({ time }) => time);
+  assert.deepEqual(times, [5_000, 0, 1, 2]);
+});
+
+test("known issue: a message keeps its place though no host can reach its time for minutes", async (context) => {
+  const { east, west, log, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, time: 5_000 });
+  [west.timeMax, west.online] = [4_000, true];
+  const tab = openTab();
+  tab.say("one");
+  await pass(500);
+  east.power = "off";
+  tab.say("two");
+  await pass(150_000);
+  west.timeMax = Infinity;
+  await pass(10_000);
+
+  const [one, two] = await log.events.all();
+  expectedToFail(() => assert.ok(one!.time < two!.time));
+});
+
+test("known issue: a reply keeps its quote through a split of two minutes", async (context) => {
+  const { east, west, log, openTab, pass } = venue(context);
+  const question = talkAt(west, 1);
+  openTab().say("yes", question);
+  await pass(120_000);
+  east.others.set(question, west.others.get(question)!);
+  await pass(10_000);
+
+  assert.deepEqual(east.texts(), ["yes"]);
+  const [reply] = await log.events.all();
+  const { target } = parse(fromBase64(reply!.upload!.draft));
+  expectedToFail(() => assert.equal(`$${target}`, question));
+});
+
+test("a time beyond what an event can hold is not signed", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, advance: [...Array(9).fill(255), 1] });
+  const tab = openTab();
+  tab.say("one");
+  await pass(500);
+  east.power = "off";
+  tab.say("two");
+  await pass(10_000);
+
+  assert.deepEqual(west.texts(), ["one", "two"]);
+});
+
+test("a signed event that honest hosts cannot read does not keep the page from them", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const tab = openTab();
+  tab.say("one");
+  await pass(500);
+  // An advance of minus zero, which is not canonical.
+  east.tamper = (fields) => ({ ...fields, advance: [0, 0] });
+  west.reads = (event) => !(fromBase64(event)[1]! & 64);
+  tab.say("spoilt");
+  await pass(500);
+  east.power = "off";
+  tab.say("two");
+  await pass(10_000);
+
+  assert.equal(tab.hosts.current.value?.name, "West");
+  assert.deepEqual(west.texts(), ["one", "two"]);
+  assert.equal(tab.hosts.signer.waiting.value.size, 1);
+});
+
+test("a need that is too large for honest hosts does not keep the page from them", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.extraNeeds = [bytesOf({ user: 2, body: "x".repeat(60_000) })];
+  const tab = openTab();
+  tab.say("answer", talkAt(east, 1));
+  await pass(500);
+  east.power = "off";
+  await pass(10_000);
+
+  assert.equal(tab.hosts.current.value?.name, "West");
+  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+});
+
+test("a room that is made at a host with a fast clock does not take its order from that clock", async (context) => {
+  const { east, log, openTab, pass } = venue(context);
+  const body = [0, ...[0, 0, 100, 100, 100, 100, 200, 1, 0], 0];
+  east.tamper = () => ({ kind: KIND.create, room: VENUE, time: 3_600_000, body });
+  const { hosts } = openTab();
+  await Promise.all([hosts.request("POST", "/createRoom", { preset: "public_chat" }), pass(500)]);
+  const { room } = (await log.events.all())[0]!;
+  east.tamper = (fields) => ({ ...fields, room });
+  const path = `/rooms/${room}/send/m.room.message/t`;
+  await Promise.all([hosts.request("PUT", path, { body: "Welcome" }), pass(500)]);
+
+  assert.deepEqual(east.notBefores, [0, 1]);
+});
+
+test("a host's negative advance is read, so its fast clock does not move her order", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, time: fields.time! + 100, advance: [0, 100] });
+  const tab = openTab();
+  tab.say("one");
+  tab.say("two");
+  await pass(500);
+
+  assert.deepEqual(east.texts(), ["one", "two"]);
+  assert.deepEqual(east.notBefores, [0, 1]);
 });
 
 test("an act that was signed is not said to have failed, and is done", async (context) => {

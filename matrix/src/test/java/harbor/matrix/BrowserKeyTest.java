@@ -3,10 +3,14 @@ package harbor.matrix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.session.Secrets;
+import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.SigningKey;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -108,6 +112,47 @@ class BrowserKeyTest {
     assertThat(upload(atWest, draft, ana).path("verdict").asText()).isEqualTo("accepted");
     assertThat(atWest.get("/rooms/" + room + "/event/" + question).at("/content/body").asText())
         .isEqualTo("talk149");
+  }
+
+  @Test
+  @ExpectedToFail("Of the needs that came from other nodes, a browser is given only the nearest")
+  void aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode() {
+    try (Phone north = Phone.gateway(4)) {
+      Client bens = logIn(north, ben);
+      String room = createRoom(bens, ben, PUBLIC);
+      west.receive(north.eventsIn(room));
+      String question = "";
+      for (int i = 0; i < 70; i++)
+        question = upload(bens, draft(bens, room, "talk" + i, 0), ben).path("event_id").asText();
+      east.receive(north.eventsIn(room));
+      Client atEast = logIn(east, ana);
+      JsonNode join = atEast.call("POST", "/join/" + room, "{}").json();
+      confirm(atEast, join, ana).ok();
+      String reaction = "{'m.relates_to': {'event_id': '" + question + "', 'key': '+'}}";
+      JsonNode draft = atEast.call("PUT", "/rooms/" + room + "/send/m.reaction/t", reaction).json();
+
+      Client atWest = logIn(west, ana);
+      carry(join, atEast, atWest);
+      carry(draft, atEast, atWest);
+      upload(atWest, join, ana);
+
+      assertThat(upload(atWest, draft, ana).path("verdict").asText()).isEqualTo("accepted");
+    }
+  }
+
+  @Test
+  void aDraftOfNewLevelsListsThoseThatItReplaces() {
+    Client client = logIn(east, ana);
+    String path = "/rooms/" + createRoom(client) + "/state/m.room.power_levels";
+    ObjectNode levels = (ObjectNode) client.get(path);
+    levels.withObjectProperty("users").put("@u18:harbor", 50);
+
+    JsonNode draft = client.call("PUT", path, levels.toString()).json();
+
+    RoomEvent event = (RoomEvent) Event.decode(Secrets.bytes(draft.path("draft").asText()));
+    assertThat(((Body.SetPower) event.body()).replaced()).isEqualTo(PowerLevels.USUAL);
+    confirm(client, draft, ana).ok();
+    assertThat(client.get(path)).isEqualTo(levels);
   }
 
   @Test

@@ -51,7 +51,15 @@ public sealed interface Action {
     }
   }
 
-  record SetPower(PowerLevels levels) implements Action {}
+  /**
+   * @param listsReplaced whether the event lists the levels that it replaces even if its power
+   *     does, so that a signer who holds no history can see what it changes
+   */
+  record SetPower(PowerLevels levels, boolean listsReplaced) implements Action {
+    public SetPower(PowerLevels levels) {
+      this(levels, false);
+    }
+  }
 
   record SetJoinRule(JoinRule rule) implements Action {}
 

@@ -1,4 +1,4 @@
-import { roomPath, SEEN } from "../model/requests";
+import { MEMBER, roomPath, SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Member } from "../model/Roll";
 import type { Levels } from "../model/RoomState";
@@ -156,6 +156,7 @@ async function setLevel({ id, session }: Room, user: string, level: number | und
   await session.request("PUT", path, {
     ...levels,
     ...more,
+    [MEMBER]: user,
     users: { ...levels.users, [user]: level },
   });
 }

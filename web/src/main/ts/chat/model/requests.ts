@@ -14,6 +14,9 @@ const PAUSE_MAX_MILLIS = 4_000;
 export const SEEN = "chat.harbor.seen";
 export const BEHIND = "CHAT.HARBOR_BEHIND";
 
+/** In a request for new levels: the one user whose level it is to change. */
+export const MEMBER = "chat.harbor.member";
+
 export const NOT_STORED = "This browser has no room to store it, so it was not sent.";
 export const browserIsFull = () => new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", NOT_STORED);
 

@@ -10,6 +10,8 @@ export interface Signed {
   room: string;
   /** Its time in the room's order. */
   time: number;
+  /** Set if no host could follow that time, so that later events need not. */
+  isOutOfOrder?: boolean;
   /** What a host needs to store it. An earlier version dropped it once the event was safe. */
   upload?: { draft: string; signature: string };
   /** Noted once the event is safe on other machines. */

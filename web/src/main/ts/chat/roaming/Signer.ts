@@ -16,6 +16,8 @@ const BATCH_LENGTH_MAX = 48_000;
 const RECENT_MAX = 30;
 /** See `giveUpOrderIfHopeless`. */
 const ORDER_PATIENCE_MILLIS = 120_000;
+/** No event's clock and advance add up to this. A host could not even be asked to follow it. */
+const TIME_LIMIT = 2 ** 57;
 
 interface Draft extends NeedsPage {
   draft_id: string;
@@ -24,7 +26,6 @@ interface Draft extends NeedsPage {
 }
 
 interface Outcome {
-  event_id: string;
   delivery?: Delivery;
   verdict: string;
 }
@@ -88,7 +89,7 @@ export class Signer {
     // A browser whose storage has failed can still read.
     const events = await this.readLog().catch(() => []);
     // A room's last event is shown only if all before it are held, back to the user's join.
-    const lastOfRoom = new Map(events.map((event) => [event.room, event]));
+    const lastOfRoom = new Map(events.filter(isInOrder).map((event) => [event.room, event]));
     const offered = events.filter((each) => !each.delivery || lastOfRoom.get(each.room) === each);
     const ids = new Set(offered.map((each) => each.eventId));
     this.waiting.value = new Set([...this.waiting.value].filter((id) => ids.has(id)));
@@ -172,8 +173,7 @@ export class Signer {
   }
 
   private notBefore(room: string, events: Signed[]): number {
-    if (this.tooEarlySince.get(room) === -Infinity) return 0;
-    return (events.filter((each) => each.room === room).pop()?.time ?? -1) + 1;
+    return (events.filter((each) => each.room === room && isInOrder(each)).pop()?.time ?? -1) + 1;
   }
 
   /** Checks a draft, and logs it with its signature. What it needs is stored first. */
@@ -194,12 +194,14 @@ export class Signer {
     );
     expect(!previous || previous.room === room, "room");
     const earliest = previous ? previous.time + 1 : draft.previous ? Number(offered.time) : 0;
-    const time = Math.max(draft.declaredTime, earliest);
-    if (!(time >= notBefore)) {
-      await this.giveUpOrderIfHopeless(send, room);
+    // A creation is first in its room, whatever its host's clock says.
+    const time = draft.kind === "create" ? 0 : Math.max(draft.declaredTime, earliest);
+    expect(time >= 0 && time < TIME_LIMIT, "time");
+    if (time < notBefore) {
+      await this.giveUpOrderIfHopeless(send, room, time);
       throw new Refusal(409, BEHIND, "This node has not got your earlier messages.");
     }
-    if (notBefore > 0) this.tooEarlySince.delete(room);
+    this.tooEarlySince.delete(room);
 
     const signature = signAs(this.device, "event", draft.signedContent);
     const id = idOf(draft, signature);
@@ -219,13 +221,19 @@ export class Signer {
 
   /**
    * A hostile host may have drafted an event at a time that no honest one can follow. If hosts that
-   * are in touch with the home server cannot for minutes, the order is given up, and not the room.
+   * are in touch with the home server cannot for minutes, the order is given up, and not the room:
+   * but only that of the events at or beyond the time which they can reach.
    */
-  private async giveUpOrderIfHopeless(send: Request, room: string) {
+  private async giveUpOrderIfHopeless(send: Request, room: string, reached: number) {
     const { online } = await send<Status>("GET", `${HARBOR}/status`);
     if (!online) return void this.tooEarlySince.delete(room);
     const since = this.tooEarlySince.get(room) ?? Date.now();
-    this.tooEarlySince.set(room, Date.now() - since > ORDER_PATIENCE_MILLIS ? -Infinity : since);
+    this.tooEarlySince.set(room, since);
+    if (Date.now() - since <= ORDER_PATIENCE_MILLIS) return;
+    const beyond = (await this.readLog()).filter(
+      (each) => each.room === room && each.time >= reached,
+    );
+    await this.log.events.put(beyond.map((each) => ({ ...each, isOutOfOrder: true })));
   }
 
   /** Uploads events. In a room where the host then lacks something, it is given all there is. */
@@ -236,7 +244,7 @@ export class Signer {
       for (const room of new Set(lacking.map((each) => each.room))) {
         const needs = (await needsIn(this.log.needs, room)).map(({ event }) => event);
         for (const batch of inBatches(needs))
-          await send("POST", `${HARBOR}/events`, { needs: batch, events: [] });
+          await outcomesOf(batch, (needs) => post(send, { needs, events: [] }));
         const all = (await this.readLog()).filter((each) => each.room === room);
         for (const [name, verdict] of await this.upload(send, all)) verdicts.set(name, verdict);
       }
@@ -252,10 +260,8 @@ export class Signer {
     const verdicts = new Map<string, string>();
     for (const batch of inBatches(signed.filter((each) => each.upload))) {
       for (const { eventId, name } of batch) this.names.set(eventId!, name);
-      const body = {
-        events: batch.map(({ name, upload }) => ({ ...upload, transaction_id: name })),
-      };
-      const { events } = await send<{ events: Outcome[] }>("POST", `${HARBOR}/events`, body);
+      const uploads = batch.map(({ name, upload }) => ({ ...upload, transaction_id: name }));
+      const events = await outcomesOf(uploads, (events) => post(send, { events }));
       const waiting = new Set(this.waiting.value);
       for (const [index, { name, eventId }] of batch.entries()) {
         const { delivery, verdict } = events[index]!;
@@ -298,6 +304,30 @@ const isVerdict = (failure: unknown) => isFinal(failure) && failure.verdict !== 
 
 /** A host calls an event malformed if it lacks its device's enrolment. */
 const isLacking = (verdict: string | undefined) => verdict === "waiting" || verdict === "malformed";
+
+const isInOrder = (event: Signed) => !event.isOutOfOrder;
+
+const post = async (send: Request, body: object) =>
+  (await send<{ events: Outcome[] }>("POST", `${HARBOR}/events`, body)).events;
+
+/**
+ * A hostile host may have given bytes that no honest one can read, and those fail a whole request.
+ * They are singled out, or the page could join no other host again.
+ */
+async function outcomesOf<T>(
+  items: T[],
+  upload: (some: T[]) => Promise<Outcome[]>,
+): Promise<Outcome[]> {
+  try {
+    return await upload(items);
+  } catch (failure) {
+    if (!(failure instanceof Refusal && [400, 413].includes(failure.status))) throw failure;
+    if (items.length === 1) return [{ verdict: "malformed" }];
+    const half = items.length >> 1;
+    const first = await outcomesOf(items.slice(0, half), upload);
+    return [...first, ...(await outcomesOf(items.slice(half), upload))];
+  }
+}
 
 function inBatches<T>(items: T[]): T[][] {
   const batches: T[][] = [];

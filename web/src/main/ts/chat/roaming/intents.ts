@@ -4,7 +4,7 @@
  */
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { HARBOR } from "../../common/api";
-import { SEEN } from "../model/requests";
+import { MEMBER, SEEN } from "../model/requests";
 import type { Levels } from "../model/RoomState";
 import { expect, ID_BYTES, type Kind, type Parsed, Reader } from "./drafts";
 
@@ -133,8 +133,9 @@ function state(room: string, type: string | undefined, key: string, content: any
   const checkBody = (body: Reader) => {
     expectLevels(body, content);
     body.list(body.id);
-    // The levels that these replace, which only the host knows.
-    body.rest();
+    // The request's levels came from the host too. An event changes only the entries that differ
+    // from those it replaces, so made-up ones do nothing if they are in both tables.
+    expectLevels(body, content, numberOf(content[MEMBER]));
   };
   return [{ room, kind: "set_power", checkBody }];
 }
@@ -151,7 +152,8 @@ function creation(request: any): Intent[] {
   ];
 }
 
-function expectLevels(body: Reader, levels: Levels) {
+/** @param except a user whose entry may be anything */
+function expectLevels(body: Reader, levels: Levels, except?: number) {
   const { events_default, invite, state_default, redact, kick, ban, users_default } = levels;
   const govern = levels.events["m.room.power_levels"];
   const needed = [events_default, invite, state_default, redact, kick, ban, govern, users_default];
@@ -161,5 +163,7 @@ function expectLevels(body: Reader, levels: Levels) {
     .filter(([, level]) => level <= LEVEL_MAX)
     .map(([user, level]) => [numberOf(user), level] as const)
     .sort(([a], [b]) => a - b);
-  expect(JSON.stringify(drafted) === JSON.stringify(asked), "levels");
+  const ofOthers = (entries: (readonly number[])[]) =>
+    JSON.stringify(entries.filter(([user]) => user !== except));
+  expect(ofOthers(drafted) === ofOthers(asked), "levels");
 }

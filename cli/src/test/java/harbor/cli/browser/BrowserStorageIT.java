@@ -47,6 +47,7 @@ class BrowserStorageIT extends BrowserTest {
 
     assertThat(ana.page().getByRole(ALERT)).containsText("no room");
     assertThat(ana.composer()).hasValue("Precious words");
+    ana.tab().photograph("browser-full");
     gateway.toBrowsers().cut();
     gateway.toBrowsers().mend();
     gateway.say(venue.room, "Leave the building");

@@ -278,7 +278,7 @@ final class SigningApi {
 
     private CompletableFuture<Placed> draft(Request request) {
       CompletableFuture<Placed> drafted = new CompletableFuture<>();
-      node.tell(replica -> replica.draft(request, notBefore, drafted));
+      node.tell(replica -> replica.draft(checkable(request), notBefore, drafted));
       return drafted;
     }
 
@@ -289,6 +289,13 @@ final class SigningApi {
       respond(null, signatureNeeded(id, request.room(), placed).with(needs.toJson()));
       return draft.stored();
     }
+  }
+
+  /** The browser signs new levels only if the draft itself shows whose level they change. */
+  private static Request checkable(Request request) {
+    if (!(request.action() instanceof Action.SetPower set)) return request;
+    Action action = new Action.SetPower(set.levels(), true);
+    return new Request(request.author(), request.room(), action, request.transaction());
   }
 
   /** Whether it withdraws those of someone's events that the host lacks. */
