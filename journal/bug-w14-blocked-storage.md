@@ -9,3 +9,5 @@
 **Cause.** Naming `localStorage` throws there.
 
 **Fix.** The app then keeps its things in memory, and says that closing the page loses them. The reproduction passed when it was run again.
+
+**Review.** The test in Chromium was run again and its screen looked at.

@@ -9,3 +9,5 @@
 **Cause.** A transaction keeps its first text. And an event is logged before a host confirms it, and uploaded later, while the dialog said that it had failed.
 
 **Fix.** A signature that a host may have seen cannot be taken back. So a signed act now closes its dialog with "It will be done as soon as Harbor can be reached", and is uploaded until a host has it. The urgent dialog stays, says that the text will be posted, and sends a changed text as an edit before it pins. The reproduction passed when it was run again.
+
+**Review.** The same fault, a thing that is called off and then done, was found in the outbox's "Stop trying" (W44).

@@ -5,7 +5,7 @@ import { type Kept, Outbox } from "../../../main/ts/chat/model/Outbox";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Refusal } from "../../../main/ts/common/api";
-import { memoryStorage, memoryTable, seeded, settle } from "./fakes";
+import { expectedToFail, memoryStorage, memoryTable, seeded, settle } from "./fakes";
 
 const post = (outbox: Outbox, text: string) => outbox.add("!room", { kind: "post", text });
 
@@ -243,4 +243,52 @@ test("a page that is closed before the durable write ends sends the message when
   await wait();
   assert.deepEqual(node.texts(), ["hello"]);
   assert.equal(new Draft(storage, async () => true).now.value.text, "");
+});
+
+/** A reply that a node refused once for want of its target. Each further try hangs until it is ended. */
+async function heldUpReply(t: TestContext, tabCount: number) {
+  const [wait, shelf] = [virtualTime(t), new Shelf(memoryStorage(), "")];
+  const lacking = new Refusal(404, "M_NOT_FOUND", "");
+  const tabs = Array.from({ length: tabCount }, () => {
+    const tries: { done(receipt: unknown): void; fail(failure: unknown): void }[] = [];
+    const request = (() => new Promise((done, fail) => tries.push({ done, fail }))) as Request;
+    return { tries, outbox: new Outbox(shelf, request) };
+  });
+  await tabs[0]!.outbox.add("!room", { kind: "post", text: "answer", replyTo: "$1" });
+  for (const { outbox } of tabs) outbox.reload();
+  await settle();
+  for (const { tries } of tabs) tries[0]!.fail(lacking);
+  await wait();
+  const entry = () => tabs[0]!.outbox.entries.value[0]!;
+  return { wait, lacking, tabs, entry };
+}
+
+test("an entry is not given up while a try is under way that may send it", async (t) => {
+  const { wait, tabs, entry } = await heldUpReply(t, 1);
+  tabs[0]!.outbox.giveUp(entry().id);
+  assert.equal(entry().refusal, undefined);
+
+  tabs[0]!.tries[1]!.done({ event_id: "$2" });
+  await wait();
+  assert.equal(entry().eventId, "$2");
+});
+
+test("an entry is given up once the try that was under way has been refused too", async (t) => {
+  const { wait, lacking, tabs, entry } = await heldUpReply(t, 1);
+  tabs[0]!.outbox.giveUp(entry().id);
+  tabs[0]!.tries[1]!.fail(lacking);
+  await wait();
+
+  assert.equal(entry().refusal?.errcode, "M_NOT_FOUND");
+  assert.equal(tabs[0]!.tries.length, 2);
+});
+
+test("known issue: an entry is not given up while another tab's try is under way", async (t) => {
+  const { wait, lacking, tabs, entry } = await heldUpReply(t, 2);
+  tabs[0]!.outbox.giveUp(entry().id);
+  tabs[0]!.tries[1]!.fail(lacking);
+  await wait();
+
+  assert.equal(tabs[1]!.tries.length, 2);
+  expectedToFail(() => assert.equal(entry().refusal, undefined));
 });

@@ -265,7 +265,7 @@ test("a signed event that honest hosts cannot read does not keep the page from t
 });
 
 test("a need that is too large for honest hosts does not keep the page from them", async (context) => {
-  const { east, west, openTab, pass } = venue(context);
+  const { east, openTab, pass } = venue(context);
   east.extraNeeds = [bytesOf({ user: 2, body: "x".repeat(60_000) })];
   const tab = openTab();
   tab.say("answer", talkAt(east, 1));

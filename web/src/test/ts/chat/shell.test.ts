@@ -78,7 +78,7 @@ test("a promotion keeps one that the app has not heard of yet", async () => {
   let put: unknown;
   const session = anasSession((_, body) => (body ? (put = body) : { users: { "@u9:harbor": 50 } }));
   await deedsUponBen(session, 100, 0)[0]!.perform();
-  assert.deepEqual(put, { users: { "@u9:harbor": 50, [BEN]: 50 } });
+  assert.deepEqual(put, { users: { "@u9:harbor": 50, [BEN]: 50 }, "chat.harbor.member": BEN });
 });
 
 test("a search reads on through empty pages, and after a failure goes on where it was", async () => {

@@ -72,6 +72,8 @@ export class Outbox {
   readonly obstacles = signal<ReadonlyMap<string, Objection>>(new Map());
   private readonly taken = new Map<string, Outgoing>();
   private readonly sending = new Set<string>();
+  /** For the entries that a request is under way for, whether the user has given each up since. */
+  private readonly underway = new Map<string, boolean>();
   /** The targets that a node was found to lack. */
   private readonly missed = new Set<string>();
   /** For the targets of replies, since when no node has taken an answer to each. */
@@ -112,10 +114,11 @@ export class Outbox {
     this.reload();
   }
 
-  /** Takes the obstacle that an entry keeps meeting for a refusal. */
+  /** Takes the obstacle that an entry keeps meeting for a refusal, once no try of this tab may send it. */
   giveUp(id: string) {
     const obstacle = this.obstacles.value.get(id);
-    if (obstacle) this.amend(id, obstacle);
+    if (this.underway.has(id)) this.underway.set(id, true);
+    else if (obstacle) this.amend(id, obstacle);
     this.reload();
   }
 
@@ -191,13 +194,17 @@ export class Outbox {
           if (await this.inTurn(() => this.confirm(entry))) continue;
           throw browserIsFull();
         }
+        this.underway.set(entry.id, false);
         const { event_id } = await this.put(entry);
+        this.underway.delete(entry.id);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
         this.remove(entry.id);
         failures = 0;
       } catch (failure) {
         const obstacle = this.mayPass(failure) ? failure : undefined;
-        const refused = !obstacle && isFinal(failure) && this.amend(entry.id, objectionIn(failure));
+        const isOver = !obstacle || this.underway.get(entry.id);
+        this.underway.delete(entry.id);
+        const refused = isOver && isFinal(failure) && this.amend(entry.id, objectionIn(failure));
         this.note(entry, obstacle);
         if (mayLackTarget(failure)) this.noteMissing(entry.deed);
         failures = refused || this.queueOf(entry) !== queue ? 0 : failures + 1;
