@@ -28,8 +28,14 @@ final class Siege {
 
   private final List<Timed> steps = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
+  private int seed = 1;
   private String expectations = "";
   private List<String> broken = List.of();
+
+  Siege seed(int seed) {
+    this.seed = seed;
+    return this;
+  }
 
   /** One message a second, named by its time, from each phone in turn. */
   Siege talk(int from, int to) {
@@ -143,13 +149,14 @@ final class Siege {
     String inHall = names(Stream.concat(members.stream(), Stream.of("new")).toList());
     String json =
         """
-        {'name': 'siege', 'seed': 1, 'duration_s': %d,
+        {'name': 'siege', 'seed': %d, 'duration_s': %d,
          'nodes': [%s, {'id': 'new', 'role': 'phone', 'fresh': true}],
          'cells': [{'id': 'hall', 'nodes': %s, %s}, {'id': 'annex', 'nodes': [], %s}],
          'rooms': [{'id': 'talk', 'creator': 'p0', 'moderators': ['p1', 'eve'], 'members': %s}],
          'steps': %s, 'expect': [%s]}
         """
             .formatted(
+                seed,
                 END_SECONDS,
                 String.join(",", nodes),
                 inHall,

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attacks that never stop, on all that is not signed. See journal/attacks.md for their past. */
 @Execution(CONCURRENT)
@@ -93,8 +94,23 @@ class StrangerTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({"poison", "smear", "splice"})
   void viewsAgreeWhileTheLastEventsArePoisonedAtARadiosFullRate(String kind) {
+    poisonTheLastEvents(kind, 1);
+  }
+
+  @Test
+  @ExpectedToFail("On some seeds the attacker never assembles a long event, and so never strikes")
+  void theLastEventsAreSmearedWhateverTheSeed() {
+    for (int seed = 3; seed <= 30; seed++) poisonTheLastEvents("smear", seed);
+  }
+
+  private static void poisonTheLastEvents(String kind, int seed) {
     Siege siege =
-        new Siege().talk(1, 200).lecture(200, 240, 5, 2_000).attack(200, kind, 40 * 100, 100).run();
+        new Siege()
+            .seed(seed)
+            .talk(1, 200)
+            .lecture(200, 240, 5, 2_000)
+            .attack(200, kind, 40 * 100, 100)
+            .run();
 
     assertThat(siege.strikes()).isGreaterThan(3_900);
     assertThat(siege.complaints()).isEmpty();

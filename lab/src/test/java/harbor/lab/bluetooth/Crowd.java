@@ -90,10 +90,14 @@ final class Crowd {
     prepared.freeze();
     air = new Air(scenario, agenda, new SplittableRandom(seed));
     room = setup.room("talk");
+    List<UnreliableRadio> radios = new ArrayList<>();
+    Random faults = new Random(-seed);
     for (NodeSpec node : scenario.nodes()) {
       var device = setup.cast().device(node.id());
       Random own = new Random(random.nextLong());
-      Phone phone = new Phone(air.station(node.id()), agenda, device, prepared.copy(), notary, own);
+      Station station = air.station(node.id());
+      var radio = new UnreliableRadio(station, agenda, faults, radios);
+      Phone phone = new Phone(station, radio, agenda, device, prepared.copy(), notary, own);
       if (random.nextDouble() >= broadcasting) phone.removeExtendedAdvertising();
       watch(phone);
     }

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two halls with a Wi-Fi each, and a foyer between them. In each, 18 of 24 phones have only
@@ -46,18 +47,34 @@ class BasinTest {
   private final List<String> west = phones.subList(PHONES, 2 * PHONES);
   private final List<Timed> steps = new ArrayList<>();
 
+  private int seed = 1;
+
   private final Map<String, Double> talkedAt = new HashMap<>();
   private final List<Double> waits = new ArrayList<>();
 
   @Test
   void membersAreServedInTimeAndEveryoneHasEverythingInTheEnd() {
+    expectInTime(0.7);
+  }
+
+  @Test
+  @ExpectedToFail("On so narrow a channel, some rooms get a little under 90% in time")
+  void nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed() {
+    for (int each = 1; each <= 10; each++) {
+      BasinTest halls = new BasinTest();
+      halls.seed = each;
+      halls.expectInTime(0.9);
+    }
+  }
+
+  private void expectInTime(double share) {
     // Each is then alone, and can show of its new room only what it has carried.
     step(240, "'do': 'exit', 'cell': 'east', 'nodes': %s".formatted(east));
     for (int i = ON_WIFI; i < PHONES - 2; i++)
       step(241, "'do': 'join', 'node': %s, 'room': 'r%d'".formatted(east.get(i), (i + 1) % ROOMS));
     step(250, "'do': 'enter', 'cell': 'east', 'nodes': %s".formatted(east));
     expect(
-        "{'check': 'latency', 'to': 70, 'share': 0.7}",
+        "{'check': 'latency', 'to': 70, 'share': %s}".formatted(share),
         "{'check': 'caught_up', 'since': 70, 'within_s': 20}",
         "{'check': 'caught_up', 'since': 243, 'within_s': 1}");
   }
@@ -67,7 +84,7 @@ class BasinTest {
     for (int i = 0; i < 240; i++) say(20 + i / 40.0, phones.get(i % phones.size()), "all");
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 100}");
     // Behind the rush they would wait for a minute.
-    assertThat(waits.get(waits.size() / 2)).isLessThan(10);
+    assertThat(waits.get(waits.size() * 9 / 10)).isLessThan(10);
   }
 
   @Test
@@ -123,9 +140,10 @@ class BasinTest {
     steps.sort(Comparator.comparingDouble(Timed::at));
     String json =
         """
-        {'name': 'halls', 'seed': 1, 'duration_s': 300, 'nodes': %s, 'cells': %s, 'rooms': %s,
+        {'name': 'halls', 'seed': %d, 'duration_s': 300, 'nodes': %s, 'cells': %s, 'rooms': %s,
          'steps': %s, 'expect': %s}"""
             .formatted(
+                seed,
                 phones.stream().map("{'id': %s, 'role': 'phone'}"::formatted).toList(),
                 cells,
                 rooms,

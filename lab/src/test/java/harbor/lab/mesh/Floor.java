@@ -33,11 +33,18 @@ final class Floor {
 
   final List<String> phones;
   final Random random = new Random(1);
+  private final int seed;
   private final List<String> cells = new ArrayList<>();
   private final List<Timed> steps = new ArrayList<>();
   private final Map<String, Integer> sentAt = new HashMap<>();
 
   Floor(int count) {
+    this(count, 1);
+  }
+
+  /** The seed is the simulation's, and leaves the talk as it is. */
+  Floor(int count, int seed) {
+    this.seed = seed;
     phones = IntStream.range(0, count).mapToObj(i -> "'p" + i + "'").toList();
   }
 
@@ -98,10 +105,11 @@ final class Floor {
     steps.sort(Comparator.comparingDouble(Timed::at));
     String json =
         """
-        {'name': 'floor', 'seed': 1, 'duration_s': %d, 'nodes': %s, 'cells': %s,
+        {'name': 'floor', 'seed': %d, 'duration_s': %d, 'nodes': %s, 'cells': %s,
          'rooms': [{'id': 'talk', 'creator': 'p0', 'members': %s}], 'steps': %s}
         """
             .formatted(
+                seed,
                 TALK_TO + 70,
                 phones.stream().map("{'id': %s, 'role': 'phone'}"::formatted).toList(),
                 cells,

@@ -32,10 +32,16 @@ final class Halls {
 
   private record Message(double at, String room) {}
 
+  private final int seed;
   private final Random random = new Random(1);
   private final List<Timed> steps = new ArrayList<>();
   private final Map<String, Message> messages = new HashMap<>();
   private final List<Line> lines = new ArrayList<>();
+
+  /** The seed is the simulation's, and leaves the talk as it is. */
+  Halls(int seed) {
+    this.seed = seed;
+  }
 
   static List<String> seats(int hall, int from, int to) {
     return IntStream.range(0, SESSIONS)
@@ -129,7 +135,7 @@ final class Halls {
     steps.sort(Comparator.comparingDouble(Timed::at));
     String json =
         """
-        {'name': 'halls', 'seed': 1, 'duration_s': %d,
+        {'name': 'halls', 'seed': %7$d, 'duration_s': %d,
          'nodes': [{'id': 'home', 'role': 'home'}, {'id': 'g0', 'role': 'gateway'},
                    {'id': 'g1', 'role': 'gateway'}, %s],
          'cells': [%s, {'id': 'net', 'kind': 'internet', 'nodes': %s, 'link_kbit': 10000,
@@ -147,7 +153,8 @@ final class Halls {
                 phones(),
                 steps.stream()
                     .map(each -> "{'at': %s, %s}".formatted(each.at(), each.keys()))
-                    .toList());
+                    .toList(),
+                seed);
     return Scenario.parse(json.replace('\'', '"'));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two broadcast cells, and between them a doorway from which both are heard. */
 class WalkingTest {
@@ -16,6 +17,16 @@ class WalkingTest {
 
   @Test
   void talkCrossesADoorwayInWhichNobodyStaysLong() {
+    crossADoorway(floor);
+  }
+
+  @Test
+  @ExpectedToFail("On about one seed in five, over a tenth of the talk is late")
+  void soItDoesWhateverTheSeed() {
+    for (int seed = 2; seed <= 40; seed++) crossADoorway(new Floor(40, seed));
+  }
+
+  private static void crossADoorway(Floor floor) {
     List<String> west = floor.phones.subList(0, 20);
     List<String> east = new ArrayList<>(floor.phones.subList(20, 40));
     east.add(west.get(0));

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders that always have something to send share one first-in, first-out queue, which drops what
@@ -111,6 +112,24 @@ class SharedChannelTest {
     run(60);
     run(60);
     assertThat(sender.share()).isGreaterThan(0.8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Time stamps are not authenticated, and a delay that changes is taken for a queue")
+  void twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird() {
+    Sender sender = new Sender(Link.Medium.WIFI);
+    run(60);
+    double shares = 0;
+    for (int turn = 0; turn < 20; turn++) {
+      sender.liars = 0;
+      run(5);
+      sender.liars = 2;
+      run(25);
+      shares += sender.share();
+    }
+    // The least that is asked beside an honest delay of any length.
+    assertThat(shares / 20).isGreaterThan(0.5);
   }
 
   @Test

@@ -7,6 +7,7 @@ import harbor.sync.frame.Item.Office;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpeakerTest {
   private static final int HUB = 1;
@@ -39,6 +40,17 @@ class SpeakerTest {
       assertThat(hub.deliveryRate()).isGreaterThan(0.9);
       assertThat(hubs.round(HUB, 0).deliveryRate()).isBetween(0.9, 1.0);
     }
+  }
+
+  @Test
+  @ExpectedToFail("A beacon is not authenticated, and a small step looks like lost frames")
+  void aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard() {
+    hubs.rounds(20, HUB, 0);
+    for (int step = 1; step <= 25; step++) {
+      hubs.forge(HUB, 6 * step);
+      if (step % 5 == 0) hubs.round(HUB, 0);
+    }
+    assertThat(hub.deliveryRate()).isGreaterThan(0.9);
   }
 
   @Test
