@@ -5,13 +5,17 @@ import harbor.node.Replica;
 import harbor.node.folder.Bundle;
 import harbor.room.Refused;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.identity.Venue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -71,14 +75,53 @@ final class Importer {
   private void load() throws IOException {
     String version = version();
     List<Event> events = read();
+    if (!publishAll(events)) return;
+    List<Event> again = ofOverdrawnBadges(events);
+    if (again != null && publishAll(citingFirst(again))) imported = version;
+  }
+
+  /** Returns false if it must be tried again. */
+  private boolean publishAll(List<Event> events) {
     for (int from = 0; from < events.size(); from += BATCH) {
       for (Refused refusal : publish(events.subList(from, Math.min(events.size(), from + BATCH)))) {
         complain("cannot import " + file + ": " + refusal.getMessage());
-        if (mayPass(refusal)) return;
+        if (mayPass(refusal)) return false;
       }
-      if (end.isDone()) return;
+      if (end.isDone()) return false;
     }
-    imported = version;
+    return true;
+  }
+
+  /**
+   * A node stores an overdrawn badge's event only once it holds one that retains it, and the file
+   * may be the only copy. So these are offered again. Null if the node has stopped.
+   */
+  private @Nullable List<Event> ofOverdrawnBadges(List<Event> events) {
+    CompletableFuture<List<Event>> answer =
+        node.ask(
+            replica ->
+                events.stream().filter(each -> replica.history().isOverdrawn(each.id())).toList());
+    CompletableFuture.anyOf(answer, end).exceptionally(died -> answer).join();
+    return answer.isDone() && !answer.isCompletedExceptionally() ? answer.join() : null;
+  }
+
+  /** Each before those that it would retain, by Kahn's topological sort. */
+  private static List<Event> citingFirst(List<Event> events) {
+    Map<EventId, Event> byId = new LinkedHashMap<>();
+    for (Event event : events) byId.put(event.id(), event);
+    Map<EventId, Integer> citations = new HashMap<>();
+    for (Event event : byId.values()) {
+      for (EventId id : event.ownAuthEvents()) citations.merge(id, 1, Integer::sum);
+    }
+    List<Event> sorted = new ArrayList<>(byId.values());
+    sorted.removeIf(event -> citations.containsKey(event.id()));
+    for (int i = 0; i < sorted.size(); i++) {
+      for (EventId id : sorted.get(i).ownAuthEvents()) {
+        Event cited = byId.get(id);
+        if (citations.merge(id, -1, Integer::sum) == 0 && cited != null) sorted.add(cited);
+      }
+    }
+    return sorted;
   }
 
   /** Nothing stops a running node: what fails is tried again at the next call. */
