@@ -27,3 +27,6 @@ Two changes to the *same* entry still end as the later in the resolved order say
 In a history of the old code, a demotion that a concurrent change had undone now stands. What its subject did afterwards with the lost level is withdrawn, as after any demotion.
 
 The reproductions `h2-promotion-across-a-split-undoes-a-demotion`, `r2-venue-make-undoes-moderation` and `n3-venue-make-lifts-bans` pass, as does `h2-move-undoes-her-own-demotion` in the browser.
+
+**Review.** Three attacks on the merge succeeded, and are mended: [R61](bug-r61-overruled-change-unmutes.md), [R62](bug-r62-old-right-with-a-new-level.md) and [R63](bug-r63-demotion-hidden-behind-another.md). The reference model had the same three faults, since they were in the protocol.
+What the fix does to old histories is [R67](bug-r67-upgrade-restores-undone-demotions.md). With the merge taken out, 18 cases of `ConcurrentLevelsTest` fail.

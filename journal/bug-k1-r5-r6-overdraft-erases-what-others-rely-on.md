@@ -31,3 +31,6 @@ Nobody need hold a void event, so a reaction to one falls with it, and a hostile
 - Charging what is retained to the retainer's own allowance. Flooders would then overdraw the moderator who bans them.
 - Following auth events from one overdrawn badge to another. An invitation could name an accomplice's flood that the guest never saw, and so exceed her budget.
 - Letting only cuts retain. Any inviter could then erase his guests until staff acted.
+
+**Review.** Random histories with overdrafts were delivered in any order, in batches and with restarts: 3,250 to SQLite and 569 to PostgreSQL. Each ended with the accepted events of the reference model. 2,100 SQLite stores that `6803a93` wrote from random histories, with no overdrafts, opened with every event, and with the places and verdicts of a new node.
+Three attacks succeeded: [R60](bug-r60-two-overdrafts-void-a-kicks-cut.md) and [R66](bug-r66-restore-drops-retained-events.md) are mended, and [R64](bug-r64-retained-events-reset-a-room.md) is open. With retention taken out, 17 cases of `RetentionTest` fail.

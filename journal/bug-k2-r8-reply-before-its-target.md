@@ -16,3 +16,5 @@ A redaction is not held to the rule. It is no line of the timeline, and a modera
 In a room that hostile badges have taken to the last possible time (protocol 9.2), a reply that cannot pass its target is refused openly.
 
 The two reproductions, which tell one story, are now the first case of `AnswersTest`. It fails on the old code and passes on the new.
+
+**Review.** Of 1,575 honest histories that `6803a93` wrote, none has an event that the new rule rejects as too early or leaves waiting. Without the check of targets, two cases of `AnswersTest` fail.

@@ -15,3 +15,5 @@ The cut names the last such action of each chain, and no talk, so the ban waits 
 **What no rule can keep.** A guest whose invitation the organiser had not seen still falls with it. Take two stories. In one, Ben invites Cy across a split, just before the ban. In the other, Ben has seen the ban,
 and signs the same invitation with the same earlier clock for an accomplice. They leave the same events, so a rule must accept both or neither. To accept both would let a banned user admit people to closed rooms for ever.
 For the same reason a ban that an older Harbor signed, whose cut is empty, keeps no invitation. The public rooms of its subject do come back.
+
+**Review.** The rule and the argument about unseen invitations were read, and no fault was found. If the ban spares nothing, two cases of `VenueBanTest` fail.

@@ -36,3 +36,5 @@ What was considered, and not built:
 - **Let a moderator restore it.** That is a new act with a new kind of event. A moderator can already invite or promote the author, who can then say it again.
 
 For that the author needs the text. The app kept it only until the page was reloaded. Now the node gives a withdrawn message's text to its author, and to nobody else, and the app shows it with the reason.
+
+**Review.** The proof was read, and holds. No way back into a room that is closed after a kick was found by reading. With public kicks treated as before, three cases of `KicksTest` fail.

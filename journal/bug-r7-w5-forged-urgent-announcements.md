@@ -14,3 +14,5 @@ So the server, the web app, the Android app and stock clients are all mended in 
 real announcements could have switched them off. The app offers the urgent button only to organisers.
 
 The reproduction `w5-moderator-forges-urgent` passes. R7's two are now in `ModerationTest`.
+
+**Review.** The rule made a verdict depend on the order in which enrolments arrive: [R65](bug-r65-second-badge-on-one-device.md), now mended. Without the rule, eight cases of `AnnouncementsTest` fail.

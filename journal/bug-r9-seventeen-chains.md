@@ -11,3 +11,5 @@
 **Fix.** A cut names every chain, up to what its author can afford: about 125 for an attendee, and 512 for an organiser or a revocation. An honest badge's whole share holds only some 160 devices, if they say nothing.
 If there are more chains, each one that is kept brings its join, and devices take turns, so a thousand forks of one device hide no other. Only the oldest chains are then lost.
 The reproduction passes. `FloodedRoomTest` asserted that a ban of 1,500 forks keeps none of them, and now that it keeps 124.
+
+**Review.** By reading only. The 125 tips are those of an attendee who has signed little. They fall with what is left of her share, to 16. The join is still kept then, so only the oldest devices' talk goes.

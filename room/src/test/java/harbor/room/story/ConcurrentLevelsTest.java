@@ -283,6 +283,18 @@ class ConcurrentLevelsTest extends Story {
         admin.sign(new Draft(hall.roomId, 0, null, clock, target, citations, List.of(), body)));
   }
 
+  /** The last Harbor let the promotion undo the demotion, and signed just this for him. */
+  @Test
+  @ExpectedToFail("It cannot be told from what he forges today, which must be rejected")
+  void whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays() throws Refused {
+    demoteModAndPromoteBenApart(true);
+    Citations later = new Citations(hall.room.levelsEvent().id(), null, List.of());
+
+    Event topic = hall.forge(mod, later, null, new Body.Setting("topic", "Mod's"));
+
+    assertThat(hall.verdict(topic)).isEqualTo(Verdict.ACCEPTED);
+  }
+
   @Test
   void theDigestTellsWhetherAnEarlierChangeHasArrived() throws Refused {
     Site garden = hall.split();

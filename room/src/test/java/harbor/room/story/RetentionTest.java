@@ -72,6 +72,21 @@ class RetentionTest extends Story {
   }
 
   @Test
+  @ExpectedToFail("Each retained event that is placed has its room read again")
+  void messagesThatAnAccompliceRetainsOneByOneDoNotEachResetTheRoom() {
+    hall.overdraw(stranger);
+    int before = hall.resets;
+
+    for (int i = 0; i < 20; i++) {
+      Body body = new Body.Message("Not even from a member");
+      Draft draft = new Draft(hall.roomId, 0, null, i, null, INHERITED, List.of(), body);
+      feed(cy, List.of(stranger.sign(draft)));
+    }
+
+    assertThat(hall.resets - before).isLessThan(20);
+  }
+
+  @Test
   void aMemberCannotEraseSomeoneByInvitingHerAgain() throws Refused {
     hall.act(ana, new Action.SetJoinRule(JoinRule.INVITE));
     hall.act(ana, new Action.Invite(stranger.user()));

@@ -39,6 +39,7 @@ final class Site implements History.Observer {
   final EventId roomId;
   final Room room;
   final List<Change> changes = new ArrayList<>();
+  int resets;
   private final Conference conference;
   private final List<Event> events = new ArrayList<>();
   private final Map<EventId, Verdict> reported = new HashMap<>();
@@ -159,6 +160,7 @@ final class Site implements History.Observer {
 
   @Override
   public void reset(EventId id) {
+    resets++;
     for (Entry each : timeline()) reported.replace(each.placed().id(), each.verdict());
   }
 
