@@ -9,3 +9,5 @@
 **Cause.** The choice with the later stamp wins, and the stamp was the wall clock.
 
 **Fix.** A stamp is now later than the last one, too. The reproduction passed when it was run again.
+
+**Review.** The change was read, and no fault found. A test fails when the fix's key line is taken out. No new attack was run.

@@ -9,3 +9,5 @@
 **Cause.** A page moved only when a write of its own was refused.
 
 **Fix.** A host says how fit it is: hung, full, alone, offline or well. A page asks the others, without signing in, and goes to one that is strictly fitter: within seconds from a hung or full host, and after 15 to 30 s from one that is cut off. A home server with no gateway counts as alone, so that it draws nobody away from the venue. The reproduction passed when it was run again.
+
+**Review.** The change was read, and no fault found. A test fails when the fix's key line is taken out. No new attack was run.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Test:** `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `roaming.test.ts`, `outbox.test.ts`; expected to fail: `roaming.test.ts`: "known issue: a reply keeps its quote…"
 - **Cost:** the browser keeps the bytes of all its events; a reply whose target its host lacks for 60 s goes without the quote; a reaction whose target is missing may come after later messages
-- **Known issue:** If a gateway lacks the message that a queued reply answers for a minute, the reply is sent as a plain message, without its quote and without asking. Its writer can edit it to say what it answers.
+- **Known issue:** If a gateway lacks the message that a queued reply answers for a minute, the reply is sent as a plain message, without its quote. The app warns of that during the minute, and offers to stop.
 
 **How it showed.** A gateway that lacked a reply's target, or the user's join, refused her message. It stayed "Not sent" after the heal, and held up all later ones.
 
@@ -13,4 +13,4 @@
 
 A target may be lost for good before any host drafted the reply. Waiting for ever would hold up all later messages, and letting them pass would break their order, so after a minute the text goes as a plain message. Reactions, edits and deletions wait apart, and hold up nothing. Both reproductions passed when they were run again.
 
-**Review.** A split of two minutes, after which the target does arrive, costs a reply its quote for good, so the bug is only partly fixed. "Stop trying" raced with a try that was under way (W44). Left to try: ask the writer after the minute, instead of dropping the quote.
+**Review.** A split of two minutes, after which the target does arrive, costs a reply its quote for good, so the bug is only partly fixed. "Stop trying" raced with a try that was under way (W44). Left to try: ask the writer after the minute, instead of dropping the quote. A test fails when the fix's key line is taken out.

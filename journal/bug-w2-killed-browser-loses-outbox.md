@@ -12,4 +12,4 @@
 
 A first version wrote to `localStorage` only after IndexedDB, and `RoamingIT` found that a page closed in between left its message unsent in the composer. The entry now goes there at once, marked as tentative. That version also read the address only after IndexedDB, by when the demo had replaced the token in it, which `DemoPageIT` found. The reproduction, which really kills Chromium, passed when it was run again. The project's test clears `localStorage` instead, which is what a kill may leave.
 
-**Review.** The test in Chromium was run again. Reading the code for a kill at each step, with one tab and with two, found no way to lose or double an accepted message, since an entry that comes back has the id under which it was signed. No new kill was tried.
+**Review.** The test in Chromium was run again. Reading the code for a kill at each step, with one tab and with two, found no way to lose or double an accepted message, since an entry that comes back has the id under which it was signed. No new kill was tried. A test fails when the fix's key line is taken out.

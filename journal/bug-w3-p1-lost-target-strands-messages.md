@@ -13,4 +13,4 @@
 
 W3's reproduction passed when it was run again. P1's has its own model of the old browser, and so still fails as it is; with that model taught to carry `needs`, it passed. The audit's model now carries them too, and `browsers_lose_nothing` no longer excuses a reply. `RandomFaultsIT` passed on 21 fresh seeds: 100 to 106, 200 to 206 and 300 to 306.
 
-**Review.** A reaction to the last of 70 messages that the gateway had from another node still waits at the next one, so the bug is only partly fixed. Left to try: carry all that the home server is not known to hold. One need that is too large for an honest host kept the page from every such host (W41). From reading the code alone: an uploaded need is checked like any event and counts against its author's allowance, it starts as only on this device, and `/needs` leads only backwards from ids that the caller knows.
+**Review.** A reaction to the last of 70 messages that the gateway had from another node still waits at the next one, so the bug is only partly fixed. Left to try: carry all that the home server is not known to hold. One need that is too large for an honest host kept the page from every such host (W41). From reading the code alone: an uploaded need is checked like any event and counts against its author's allowance, it starts as only on this device, and `/needs` leads only backwards from ids that the caller knows. It does not ask for membership, so whoever knows the id of a message, a deleted one too, can read it there until it has reached the home server. A test fails when the fix's key line is taken out.

@@ -10,4 +10,4 @@
 
 **Fix.** The durable write of W2 fails openly, and the text stays in the composer. A failed write of the log is a refusal. No failure of the log keeps the page from joining a host. The reproduction passed when it was run again.
 
-**Review.** The test in Chromium was run again and its screen looked at. A failed write of the log or of the needs is a refusal before any signature leaves the browser.
+**Review.** The test in Chromium was run again and its screen looked at. A failed write of the log or of the needs is a refusal before any signature leaves the browser. A test fails when the fix's key line is taken out.

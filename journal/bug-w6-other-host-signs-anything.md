@@ -13,4 +13,4 @@
 
 What only a host can know is still the host's choice: the citations, the clock and the tips of a cut, which for a ban must not be empty. SECURITY.md says what that leaves.
 
-**Review.** A hostile host could still make anyone an admin (W40), shut the browser out of every honest host (W41), and silence it in a room (W42). An honest host's fast clock moved a new room's order (W43). Those are mended. A negative advance is read correctly. The check that a ban's cut is not empty is passed by one made-up tip, so the bug is only partly fixed. Left to try: have the host prove, with the chain of events, that the cut keeps what the moderator has seen.
+**Review.** A hostile host could still make anyone an admin (W40), shut the browser out of every honest host (W41), and silence it in a room (W42). An honest host's fast clock moved a new room's order (W43). Those are mended. A negative advance is read correctly. The check that a ban's cut is not empty is passed by one made-up tip, so the bug is only partly fixed. Left to try: have the host prove, with the chain of events, that the cut keeps what the moderator has seen. A test fails when the fix's key line is taken out.

@@ -10,4 +10,4 @@
 
 **Fix.** A signature that a host may have seen cannot be taken back. So a signed act now closes its dialog with "It will be done as soon as Harbor can be reached", and is uploaded until a host has it. The urgent dialog stays, says that the text will be posted, and sends a changed text as an edit before it pins. The reproduction passed when it was run again.
 
-**Review.** The same fault, a thing that is called off and then done, was found in the outbox's "Stop trying" (W44).
+**Review.** The same fault, a thing that is called off and then done, was found in the outbox's "Stop trying" (W44). A test fails when the fix's key line is taken out.
