@@ -1,0 +1,20 @@
+# Y2. When the talk eased, the withheld backlog jammed the floor
+
+- **Status:** fixed
+- **Test:** `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd`
+- **Cost:** in a crowd, rooms that a phone has not joined come at 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more; `real-phones` caught up in 194 s, against 147 s
+
+**How it showed.** Thirty seconds after a flood, every feeder sent every child all the other rooms. In `summit-floor` 2,554 members lacked a message at the end.
+
+**Cause.** The pace was set by delay, which phones at the edge of a crowd do not see. Digests started again too, and their answers kept to no pace. Hubs broadcast the same backlog, and phones on Wi-Fi asked them for it.
+
+**Fix.** The backlog is never released at once. It has [a share of the air](../docs/sync.md#when-a-copy-for-everyone-does-not-fit), divided by the crowd, and a phone compares room by room for as long as counts show it far behind. The preference for feeders ends 30 s after the load, and not after 15 minutes. The reproduction passed on two seeds, with a p90 of 0.7 s.
+
+| `summit-floor` | Before (seed 20270105) | After (seed 20270202) |
+| --- | --- | --- |
+| Bluetooth p90, to 228 s | 55.9 s | 0.66 s |
+| Bluetooth p90, from 285 s | 637 s | 0.68 s |
+| Members that lack a message | 2,554 | none; views equal |
+| Caught up (the scenario's limit is 45 s) | not in 780 s | 152 s |
+
+That run came before two last changes: the limit after a rush, and the rooms that a hub names on Wi-Fi. One hall of another seed, stopped 40 s early, left one phone of 700 with a different view, both before and after them. `summit-links` was not run to its end.
