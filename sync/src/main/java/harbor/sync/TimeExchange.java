@@ -9,9 +9,6 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
-import java.util.Collections;
-import java.util.Set;
-import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +45,6 @@ public final class TimeExchange {
   private final Local local;
   private final Outlook outlook;
   private final Source source;
-  private final Set<Lane> streamsAsked = Collections.newSetFromMap(new WeakHashMap<>());
   private final Timers.Alarm turn;
   private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
@@ -66,7 +62,8 @@ public final class TimeExchange {
   void heard(Neighbour from) {
     if (local.device.enrolment().badge().role() == Role.HOME) return;
     Lane lane = from.lane;
-    if (lane.isStream() && (streamsAsked.add(lane) || needsRefining())) {
+    if (lane.isStream() && (!lane.timeWasAsked || needsRefining())) {
+      lane.timeWasAsked = true;
       ask(from);
     } else if (source.isConfirmed()) {
       tries = 0;

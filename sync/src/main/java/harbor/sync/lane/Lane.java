@@ -71,6 +71,9 @@ public final class Lane {
   /** Counts events. */
   public final Fading traffic;
 
+  /** Whether the venue's time has been asked for on this stream. */
+  public boolean timeWasAsked;
+
   private final Local local;
   private final Outbox outbox = new Outbox();
   private final Pacer pacer;
