@@ -18,6 +18,9 @@ final class PeerHealth {
   private static final long REPEAT_MILLIS_MIN = 1_000;
   private static final long REPEAT_MILLIS_MAX = 60_000;
 
+  /** A true failure is repeated while it lasts. One that is not was forged, or its end was lost. */
+  private static final long FAILURE_MEMORY_MILLIS = 5 * REPEAT_MILLIS_MAX;
+
   private static final long SILENCE_MILLIS = 30_000;
   private static final long PING_GAP_MILLIS = 4_000;
   private static final int PINGS_MAX = 6;
@@ -29,7 +32,7 @@ final class PeerHealth {
   private long repeatMillis;
   private boolean saidFailing;
   private int pings;
-  private boolean peerStores = true;
+  private long peerFailedAt = Timers.LONG_AGO;
   private boolean working = true;
 
   PeerHealth(Lane lane, Local local) {
@@ -56,9 +59,10 @@ final class PeerHealth {
   void heard(Item item) {
     pings = 0;
     check.cancel();
-    if (item instanceof Item.Storage storage) peerStores = storage.works();
+    if (item instanceof Item.Storage storage)
+      peerFailedAt = storage.works() ? Timers.LONG_AGO : local.timers.now();
     // It has started again, and knows nothing of what it said before.
-    else if (item instanceof Item.Recall) peerStores = true;
+    else if (item instanceof Item.Recall) peerFailedAt = Timers.LONG_AGO;
     review();
   }
 
@@ -80,6 +84,7 @@ final class PeerHealth {
   }
 
   private void review() {
+    boolean peerStores = local.timers.since(peerFailedAt) > FAILURE_MEMORY_MILLIS;
     boolean now = peerStores && pings <= PINGS_MAX;
     if (now != working) lane.link.setWorking(lane.peer, now);
     working = now;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NeighbourhoodTest {
   private final Hall hall = new Hall();
@@ -332,6 +333,35 @@ class NeighbourhoodTest {
     }
 
     assertThat(hall.floodByUnicast()).isEqualTo(reachedByUnicast);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing shows that large multicast passes, until it is tried again")
+  void forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes() {
+    hall.startCrowd(10);
+    hall.pass(60);
+
+    Packet report = new Packet(Kind.BEACON, 5, new byte[] {5, 0});
+    for (int i = 0; i < 6; i++)
+      for (Phone each : hall.phones.values()) deliver(each, Hall.address(666), report);
+    hall.pass(120);
+
+    assertThat(hall.mostPeers()).isZero();
+  }
+
+  @Test
+  void forgedReportsOfLargeFramesLeaveACrowdJoinedAndLapse() {
+    hall.startCrowd(10);
+    hall.pass(60);
+
+    Packet report = new Packet(Kind.BEACON, 5, new byte[] {-1, -1});
+    for (int i = 0; i < 6; i++)
+      for (Phone each : hall.phones.values()) deliver(each, Hall.address(666), report);
+    hall.pass(60);
+    assertThat(hall.floodByUnicast()).isEqualTo(10);
+
+    hall.pass(600);
+    assertThat(hall.mostPeers()).isZero();
   }
 
   @ParameterizedTest

@@ -1,0 +1,61 @@
+package harbor.lab.mesh;
+
+import static harbor.lab.mesh.Plan.all;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Bluetooth connections whose delay varies, or that are slow and lose many frames. */
+@Execution(CONCURRENT)
+class StrainedConnectionsTest {
+  @Test
+  void aGatewayFeedsItsHallOverSteadyConnections() {
+    feedAHall(0);
+  }
+
+  @Test
+  @ExpectedToFail("The gateway takes the jitter for a queue, and sends too little")
+  void aGatewayFeedsItsHallThoughTheDelayVariesByASecond() {
+    feedAHall(970);
+  }
+
+  /** A copy of everything for each phone fills the channel for under five minutes, with losses. */
+  @Test
+  @ExpectedToFail("Catching up takes more than twice as long as the copies need")
+  void pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel() {
+    Plan plan = new Plan(650);
+    List<String> phones = plan.nodes("p", "phone", 12, 0, 30);
+    String radio =
+        """
+        'kind': 'bluetooth', 'mode': 'both', 'channel_kbit': 32, 'link_kbit': 32, 'rtt_ms': 160,
+        'loss': 0.27, 'burst': 3, 'mtu': 452, 'range_m': 27, 'fringe_m': 35""";
+    plan.cell("floor", radio, phones);
+    plan.room("session", phones);
+    plan.befall(1, "pocket", phones.subList(4, 12));
+    plan.talk("session", phones.subList(0, 3), 20, 44, 5, 500);
+    plan.expectCaughtUp(44, 600);
+    plan.assertHolds();
+  }
+
+  private static void feedAHall(int jitterMillis) {
+    Plan plan = new Plan(260);
+    plan.nodes("home", "home", 1);
+    List<String> gateway = plan.nodes("g", "gateway", 1);
+    List<String> online = plan.nodes("o", "phone", 1);
+    List<String> phones = plan.nodes("p", "phone", 10);
+    String radio =
+        """
+        'kind': 'bluetooth', 'mode': 'unicast', 'channel_kbit': 1000, 'link_kbit': 100,
+        'rtt_ms': 300, 'loss': 0.1, 'mtu': 244""";
+    plan.cell("hall", radio, all(gateway, phones));
+    plan.cell("net", Plan.INTERNET, all(gateway, online));
+    plan.room("session", all(online, phones));
+    plan.step(30, "'do': 'tune', 'cell': 'hall', 'jitter_ms': " + jitterMillis);
+    plan.talk("session", online, 5, 230, 3);
+    plan.expectCaughtUp(150, 60);
+    plan.assertHolds();
+  }
+}
