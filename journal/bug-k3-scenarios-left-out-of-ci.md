@@ -1,7 +1,7 @@
 # K3. CI left out nine of the 34 scenarios
 
 - **Status:** partly fixed
-- **Test:** `AcceptanceTest.keepsTheScenariosOwnLimitsToo`
+- **Test:** `AcceptanceTest.realPhonesKeepTheScenariosOwnLimitsToo`
 - **Cost:** `AcceptanceTest` takes about three times as long
 - **Known issue:** CI does not run `summit-floor`, `summit-links` or `summit-10k`. `real-phones`, `keynote-hall` and `summit-floor` catch up later than their scenarios allow.
 

@@ -103,12 +103,18 @@ class AcceptanceTest {
     assertKeeps("changeover", (promise, flaw) -> !isOfOneRoom(promise, flaw));
   }
 
-  @ParameterizedTest(name = "{0}")
-  @ValueSource(strings = {"real-phones", "keynote-hall"})
+  @Test
   @Execution(CONCURRENT)
-  @ExpectedToFail("Catching up takes longer than these scenarios allow")
-  void keepsTheScenariosOwnLimitsToo(String name) throws Exception {
-    assertKeeps(name, (promise, flaw) -> true);
+  @ExpectedToFail("Catching up takes longer than the scenario allows")
+  void realPhonesKeepTheScenariosOwnLimitsToo() throws Exception {
+    assertKeeps("real-phones", (promise, flaw) -> true);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @ExpectedToFail("Catching up takes longer than the scenario allows")
+  void theKeynoteHallKeepsTheScenariosOwnLimitsToo() throws Exception {
+    assertKeeps("keynote-hall", (promise, flaw) -> true);
   }
 
   private static boolean isOfOneRoom(Promise promise, String flaw) {
