@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked`
-- **Cost:** store schema 6: one column and two indexes, so each commit writes at least two more pages. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
+- **Cost:** a new store schema with one more column and index, so each commit writes at least one more page. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
 
 **How it showed.** A matrix-nio bot was away while its gateway restarted and a split healed. It heard 41 of 42 messages, although it filled gaps as Matrix says.
 
@@ -10,4 +10,4 @@
 
 **Fix.** The store gives each event an arrival number (`ArrivalOrder`), and a stock client's token carries the latest one (`ArrivalCursor`). After any gap the client is given all that arrived since, a page in each sync.
 Each number is a running sum over the events' ids, so a number from a lost or restored disk is not found, and the client is then given its rooms from the start.
-The larger commits overran a small quota in `FullDiskTest`, so the database now leaves its log three sixteenths of a quota, where it left two. The reproduction passes.
+The larger commits overran a small quota in `FullDiskTest`, so the database now leaves its log three sixteenths of a quota, where it left two. With a second index, a new Android store no longer fitted into the 200 KiB of `StorageFullTest`, so schema 8 drops that one. The reproduction passes.

@@ -20,7 +20,7 @@ final class Migrations {
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
   static final List<Consumer<Database>> STEPS =
-      List.of(Migrations::changeNoTable, Migrations::numberArrivals, Migrations::addCitations);
+      List.of(Migrations::changeNoTable, Migrations::numberArrivals, Migrations::addCitations, Migrations::dropIndexOfArrivals);
 
   private Migrations() {}
 
@@ -39,5 +39,10 @@ final class Migrations {
   private static void addCitations(Database database) {
     database.update("CREATE TABLE citations (author INTEGER NOT NULL, id BYTEA NOT NULL)");
     database.update("CREATE INDEX citations_by_author ON citations (author)");
+  }
+
+  /** Each index takes a page of every commit, and the one by room can serve. */
+  private static void dropIndexOfArrivals(Database database) {
+    database.update("DROP INDEX events_by_arrival");
   }
 }

@@ -37,7 +37,6 @@ final class Schema {
           sparseIndex("subject"),
           sparseIndex("annotated_hint"),
           sparseIndex("listing"),
-          "CREATE INDEX events_by_arrival ON events (arrival) WHERE arrival IS NOT NULL",
           "CREATE INDEX events_by_room_arrival ON events (room, arrival) WHERE arrival IS NOT NULL",
           """
           CREATE TABLE weights (

@@ -1,5 +1,8 @@
 package harbor.node.store;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Arrays;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -20,7 +23,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The events of a {@link SqlStore}. It remembers only the latest arrival, until a rollback. */
+/** The events of a {@link SqlStore}. It remembers only the latest arrivals, until a rollback. */
 final class SqlEventStore implements EventStore {
   private static final String EVENTS = "SELECT " + EventRows.EVENT_COLUMNS + " FROM events WHERE ";
   private static final String PLACED = "SELECT " + EventRows.PLACED_COLUMNS + " FROM events WHERE ";
@@ -29,11 +32,13 @@ final class SqlEventStore implements EventStore {
   private static final String BEFORE = " AND time <= ? AND (time < ? OR id < ?)";
   private static final String FORWARD = " ORDER BY time, id";
   private static final String BACKWARD = " ORDER BY time DESC, id DESC";
+  private static final byte[] AFTER_ALL_ROOMS = Arrays.copyOf(new EventId(-1, -1, -1).toBytes(), EventId.BYTES + 1);
   private static final OrderKey START = new OrderKey(Long.MIN_VALUE, EventId.VENUE);
   private static final OrderKey END = new OrderKey(Long.MAX_VALUE, EventId.VENUE);
 
   private final CommitGroup group;
   private final Weights weights;
+  private final Map<EventId, Long> latestByRoom = new HashMap<>();
   private long latestArrival;
   private long latestReadAtRollback = -1;
 
@@ -98,6 +103,7 @@ final class SqlEventStore implements EventStore {
         kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null,
         arrival);
     latestArrival = arrival;
+    latestByRoom.put(placed.room(), arrival);
   }
 
   /** For an event that was not held before. */
@@ -309,17 +315,36 @@ final class SqlEventStore implements EventStore {
   @Override
   public long latestArrival() {
     if (latestReadAtRollback != group.rollbacks()) {
-      latestArrival =
-          arrival("SELECT COALESCE(MAX(arrival), 0) FROM events WHERE arrival IS NOT NULL");
+      latestByRoom.clear();
+      // Through the index, from the end of each room to the end of the one before it.
+      for (Latest last = latestBefore(AFTER_ALL_ROOMS); last != null; last = latestBefore(last.room().toBytes()))
+        latestByRoom.put(last.room(), last.arrival());
+      latestArrival = latestByRoom.values().stream().reduce(ArrivalOrder.START, Math::max);
       latestReadAtRollback = group.rollbacks();
     }
     return latestArrival;
   }
 
+  private record Latest(EventId room, long arrival) {}
+
+  private @Nullable Latest latestBefore(byte[] room) {
+    return group.first(
+        "SELECT room, arrival FROM events WHERE room < ? AND arrival IS NOT NULL"
+            + " ORDER BY room DESC, arrival DESC LIMIT 1",
+        row -> new Latest(EventRows.id(row, 0), row.number(1)),
+        (Object) room);
+  }
+
+  /** It looks in each room that has had an event since. */
   @Override
   public boolean hasArrival(long number) {
-    return number == latestArrival()
-        || arrival("SELECT arrival FROM events WHERE arrival = ?", number) == number;
+    if (number == ArrivalOrder.START || number == latestArrival()) return true;
+    for (Map.Entry<EventId, Long> room : latestByRoom.entrySet()) {
+      if (room.getValue() < number) continue;
+      String sql = "SELECT arrival FROM events WHERE room = ? AND arrival = ?";
+      if (arrival(sql, room.getKey().toBytes(), number) == number) return true;
+    }
+    return false;
   }
 
   @Override

@@ -43,8 +43,7 @@ class QueryPlanTest {
           () -> events.pageOfRelated(Relation.AMENDMENT, HALL, null, 1));
       assertPlan("(subject=? AND time=?)", () -> events.enrolmentsOf(ANA.user()));
       assertPlan("(listing=?)", events::creations);
-      assertPlan("events_by_arrival", events::latestArrival);
-      assertPlan("events_by_arrival (arrival=?)", () -> events.hasArrival(1));
+      assertPlan("events_by_room_arrival (room<?)", events::latestArrival);
       assertPlan("(room=? AND arrival>?)", () -> events.arrivedAfter(HALL, 1, 1));
       assertPlan("(author=?)", () -> events.forEachCiting(ANA.user(), event -> {}));
       assertPlan("own_underway", store::ownUnderway);

@@ -1,9 +1,11 @@
 package harbor.room.state;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
-import java.util.IdentityHashMap;
 import java.util.List;
 
 /**
@@ -22,12 +24,17 @@ final class NestedCuts {
   private static final class Run {
     int start;
     int end = 1;
+    final List<Step> steps;
+
+    Run(List<Step> steps) {
+      this.steps = steps;
+    }
   }
 
   private final Cuts cuts;
 
-  /** By a walk's list of one user's removals or demotions, which only grows. */
-  private final IdentityHashMap<List<Step>, Run> lastRuns = new IdentityHashMap<>();
+  /** One for each of a walk's lists of a user's removals or demotions, which only grow. */
+  private final Map<UserId, List<Run>> lastRuns = new HashMap<>();
 
   NestedCuts(Cuts cuts) {
     this.cuts = cuts;
@@ -52,8 +59,16 @@ final class NestedCuts {
     return first >= 0 && startOfLastRun(all, user) < all.size() - 1 ? all.get(first).position() : 0;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Two lists that are equal now may grow apart.
+  private Run lastRunIn(List<Step> all, UserId user) {
+    List<Run> runs = lastRuns.computeIfAbsent(user, unused -> new ArrayList<>());
+    for (Run run : runs) if (run.steps == all) return run;
+    runs.add(new Run(all));
+    return runs.get(runs.size() - 1);
+  }
+
   private int startOfLastRun(List<Step> all, UserId user) {
-    Run run = lastRuns.computeIfAbsent(all, unused -> new Run());
+    Run run = lastRunIn(all, user);
     for (; run.end < all.size(); run.end++) {
       if (!all.get(run.end).keepsAllOf(all.get(run.end - 1), user, cuts)) run.start = run.end;
     }
