@@ -9,3 +9,5 @@
 **Cause.** `UnreadCounter` compared order keys alone, and a receipt could move back.
 
 **Fix.** A receipt notes the store's latest arrival, and covers only what had arrived by then. It never moves back. The counts are also made anew when a room is reset, which they missed. Both reproductions pass.
+
+**Review.** The test was seen to fail on the old code, and a reading of the fix found no fault.

@@ -9,3 +9,5 @@
 **Cause.** Receipts shared one limit with settings, and no call deletes them.
 
 **Fix.** Read markers have 64 KiB of their own. Beyond that the rooms that were read longest ago lose theirs. The reproduction passes.
+
+**Review.** The test was seen to fail on the old code, and a reading of the fix found no fault.

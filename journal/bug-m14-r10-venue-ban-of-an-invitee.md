@@ -9,3 +9,5 @@
 **Cause.** The ban ends the invitation without changing any event's verdict, and the feed heard only of verdicts.
 
 **Fix.** `SyncNotifier` reports each user who enters or leaves the set of banned users. Both reproductions pass.
+
+**Review.** The test was seen to fail on the old code, and a reading of the fix found no fault.

@@ -9,3 +9,5 @@
 **Cause.** `Json.parse` and `Routes` decoded leniently.
 
 **Fix.** Both decode strictly, and refuse. The reproduction passes.
+
+**Review.** The test was seen to fail on the old code, and a reading of the fix found no fault.

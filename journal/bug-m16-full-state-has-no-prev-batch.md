@@ -9,3 +9,5 @@
 **Cause.** `RoomReader` gave no place for an empty timeline.
 
 **Fix.** It gives the place after the room's last event. The reproduction passes.
+
+**Review.** The test was seen to fail on the old code, and a reading of the fix found no fault.

@@ -1,9 +1,8 @@
 # M8. A stock client is not told to read again, so banned spam stays and late messages are lost
 
-- **Status:** partly fixed
-- **Test:** `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`; expected to fail: `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`
-- **Cost:** one more sync when a user comes back to a room
-- **Known issue:** matrix-nio and Hydrogen keep showing a withdrawn message if it was withdrawn while their node restarted, or by a venue ban on a busy node, and lies more than 256 events back. Log in again.
+- **Status:** fixed
+- **Test:** `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`
+- **Cost:** one more sync when a user comes back to a room; after a gap that held a sanction, one more for each 1,000 events of the room
 
 **How it showed.** A venue ban on a busy node left the spam in a small room. After a wipe, a late message was dropped if the user joined anew, or if the token still held the mark of a lost message. The audit's seed 20106 was the last case.
 
@@ -13,4 +12,6 @@
 After a gap the mark is cleared unless something is unsent, and the withdrawn messages among the room's last 256 events are redacted for the clients that never read again.
 A reading of one room also held back the news of all others for one sync, which the audit saw on seed 61801. It now lets that news go first, for 30 s at most. The three reproductions pass.
 
-What is left is an older message that was withdrawn in a gap, for nio and Hydrogen. Verdicts are not stored, so the node cannot list what was withdrawn since a token. It could page through the talk of the subjects of the sanctions that arrived since.
+An older message may have been withdrawn in the gap too, and verdicts are not stored. So if a power event or a venue's sanction arrived in the gap, the node goes through the room in order of arrival, 1,000 events in each sync, and redacts all that is withdrawn.
+
+**Review.** `StockFaultsTest` puts the model of a client through random restarts, old and empty disks, late messages, bans, unsent messages and lost responses. It showed the old withdrawals, which the first fix had left, and [M41](bug-m41-lost-disk-leaves-spam-and-marks.md) and [M42](bug-m42-old-mark-stays.md). The tests above fail on the old code.

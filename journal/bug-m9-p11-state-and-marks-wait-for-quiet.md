@@ -11,3 +11,5 @@
 **Fix.** The sync after the reading always has the whole state, the marks and all that arrived. If the room has news, they are appended and another reading follows. Both reproductions pass.
 
 `StockSyncTest.whatComesLateDuringThatReadingIsNotHiddenInTheEndOfTheRoom` asserted the old wait in its last line. It now asserts the second reading, which puts the late message in its place.
+
+**Review.** The test fails on the old code. After the random faults of `StockFaultsTest` the state was always right. An old mark was not: see [M42](bug-m42-old-mark-stays.md).

@@ -9,3 +9,5 @@
 **Cause.** matrix-js-sdk can never take off a mark that it held through a reading, so the reading waited. The limited timeline that came instead made it drop all before the last event that it knew.
 
 **Fix.** In a room with a mark, what arrived in the gap is appended, in a timeline that is not limited. Only the order waits for the reading. Taking the marks off for the reading was rejected, since the message would look sent meanwhile. The reproduction passes.
+
+**Review.** The test fails on the old code. `StockFaultsTest` checks, after random faults, that no message waits for an unsent one, and none did.

@@ -128,6 +128,11 @@ final class Attendee {
     phone.receive(held);
   }
 
+  /** The first of the events that it holds, as when a catch-up is cut short. */
+  void tellsSome(Phone phone, double share) {
+    phone.receive(held.subList(0, (int) (share * held.size())));
+  }
+
   private void take(Event event) {
     if (history.add(event) == Admission.STORED) held.add(event);
   }

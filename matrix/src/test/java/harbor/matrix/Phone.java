@@ -8,7 +8,9 @@ import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
+import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
+import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.Refused;
 import harbor.room.Room;
@@ -88,6 +90,25 @@ final class Phone implements AutoCloseable {
   void wipe() {
     stop();
     disk = new MemoryStore();
+    start();
+  }
+
+  /** As if all its own events had reached the home server just before a restart. */
+  void restartWithAllDelivered() {
+    stop();
+    for (OwnEvent own : disk.ownUnderway())
+      disk.putOwn(new OwnEvent(own.id(), own.transaction(), Delivery.REACHED_HOME));
+    disk.commit();
+    start();
+  }
+
+  MemoryStore backUp() {
+    return node.ask(replica -> disk.copy()).join();
+  }
+
+  void restore(MemoryStore backup) {
+    stop();
+    disk = backup.copy();
     start();
   }
 

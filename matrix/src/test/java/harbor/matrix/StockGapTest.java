@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A stock client is given every change, also where its node cannot list them: after a restart, a
@@ -66,7 +65,6 @@ class StockGapTest {
   }
 
   @Test
-  @ExpectedToFail("After a gap, withdrawals are given only among a room's last 256 events")
   void aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap() {
     cy.says(room, "spam");
     cy.tells(phone);
@@ -79,6 +77,107 @@ class StockGapTest {
 
     screen.syncUntilSilent();
     assertThat(screen.heardByABot()).doesNotContain("spam");
+  }
+
+  @Test
+  void aBotIsToldOfAnOldMessageThatAVenueBanWithdrewInAGap() {
+    for (int i = 0; i < 2_100; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    cy.says(room, "spam");
+    cy.tells(phone);
+    screen.syncUntilSilent();
+    Attendee organiser = new Attendee(1, Role.ORGANISER, "Olga");
+    organiser.bansFromTheVenue(cy.user());
+    organiser.tells(phone);
+    phone.restart();
+
+    screen.syncUntilSilent();
+    // The second page of the search had nothing to tell, and the next must not wait for news.
+    screen.sync(300_000);
+    assertThat(screen.heardByABot()).doesNotContain("spam");
+  }
+
+  @Test
+  void aBotIsToldOfAWithdrawnMessageThatReachesANewDiskAfterItsBan() {
+    cy.says(room, "spam");
+    cy.tells(phone);
+    screen.syncUntilSilent();
+    ben.does(room, new Action.Ban(cy.user()));
+    phone.wipe();
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    cy.tells(phone);
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).isEmpty();
+  }
+
+  @Test
+  void aMarkComesOffAMessageThatANeighbourGivesBackToANewDisk() {
+    String message = ana.say(room, "left just before the disk was lost");
+    screen.syncUntilSilent();
+    cy.hears(phone, room);
+    phone.wipe();
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    cy.tells(phone);
+
+    screen.syncUntilSilent();
+    assertThat(screen.marks(message)).isFalse();
+  }
+
+  @Test
+  void aMarkComesOffInAGapHoweverMuchOthersHaveSaidSince() {
+    String message = ana.say(room, "said alone");
+    screen.syncUntilSilent();
+    for (int i = 0; i < 300; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    phone.restartWithAllDelivered();
+
+    screen.syncUntilSilent();
+    assertThat(screen.marks(message)).isFalse();
+  }
+
+  @Test
+  void aCatchUpMissesNothingOnANewDiskThatHasTheSameEventsInAnotherOrder() {
+    for (int i = 0; i < 40; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    cy.says(room, "last here, and first there");
+    cy.tells(phone);
+    phone.restart();
+    screen.sync();
+    phone.wipe();
+    cy.tells(phone);
+    ben.tells(phone);
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).contains("last here, and first there");
+  }
+
+  @Test
+  void aClientInHundredsOfRoomsCatchesUpWithATokenThatFitsInARequest() {
+    List<String> rooms = new ArrayList<>();
+    List<Attendee> hosts = new ArrayList<>();
+    for (int i = 0; i < 40; i++) hosts.add(new Attendee(100 + i, "Host"));
+    for (int i = 0; i < 400; i++) rooms.add(hosts.get(i / 10).creates(JoinRule.PUBLIC));
+    for (Attendee host : hosts) host.tells(phone);
+    for (String each : rooms) ana.post("/join/" + each, "");
+    String since = ana.get("/sync").path("next_batch").asText();
+    // Two of these are more than a room's share of one sync.
+    for (int i = 0; i < 2 * rooms.size(); i++)
+      hosts.get(i / 20).says(rooms.get(i / 2), "x".repeat(3_000));
+    for (Attendee host : hosts) host.tells(phone);
+    phone.restart();
+
+    List<String> heard = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      JsonNode sync = ana.get("/sync?since=" + since);
+      since = sync.path("next_batch").asText();
+      for (JsonNode news : sync.at("/rooms/join"))
+        heard.addAll(Client.bodies(news.at("/timeline/events")));
+    }
+    assertThat(heard).hasSize(2 * rooms.size());
   }
 
   @Test

@@ -62,6 +62,15 @@ final class StockScreen {
     while (!sync().isMissingNode()) {}
   }
 
+  /** As if the time for any scheduled reading had come. The schedule is in the token. */
+  void skipToTheReading() {
+    since = since.replaceFirst("-[0-9]+-[0-9]+-[0-9]+-", "-0-0-0-");
+  }
+
+  void loseAResponse() {
+    client.get("/sync?timeout=0&since=" + since);
+  }
+
   List<String> shown() {
     return Client.bodies(timeline.values());
   }

@@ -15,14 +15,18 @@ import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +40,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>gap</em> is where the feed cannot list a room's changes, as after a restart. The client
  * is then told to read the room again, and is <em>behind</em> there until it has been given all
- * that the store gained since its token. Neither step waits for anything. See
+ * that the store gained since its token. If any of that may have withdrawn older events, the room
+ * is then <em>searched</em> for them, a page in each sync. No step waits for anything. See
  * journal/stock-clients.md for what else was tried.
  */
 final class StockClientAdapter {
-  /** How far back own messages are looked for, and how much nheko is given afresh. */
+  /** How many of a user's own events are looked at for marks, and what counts as a room's end. */
   private static final int RECENT = 256;
+
+  private static final char BEHIND = 'r';
+  private static final char SEARCHING = 'w';
 
   private final Replica replica;
   private final ReadCache cache;
@@ -53,7 +61,11 @@ final class StockClientAdapter {
   private final Set<EventId> unmarkedIn = new HashSet<>();
   private final ArrivalOrder arrivals;
   private final ArrivalCursor cursor;
-  private final Map<String, Long> behind = new TreeMap<>();
+  private final SortedMap<String, Long> behind = new TreeMap<>();
+  private final SortedMap<String, Long> searching = new TreeMap<>();
+  private final Map<EventId, Long> toSearch = byName();
+  private final Set<EventId> withdrawn = new HashSet<>();
+  private @Nullable Long lastVenueSanction;
   private ReloadSchedule reloads = ReloadSchedule.NONE;
 
   StockClientAdapter(Replica replica, ReadCache cache, SyncQuery query, long nowMillis) {
@@ -69,10 +81,31 @@ final class StockClientAdapter {
   /** Of a disk that the client has not followed, it may lack anything. */
   private static ArrivalCursor cursorIn(@Nullable String token, ArrivalOrder arrivals) {
     ArrivalCursor cursor = ArrivalCursor.in(token);
-    if (cursor == null) return new ArrivalCursor(arrivals.latestArrival(), false, Map.of());
+    if (cursor == null) return new ArrivalCursor(arrivals.latestArrival(), false);
     return arrivals.hasArrival(cursor.number())
         ? cursor
-        : new ArrivalCursor(ArrivalOrder.START, true, Map.of());
+        : new ArrivalCursor(ArrivalOrder.START, true);
+  }
+
+  /** Whether the next sync has work to do, even if there is no news. */
+  static boolean isSearching(@Nullable String token) {
+    return !new RoomPositions(token, SEARCHING).isEmpty();
+  }
+
+  private static Map<EventId, Long> byName() {
+    return new TreeMap<>(Comparator.comparing(EventId::toString));
+  }
+
+  /** A disk can hold the same events as a lost one, and have taken them in another order. */
+  private Map<EventId, Long> unfinished(char tag) {
+    Map<EventId, Long> numbers = byName();
+    RoomPositions positions = new RoomPositions(query.since(), tag);
+    if (positions.isEmpty()) return numbers;
+    for (Room room : joinedRooms(id -> positions.of(RoomTag.nameOf(id)) != null)) {
+      long number = requireNonNull(positions.of(RoomTag.nameOf(room.id())));
+      numbers.put(room.id(), arrivals.hasArrival(number) ? number : ArrivalOrder.START);
+    }
+    return numbers;
   }
 
   Batch adapt(Batch batch) {
@@ -87,11 +120,7 @@ final class StockClientAdapter {
       }
     }
     if (!batch.afresh()) addOwedMarks();
-    Map<EventId, Long> owed = new TreeMap<>();
-    if (!cursor.behind().isEmpty()) {
-      for (Room room : joinedRooms(id -> cursor.behind().containsKey(RoomTag.nameOf(id))))
-        owed.put(room.id(), cursor.behind().get(RoomTag.nameOf(room.id())));
-    }
+    Map<EventId, Long> owed = unfinished(BEHIND);
     Map<EventId, RoomBatch> newsOfOwed = new HashMap<>();
     List<EventId> toReadSoon = new ArrayList<>();
     List<RoomBatch> given = new ArrayList<>();
@@ -110,7 +139,7 @@ final class StockClientAdapter {
           toReadSoon.add(id);
         } else {
           addReload(room(id));
-          behind.put(RoomTag.nameOf(id), owed.remove(id));
+          leaveBehind(id, requireNonNull(owed.remove(id)));
         }
       } else if (owed.containsKey(id)) {
         newsOfOwed.put(id, news);
@@ -121,8 +150,14 @@ final class StockClientAdapter {
       }
       if (needsReload(news)) reloads = reloads.with(id, nowMillis);
     }
-    int bytesMax = Page.BYTES_MAX / Math.max(1, owed.size());
-    owed.forEach((id, from) -> given.add(catchUp(room(id), from, newsOfOwed.get(id), bytesMax)));
+    int turns = Math.min(owed.size(), RoomPositions.LISTED_MAX);
+    int bytesMax = Page.BYTES_MAX / Math.max(1, turns);
+    for (Map.Entry<EventId, Long> each : owed.entrySet()) {
+      EventId id = each.getKey();
+      if (turns-- > 0) given.add(catchUp(room(id), each.getValue(), newsOfOwed.get(id), bytesMax));
+      else leaveBehind(id, each.getValue());
+    }
+    searchForWithdrawals();
     for (EventId id : toReadSoon) reloads = reloads.withGapIn(id, nowMillis);
     for (EventId id : batch.deliveries().keySet()) {
       Placed placed = placed(id);
@@ -134,9 +169,13 @@ final class StockClientAdapter {
     noteMarks();
     String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
     next = RoomTag.MARKED.onto(next, marked);
-    next =
-        new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk(), behind).onto(next);
+    next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk()).onto(next);
+    next = RoomPositions.onto(RoomPositions.onto(next, BEHIND, behind), SEARCHING, searching);
     return batch.withRooms(given).withSynthetics(next, synthetics);
+  }
+
+  private void leaveBehind(EventId room, long number) {
+    behind.merge(RoomTag.nameOf(room), number, Math::min);
   }
 
   /** A reading holds back all news for one sync, and makes up for that only in its own rooms. */
@@ -182,7 +221,10 @@ final class StockClientAdapter {
     for (int bytes = 0; count < Math.min(arrived.size(), Page.LINES_MAX) && bytes <= bytesMax; )
       bytes += ClientEvent.weightBytes(view.entry(arrived.get(count++)));
     boolean isLast = count == arrived.size();
-    if (!isLast) behind.put(RoomTag.nameOf(room.id()), arrivals.arrivalOf(arrived.get(count - 1)));
+    if (!isLast) leaveBehind(room.id(), arrivals.arrivalOf(arrived.get(count - 1)));
+    if (lastVenueSanction() > from
+        || arrived.subList(0, count).stream().anyMatch(id -> placed(id).kind().governs()))
+      toSearch.put(room.id(), ArrivalOrder.START);
 
     List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
     if (news != null) for (ClientEvent line : news.timeline()) ids.add(line.id());
@@ -255,7 +297,11 @@ final class StockClientAdapter {
   private void markOwnMessages(RoomBatch news, boolean afterGap) {
     Set<EventId> appended = new HashSet<>();
     for (ClientEvent line : news.limited() ? List.<ClientEvent>of() : news.timeline()) {
-      if (!isOwnMessage(line.placed()) || !isUnsent(line.placed())) continue;
+      if (!isOwnMessage(line.placed())) continue;
+      // A message that was marked on a lost disk has come back from another node.
+      if (!afterGap && cursor.followedOtherDisk() && line.own() == null)
+        synthetics.add(new SyntheticEvent.Sent(line.placed()));
+      if (!isUnsent(line.placed())) continue;
       appended.add(line.id());
       if (owedMarks.size() < OwedMarks.COUNT_MAX) owedMarks.add(line.id());
       else synthetics.add(new SyntheticEvent.Unsent(line.placed()));
@@ -263,29 +309,74 @@ final class StockClientAdapter {
     if (!afterGap) return;
     // Even if no removal is given: the marked message may have been lost with a disk.
     unmarkedIn.add(news.id());
-    for (Placed message : recentOwnMessages(room(news.id()))) {
+    Room room = room(news.id());
+    // Where the token knows of no mark, only the room's end is worth a removal for each message.
+    boolean mayHoldOldMark = isMarked(room.id()) || cursor.followedOtherDisk();
+    List<Entry> end = view(room).page(true, null, RECENT);
+    OrderKey endBegins = end.get(end.size() - 1).placed().key();
+    for (Placed message : recentOwnMessages(room)) {
       if (appended.contains(message.id())) continue;
       if (isUnsent(message)) synthetics.add(new SyntheticEvent.Unsent(message));
-      else if (query.since() != null) synthetics.add(new SyntheticEvent.Sent(message));
+      else if (query.since() != null && (mayHoldOldMark || message.key().compareTo(endBegins) >= 0))
+        synthetics.add(new SyntheticEvent.Sent(message));
     }
   }
 
-  /** For the clients that never read a room again. What was withdrawn in the gap is not known. */
+  /** The likeliest ones, without waiting for a search. They may be older than arrival numbers. */
   private void addRecentWithdrawals(Room room) {
-    for (Entry entry : room.pageBefore(null, RECENT)) {
-      if (entry.verdict().isAccepted() || !isRedactable(entry.placed().id())) continue;
-      SyntheticEvent withdrawal = new SyntheticEvent.Withdrawn(entry.placed(), entry.verdict());
-      if (!synthetics.contains(withdrawal)) synthetics.add(withdrawal);
+    for (Entry entry : room.pageBefore(null, RECENT))
+      addWithdrawal(entry.placed(), entry.verdict());
+  }
+
+  /**
+   * For the clients that never read a room again. Verdicts are not stored, so what was withdrawn in
+   * a gap is not known, and they are told of all that is withdrawn now.
+   */
+  private void searchForWithdrawals() {
+    unfinished(SEARCHING).forEach((id, from) -> toSearch.merge(id, from, Math::min));
+    // The feed has nothing of an event that is rejected as it arrives, but the lost disk showed it.
+    if (cursor.followedOtherDisk() && cursor.number() != arrivals.latestArrival()) {
+      for (Room room : joinedRooms(id -> true))
+        toSearch.merge(room.id(), cursor.number(), Math::min);
     }
+    int left = Page.LINES_MAX;
+    for (Map.Entry<EventId, Long> each : toSearch.entrySet()) {
+      String name = RoomTag.nameOf(each.getKey());
+      long reached = each.getValue();
+      if (left > 0 && !behind.containsKey(name)) {
+        List<EventId> page = arrivals.arrivedAfter(each.getKey(), reached, left);
+        for (EventId id : page) {
+          Placed placed = placed(id);
+          addWithdrawal(placed, replica.history().verdict(placed));
+        }
+        left -= page.size();
+        if (left > 0) continue;
+        reached = arrivals.arrivalOf(page.get(page.size() - 1));
+      }
+      searching.merge(name, reached, Math::min);
+    }
+  }
+
+  /** The arrival number of the last event that may have withdrawn talk in every room. */
+  private long lastVenueSanction() {
+    if (lastVenueSanction == null) {
+      lastVenueSanction =
+          replica.history().hasOverdrafts()
+              ? arrivals.latestArrival()
+              : replica.history().venueSanctions().stream()
+                  .mapToLong(sanction -> arrivals.arrivalOf(sanction.id()))
+                  .reduce(ArrivalOrder.START, Math::max);
+    }
+    return lastVenueSanction;
   }
 
   private void addWithdrawals(RoomBatch news) {
-    news.withdrawn()
-        .forEach(
-            (id, verdict) -> {
-              if (isRedactable(id))
-                synthetics.add(new SyntheticEvent.Withdrawn(placed(id), verdict));
-            });
+    news.withdrawn().forEach((id, verdict) -> addWithdrawal(placed(id), verdict));
+  }
+
+  private void addWithdrawal(Placed placed, Verdict verdict) {
+    if (!verdict.isAccepted() && isRedactable(placed.id()) && withdrawn.add(placed.id()))
+      synthetics.add(new SyntheticEvent.Withdrawn(placed, verdict));
   }
 
   /** Whether the client may hold some of the room, and cannot be given all that has changed. */
@@ -360,8 +451,8 @@ final class StockClientAdapter {
 
   private List<Placed> recentOwnMessages(Room room) {
     List<Placed> own = new ArrayList<>();
-    for (Entry entry : view(room).page(true, null, RECENT)) {
-      if (entry.verdict().isAccepted() && isOwnMessage(entry.placed())) own.add(entry.placed());
+    for (Placed each : replica.history().lastOfSender(room.id(), query.user(), RECENT)) {
+      if (isOwnMessage(each) && replica.history().verdict(each).isAccepted()) own.add(each);
     }
     return own;
   }

@@ -89,6 +89,7 @@ public final class Syncs {
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
   public long maxWaitMillis(SyncQuery query) {
+    if (query.isStock() && StockClientAdapter.isSearching(query.since())) return 0;
     return ReloadSchedule.in(query.since()).waitMillis(nowMillis());
   }
 

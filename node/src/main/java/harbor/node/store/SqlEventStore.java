@@ -247,6 +247,12 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
+  public List<Placed> lastOfSender(EventId room, UserId sender, int limit) {
+    return select(
+        IN_ROOM + " AND sender = ?" + BACKWARD + " LIMIT ?", room.toBytes(), sender.number(), limit);
+  }
+
+  @Override
   public @Nullable Placed latestOf(EventId room, DeviceId device) {
     return group.first(
         IN_ROOM + " AND sender = ? AND device_tag = ?" + BACKWARD + " LIMIT 1",

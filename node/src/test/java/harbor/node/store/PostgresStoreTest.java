@@ -82,6 +82,7 @@ class PostgresStoreTest extends StoreContract {
     events.pageAfter(HALL, middle.key(), 3);
     events.pageOfSender(HALL, BEN.user(), null, 3);
     events.pageOfSender(HALL, ANA.user(), middle.key(), 3);
+    events.lastOfSender(HALL, BEN.user(), 3);
     events.latestOf(HALL, BEN.id());
     events.latestOf(HALL, ANA.id());
     events.stateEvents(HALL);

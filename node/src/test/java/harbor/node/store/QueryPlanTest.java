@@ -36,6 +36,7 @@ class QueryPlanTest {
       assertPlan(
           "(room=? AND sender=? AND time>?)", () -> events.pageOfSender(HALL, ANA.user(), null, 1));
       assertPlan("(room=? AND sender=?)", () -> events.latestOf(HALL, ANA.id()));
+      assertPlan("(room=? AND sender=?)", () -> events.lastOfSender(HALL, ANA.user(), 1));
       assertPlan("(state_room_hint=?)", () -> events.stateEvents(HALL));
       assertPlan("(subject=?)", () -> events.about(ANA.user()));
       assertPlan(

@@ -189,6 +189,12 @@ public abstract class StoreContract {
         .isEqualTo(
             hall.stream().filter(each -> each.roomEvent().sender().equals(ANA.user())).toList());
     Collections.reverse(hall);
+    assertThat(events.lastOfSender(HALL, ANA.user(), 7))
+        .isEqualTo(
+            hall.stream()
+                .filter(each -> each.roomEvent().sender().equals(ANA.user()))
+                .limit(7)
+                .toList());
     assertThat(readAll(key -> events.pageBefore(HALL, key, 7))).isEqualTo(hall);
     assertThat(events.pageBefore(HALL, null, 7)).hasSize(7);
   }

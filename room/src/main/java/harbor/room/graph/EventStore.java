@@ -79,6 +79,9 @@ public interface EventStore extends ArrivalOrder {
   /** As {@link #pageAfter}, of one sender's events. */
   List<Placed> pageOfSender(EventId room, UserId sender, @Nullable OrderKey after, int limit);
 
+  /** One sender's last events in a room, the latest first. */
+  List<Placed> lastOfSender(EventId room, UserId sender, int limit);
+
   /** The device's event in the room with the highest key, if it has any. */
   @Nullable Placed latestOf(EventId room, DeviceId device);
 

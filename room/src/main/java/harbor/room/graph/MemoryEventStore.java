@@ -251,6 +251,11 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
+  public List<Placed> lastOfSender(EventId room, UserId sender, int limit) {
+    return index(room).bySender().before(sender, null, limit);
+  }
+
+  @Override
   public @Nullable Placed latestOf(EventId room, DeviceId device) {
     OrderKey before = null;
     while (true) {
