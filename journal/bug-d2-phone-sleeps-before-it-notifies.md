@@ -9,3 +9,5 @@
 **Cause.** Notifications are gathered for 2 s of waking time, and the wake lock was held for 0.6 s.
 
 **Fix.** The lock is held until they are shown. The reproduction passes once its nodes are given the loopback interface: it relied on a node with no interface reaching loopback, which the fix of X4 ended. It takes 70 s of real time, so the project's test holds the same cause in virtual time.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

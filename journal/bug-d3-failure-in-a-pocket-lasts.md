@@ -9,3 +9,5 @@
 **Cause.** `Handler.postDelayed` does not count the time asleep, and a failed node had given up its wake lock and its alarm.
 
 **Fix.** The service owns the wake lock and the alarm. Retries and the radio's time limits use `ElapsedTimer`, which counts sleep. The first three tries hold the lock, and later ones run at the alarm, so that a lasting failure does not empty the battery. Both reproductions pass.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

@@ -9,3 +9,5 @@
 **Cause.** The clock began to count the time asleep only after the node had been built.
 
 **Fix.** The service makes `WakeLocks`, which sets that up, before any node. The reproduction passes.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

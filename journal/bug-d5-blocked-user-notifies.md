@@ -9,3 +9,5 @@
 **Cause.** `Mailbox` never read the ignore list.
 
 **Fix.** It does. The reproduction passes. An urgent pin that arrives before its message now notifies too.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

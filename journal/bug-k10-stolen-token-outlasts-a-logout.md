@@ -11,3 +11,5 @@
 **Fix.** Both record that token's hash, and end with its logout. A session that a password opened cannot draw another. When a device has too many sessions, the
 oldest goes that has drawn nothing still in use, so that a thief cannot push out the one whose logout would end the theft. A browser that keeps its own key
 draws its password in a separate session, so its sign-out changes nothing for a stock client.
+
+**Review.** By reading only: no order of drawing passwords, opening sessions and pushing old ones out was found that outlasts the logout.

@@ -14,3 +14,5 @@ only the chunk.
 decoder's own buffer stays small too.
 
 The reproduction passes: the server ran on after 4,000 such connections.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

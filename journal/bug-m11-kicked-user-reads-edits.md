@@ -12,3 +12,5 @@ leaked too.
 **Fix.** Such a reader gets the last edit that they may read. A later redaction still hides the message, and comes without its reason.
 
 The reproduction passes.
+
+**Review.** By reading only: threads, relations and search give a former member nothing later either.

@@ -11,3 +11,5 @@
 **Fix.** It authenticates again once the answer has been worked out, and gives 401 if the session has ended.
 
 The reproduction passes.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

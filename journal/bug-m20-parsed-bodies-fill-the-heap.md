@@ -11,3 +11,5 @@ them.
 
 **Fix.** `InFlightLimit` also bounds the bytes of the bodies under way, for each guest and in sum. Bodies of up to 1 KiB always pass, so ordinary talk goes on.
 The same requests, sent again, held 215 MB.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

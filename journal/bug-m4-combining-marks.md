@@ -13,3 +13,5 @@ capital sigmas and dotted capital I's.
 KiB.
 
 In the reproduction another guest's send now takes under 0.1 s.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

@@ -14,3 +14,5 @@ has had its share. Sign-ins are charged to the badge once it is proved, and wron
 `StrangersQueue`, off the network's thread.
 
 The reproduction passes: none of 3,000 browsers was turned away, and a guest was served beside the stranger.
+
+**Review.** A reading of the fix found no way round it. Nothing new was run against it.

@@ -17,3 +17,5 @@ passes over held events that a frame causes, and drops the rest of a frame that 
 start-time fair queueing. A stream loses nothing, and only waits.
 
 The reproduction passes: both nodes took a message at once. The fuzzer in `FrameCostTest` fails on the old code.
+
+**Review.** Frames of forged events got round the slices: see [M43](bug-m43-forged-signatures.md), which is mended.

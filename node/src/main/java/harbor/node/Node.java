@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   private static final int GROUP_MAX = 512;
 
+  /** About what it takes to check one. */
+  private static final long SIGNATURE_NANOS = 200_000;
+
   private record Task(boolean reads, Consumer<Replica> work) {}
 
   private final Replica replica;
@@ -70,7 +73,12 @@ public final class Node implements AutoCloseable {
 
   private LinkQueue queueOf(Link link) {
     return linkQueues.computeIfAbsent(
-        link, same -> new LinkQueue(System::nanoTime, () -> tell(each -> queueOf(link).serve())));
+        link, same -> new LinkQueue(this::workNanos, () -> tell(each -> queueOf(link).serve())));
+  }
+
+  /** Signatures are checked after a link's slice has ended, so it is charged for them in advance. */
+  private long workNanos() {
+    return System.nanoTime() + SIGNATURE_NANOS * replica.uncheckedEvents();
   }
 
   /** Runs on the node's thread, at a moment when all that it can see is durable. It may submit. */

@@ -162,6 +162,11 @@ public final class Replica {
     sync().heard(link, peer, frame);
   }
 
+  /** The events that have been heard, and whose signatures the next {@link #advance} checks. */
+  int uncheckedEvents() {
+    return sync.arrivalCount();
+  }
+
   /** Requests are answered in the order given. Just after a start they wait, 10 s at most. */
   public void submit(Request request, Answer answer) {
     requests.add(new Submission(request, answer, archive, readiness, clock));

@@ -35,6 +35,10 @@ final class Intake {
     return taken;
   }
 
+  int size() {
+    return fresh.size();
+  }
+
   boolean isEmpty() {
     return fresh.isEmpty();
   }

@@ -375,6 +375,11 @@ public final class Sync {
     return gatherer.intake.take();
   }
 
+  /** How many events {@link #takeArrivals} would give now. */
+  public int arrivalCount() {
+    return gatherer.intake.size();
+  }
+
   public List<Receipted> takeReceipts() {
     return claimant.takeReceipts();
   }
