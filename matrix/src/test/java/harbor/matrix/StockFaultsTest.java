@@ -1,5 +1,6 @@
 package harbor.matrix;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.MemoryStore;
@@ -72,7 +73,7 @@ class StockFaultsTest {
     fresh.sync();
     fresh.state.forEach(
         (slot, event) ->
-            assertThat(screen.state.get(slot).path("content"))
+            assertThat(requireNonNull(screen.state.get(slot), slot).path("content"))
                 .as("%s after %s", slot, story)
                 .isEqualTo(event.path("content")));
   }
