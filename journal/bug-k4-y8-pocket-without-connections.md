@@ -12,3 +12,5 @@
 
 The latecomer and the bridged groups now catch up on 4 of 4 seeds, and the bridge took 26 to 110 s on eight. Of the 100 fuzz seeds six then still failed. Four of those passed once receipts were repeated too, and only the missing pieces of a long event were sent; the other 94 were not run again.
 Of the last two, seed 73 exceeds the limit on idle traffic on a lossy Wi-Fi, as it did before. Seed 35 is too slow for the fuzzer's ten minutes: a radio of 17 kbit/s, heard for a tenth of the time, brings 200 bytes a second at best, and the phone lacks many long messages.
+
+**Review.** The bridge holds on a fresh seed, and the three venue tests fail if a phone never says that it sleeps. `Asleep` mixed with other hostile items crashes nothing.

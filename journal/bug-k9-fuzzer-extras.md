@@ -1,17 +1,17 @@
 # K9. The fuzzer's extras were in no test, and four known seeds failed with them
 
 - **Status:** partly fixed
-- **Test:** `ExtrasTest`; expected to fail: `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`
+- **Test:** `ExtrasTest`; expected to fail: `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
 - **Cost:** none measured
-- **Known issue:** After a restart, a moderator's ban or change of levels is refused as "catching up" for as long as older events keep arriving, and goes through when tried again after that; and on a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
+- **Known issue:** After a restart, a moderator's ban or demotion is refused as "catching up" for as long as older events keep arriving, and goes through when tried again after that; and on a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 
 | Seed and extras | Then | Now |
 | --- | --- | --- |
 | 923820, `connections,walkers,pockets` | Too much traffic when idle | Passes. It was not traced, so that may be chance |
-| 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | The same |
-| 104, `overload` | A demotion had none, and two messages waited behind it | The same |
+| 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | Passes: a promotion no longer waits |
+| 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced, and a demotion can still wait |
 | 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees after 38 minutes |
 
 **Cause.** In 923929 and 104 the node has just restarted, and is wiped or destroyed 16 s after the request. By reading, `Readiness` holds the request because events from before the start keep coming. The node cannot tell a restart from an old disk, after which a cut would withdraw what its user had seen.
@@ -20,4 +20,6 @@ In 62, 258 kB of text must reach 41 phones on a channel of 128 kbit/s with 27% l
 **Fix.** `ExtrasTest` now simulates a few seeds of each extra alone, of all together, and of the new `lab fuzz --endless`. That generator fails 4 of its first 30 seeds on the code before these fixes, and none with them.
 Of seeds 31 to 150, only 106 fails. Its members show all their messages in time, but three minutes after the talk has ended, the phones still lack events of rooms that they have not joined, which the audit counts.
 
-Left to try: a change of levels that demotes nobody carries no cut, and need not wait. For seed 62, count how many copies each pocketed phone is sent.
+Left to try: for seed 62, count how many copies each pocketed phone is sent.
+
+**Review.** Seeds 104 and 923929 pass, and 62 still fails. The marked test in `RecoveryTest` is of a ban, which still waits. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106.

@@ -13,3 +13,5 @@
 The other limits were tried at 5 s and at 16 kbit/s too. A Bluetooth dial had 10 s to connect and be greeted, which at that round trip is too little, by the lab's figures, about every second time. It now has 10 s to connect, and then 8 s for the greeting. The limit on a stream's silence is in N1's entry.
 
 With real processes, a gateway now connects with TLS 1.2 at 2 s, and with TLS 1.3 at 2.6 s. A round trip of 5 s was tried only in the simulator.
+
+**Review.** The simulated reproduction holds on a fresh seed, with all the fixes to sync together.

@@ -9,3 +9,5 @@
 **Cause.** A node that cannot store keeps its connections and answers pings. The local network sought nobody else while a configured address was a peer, and any open stream counted as a way to the internet, so nobody bridged.
 
 **Fix.** A node that cannot store says so to each peer, and takes it back once it has stored for 10 s (`PeerHealth`). A Wi-Fi peer that leaves six of sync's pings unanswered counts the same, which covers a node whose thread hangs. Such a peer gives no landmark, and the local network seeks others beside it until it works again. Both reproductions pass; in P5 the first message took 34 s.
+
+**Review.** Y7's reproduction holds on a fresh seed, and the tests fail if every peer counts as working. A forged claim lasted for good, which is mended: [Y43](bug-y43-forged-storage-claim-lasts.md).

@@ -10,3 +10,5 @@
 **Cause.** Every phone traded a peer each minute, in case another group had formed apart, and each trade changed routes all over the crowd.
 
 **Fix.** A phone trades on a sign of another group, and otherwise once in 20 minutes. Each announcement repeats the numbers of the last five that its sender heard, and one with none in common is that sign (`AnnouncementLog`). With 100 processes, in two runs, silence then took 2.3 to 8.4 kB/s, and talk 2.46 and 2.39 times for each receiver. But only 82 and 87% arrived within 1 s, with a p90 of 1.8 and 1.3 s. The machine was busy both times; the same mesh in the simulator has a p90 of 0.76 s, and so gives no failing test. Left to do: run it on an idle machine. The talk alone fills 60% of that channel, so if it still misses, the phones must form a star round one of themselves.
+
+**Review.** Two more simulated seeds had a p90 of 0.59 and 0.64 s, so there is still no failing test.

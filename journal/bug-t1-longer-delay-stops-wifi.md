@@ -14,3 +14,5 @@ If the delay grows again it is not added to, but tested anew from nothing, so th
 A stranger who forges a steady queue is now learnt as a long path. One who keeps changing the forged delay is not, and can still slow a radio whose peers are mostly that stranger (see SECURITY.md).
 
 The reproduction now holds in all three forms, on seeds 1 and 2.
+
+**Review.** The reproduction holds on a fresh seed. [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) is a delay that the shared channel still fails to learn.

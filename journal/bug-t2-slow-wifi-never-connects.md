@@ -11,3 +11,5 @@
 **Fix.** An answer says when it declines, and one to an earlier ask is ignored. Answers count for 15 s, though an unanswered address gives up its place after 2 s as before. Repeats back off, and pings follow the round trip. A frame that overtakes the answer which accepted the node no longer earns a `BYE`. The reproduction passes.
 
 At 5 s with 16 kbit/s for each link, 30 phones deliver everything, with or without multicast or a gateway. Where all of them share 16 kbit/s, see [X20](bug-x20-thin-wifi-collapses.md).
+
+**Review.** The simulated reproduction holds on a fresh seed, with all the fixes to sync together.

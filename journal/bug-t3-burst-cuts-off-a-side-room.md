@@ -9,3 +9,5 @@
 **Cause.** That phone ignored broadcasts for 15 minutes, but still advertised itself as a listener, so nobody dialled it.
 
 **Fix.** It stops advertising as one, and listens again 30 s after the load. The reproduction passed on four seeds.
+
+**Review.** The simulated reproduction holds on a fresh seed, with all the fixes to sync together.

@@ -11,3 +11,5 @@
 **Fix.** `StreamWindow` limits the catch-up that no pong has confirmed, and scales that limit by the round trip, as FAST TCP does. Talk is not counted, and does not wait for the window.
 
 The reproduction now holds on seeds 1 to 5. On the first three, the new talk had a p90 of 0.5 s.
+
+**Review.** The simulated reproduction holds on a fresh seed, with all the fixes to sync together.

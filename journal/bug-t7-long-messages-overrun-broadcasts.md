@@ -9,3 +9,5 @@
 **Cause.** Only events in other people's rooms counted as load, and not their bytes.
 
 **Fix.** Bytes count too, in any room, where a copy for each radio in range fits. A swamped gateway with no children dials some. The reproduction passed on four seeds, with a p90 of 0.7 s.
+
+**Review.** The simulated reproduction holds on a fresh seed, with all the fixes to sync together.

@@ -18,3 +18,5 @@
 | Caught up (the scenario's limit is 45 s) | not in 780 s | 152 s |
 
 That run came before two last changes: the limit after a rush, and the rooms that a hub names on Wi-Fi. One hall of another seed, stopped 40 s early, left one phone of 700 with a different view, both before and after them. `summit-links` was not run to its end.
+
+**Review.** In `lab fuzz --endless --seeds 770023`, members showed all their messages in time, but some phones in a hall of 17 lacked 1,500 events of other rooms three minutes after the talk. That is the stated cost. The large reproduction was not run again.

@@ -9,3 +9,5 @@
 **Cause.** Only a leaf's beacon reveals another partition, and under light talk a leaf in such a crowd sends one every half hour. The two phones saw each other's advertisements, which said nothing of partitions.
 
 **Fix.** A listener advertises two bits of a hash of its partition's name and its beat; the advertisement has no room for more. A phone that sees them differ from its own for 8 s has its leaf beacon, ever more rarely, and the election does the rest. The reproduction passes on five seeds, and caught up in 26 to 35 s. A radio that has no advertisements, which exists only in the lab, still waits for a leaf's turn.
+
+**Review.** The simulated reproduction holds on a fresh seed, with all the fixes to sync together.
