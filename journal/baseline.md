@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `671891a`, tagged `baseline`: the first whole Harbor. All later speed work is measured against it.
+Commit `671891a`: the first whole Harbor. All later speed work is measured against it.
 
     scripts/make-scenarios out/scenarios 1
     ./harbor lab run out/scenarios/crowd.json --mode simulated --out out/crowd

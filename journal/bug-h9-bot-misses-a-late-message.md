@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked`
-- **Cost:** a new store schema with one more column and index, so each commit writes at least one more page. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
+- **Cost:** a new store schema with one more column and index, so each commit writes at least one more page, and checking a token looks in each room that has had an event since. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
 
 **How it showed.** A matrix-nio bot was away while its gateway restarted and a split healed. It heard 41 of 42 messages, although it filled gaps as Matrix says.
 

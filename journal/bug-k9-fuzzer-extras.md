@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Test:** `ExtrasTest`; expected to fail: `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
 - **Cost:** none measured
-- **Known issue:** After a restart, a moderator's ban or demotion is refused as "catching up" for as long as older events keep arriving, and goes through when tried again after that; and on a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
+- **Known issue:** After a restart, a moderator's ban, kick or demotion is refused as "catching up" for as long as older events keep arriving, and goes through when tried again after that; and on a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 

@@ -158,7 +158,7 @@ Seeds 30001 to 33000 found two things.
 
 - **30344, mended.** A moderator's phone restarted with a full disk. It could not catch up, so it answered a change of levels with "catching up", for as long as the disk
   stayed full. It now says that it is out of storage (`full-disk-says-catching-up`).
-- **32924, open.** 22 nodes on Bluetooth connections share a channel of 49 kbit/s that loses a fifth, in bursts. They offer it several times what it carries, and
+- **32924, open then; it passed at 6803a93, which may be chance.** 22 nodes on Bluetooth connections share a channel of 49 kbit/s that loses a fifth, in bursts. They offer it several times what it carries, and
   frames of upkeep alone keep it full for five minutes after the last event has come. Nothing is lost and the views agree, but the check of the idle air fails. `9554f4f` has the
   same collapse, and only ends it 100 s sooner. Connections have nothing like the broadcast link's rota. Replay it with `./harbor lab fuzz --seeds 32924`.
 
@@ -166,4 +166,4 @@ Seeds 40001 to 50000, at `8e34c24a`, found three more. None loses anything that 
 
 - **40119 and 48883.** A ban or a change of levels soon after a plain restart has no final answer when the node next goes down, 15 and 54 s later, and nor have the steps behind it.
   The checker allows 15 s there. Both are mended: see [when a ban waits](ban-wait.md).
-- **46529, open.** An idle cell carries 631 B/s against 560. Not traced.
+- **46529, open then; it passed at 6803a93, which may be chance.** An idle cell carries 631 B/s against 560. Not traced.

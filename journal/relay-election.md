@@ -84,4 +84,5 @@ seconds, for the first span of the run and its slowest path. Airtime is for each
 last row of the table of options above. In `keynote` the wait across the gateway has doubled, since no other hub now repairs what the gateway misses.
 
 Of 3,000 fresh fuzz seeds, two thirds of them with floors, connections, walkers and pockets, 7 failed. Six exceeded the limit on idle traffic. In seed 923929 a
-moderator's act was still unanswered when her phone was destroyed 16 s later. None lost a message or ended with views that differ.
+moderator's act was still unanswered when her phone was destroyed 16 s later. None of these 3,000 lost a message or ended with views that differ. Seeds with other extras did:
+[pockets without connections](bug-k4-y8-pocket-without-connections.md), and [all extras at once](bug-k9-fuzzer-extras.md).

@@ -76,7 +76,9 @@ public final class Node implements AutoCloseable {
         link, same -> new LinkQueue(this::workNanos, () -> tell(each -> queueOf(link).serve())));
   }
 
-  /** Signatures are checked after a link's slice has ended, so it is charged for them in advance. */
+  /**
+   * Signatures are checked after a link's slice has ended, so it is charged for them in advance.
+   */
   private long workNanos() {
     return System.nanoTime() + SIGNATURE_NANOS * replica.uncheckedEvents();
   }

@@ -3,11 +3,11 @@ package harbor.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.MemoryStore;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.Notary;
 import harbor.room.event.Revocation;
-import harbor.room.event.Cut;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -49,11 +49,13 @@ class ForgedSignaturesTest {
           }
         };
     Link wifi = new SilentWifi();
-    try (Node node = new Node(new Replica(device, new MemoryStore(), counting, Clock.SYSTEM, random))) {
+    try (Node node =
+        new Node(new Replica(device, new MemoryStore(), counting, Clock.SYSTEM, random))) {
       node.watch(this::noteTurn);
       node.tell(replica -> replica.attach(wifi));
       byte[] model =
-          Revocation.ofBadge(SigningKey.generate(random), device.user(), Cut.KEEPS_NOTHING, 0).bytes();
+          Revocation.ofBadge(SigningKey.generate(random), device.user(), Cut.KEEPS_NOTHING, 0)
+              .bytes();
       for (int i = 0; i < FRAMES; i++) node.heard(wifi, Link.EVERYONE, frameOfForgeries(model));
       CompletableFuture<Boolean> floodIsOver = new CompletableFuture<>();
       node.tell(wifi, Link.EVERYONE, replica -> floodIsOver.complete(true));
@@ -79,7 +81,8 @@ class ForgedSignaturesTest {
       ByteBuffer.wrap(forgery).putLong(forgery.length - 48, random.nextLong());
       items.add(new Item.Slice(null, forgery, false, false, 0));
     }
-    return new Frame(Frame.tagOf(device.venue()), new DeviceId(new UserId(3), 1), false, items).encode();
+    return new Frame(Frame.tagOf(device.venue()), new DeviceId(new UserId(3), 1), false, items)
+        .encode();
   }
 
   private static final class SilentWifi implements Link {

@@ -20,7 +20,11 @@ final class Migrations {
 
   /** The first step turns schema {@link #OLDEST} into the next one, and so on. */
   static final List<Consumer<Database>> STEPS =
-      List.of(Migrations::changeNoTable, Migrations::numberArrivals, Migrations::addCitations, Migrations::dropIndexOfArrivals);
+      List.of(
+          Migrations::changeNoTable,
+          Migrations::numberArrivals,
+          Migrations::addCitations,
+          Migrations::dropIndexOfArrivals);
 
   private Migrations() {}
 

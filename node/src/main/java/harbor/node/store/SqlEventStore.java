@@ -1,8 +1,5 @@
 package harbor.node.store;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Arrays;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -17,9 +14,12 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.sync.tour.Visitor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,8 @@ final class SqlEventStore implements EventStore {
   private static final String BEFORE = " AND time <= ? AND (time < ? OR id < ?)";
   private static final String FORWARD = " ORDER BY time, id";
   private static final String BACKWARD = " ORDER BY time DESC, id DESC";
-  private static final byte[] AFTER_ALL_ROOMS = Arrays.copyOf(new EventId(-1, -1, -1).toBytes(), EventId.BYTES + 1);
+  private static final byte[] AFTER_ALL_ROOMS =
+      Arrays.copyOf(new EventId(-1, -1, -1).toBytes(), EventId.BYTES + 1);
   private static final OrderKey START = new OrderKey(Long.MIN_VALUE, EventId.VENUE);
   private static final OrderKey END = new OrderKey(Long.MAX_VALUE, EventId.VENUE);
 
@@ -249,7 +250,10 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<Placed> lastOfSender(EventId room, UserId sender, int limit) {
     return select(
-        IN_ROOM + " AND sender = ?" + BACKWARD + " LIMIT ?", room.toBytes(), sender.number(), limit);
+        IN_ROOM + " AND sender = ?" + BACKWARD + " LIMIT ?",
+        room.toBytes(),
+        sender.number(),
+        limit);
   }
 
   @Override
@@ -323,8 +327,9 @@ final class SqlEventStore implements EventStore {
     if (latestReadAtRollback != group.rollbacks()) {
       latestByRoom.clear();
       // Through the index, from the end of each room to the end of the one before it.
-      for (Latest last = latestBefore(AFTER_ALL_ROOMS); last != null; last = latestBefore(last.room().toBytes()))
-        latestByRoom.put(last.room(), last.arrival());
+      for (Latest last = latestBefore(AFTER_ALL_ROOMS);
+          last != null;
+          last = latestBefore(last.room().toBytes())) latestByRoom.put(last.room(), last.arrival());
       latestArrival = latestByRoom.values().stream().reduce(ArrivalOrder.START, Math::max);
       latestReadAtRollback = group.rollbacks();
     }

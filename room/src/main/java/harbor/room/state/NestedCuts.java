@@ -1,12 +1,12 @@
 package harbor.room.state;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Lets an event outlast any number of honest removals or demotions, although a verdict reads only
