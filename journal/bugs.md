@@ -76,7 +76,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) | A slow host that was told the time after a restart put its rooms ahead by its whole error | fixed | `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead` | A node looks through its list of rooms each time that its venue time is put forward |
 | [N21](bug-n21-stranger-puts-a-phones-time-back.md) | One forged frame put a phone's venue time back until its next start | fixed | `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk` | One more question about the time, after each lie |
 | [N22](bug-n22-refusal-after-a-freeze.md) | A recovering node that had spoken again refused its user once more after a freeze | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze` | None measured |
-| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **partly fixed** | `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
+| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **partly fixed** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
 | [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **partly fixed** | `RoamingOrderTest`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has two new items, so all nodes must be upgraded together; a question and an answer of about 25 bytes together after each start and on each new stream |
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
@@ -99,6 +99,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R65](bug-r65-second-badge-on-one-device.md) | Two nodes could differ on a venue's setting if its device was enrolled with two badges | fixed | `AnnouncementsTest.aSettingCountsOnceItsDeviceIsAlsoEnrolledWithAnOrganisersBadge` | None measured |
 | [R66](bug-r66-restore-drops-retained-events.md) | A restore into a node dropped the events of an overdrawn badge that others rely on | fixed | `ImporterTest.aGuestsTalkIsRestoredThoughHerInvitersFloodComesBeforeHerInvitation` | An import offers each event of an overdrawn badge twice |
 | [R67](bug-r67-upgrade-restores-undone-demotions.md) | An upgrade withdraws what someone did while an older Harbor had wrongly undone their demotion | **open** | `ConcurrentLevelsTest.whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays` (expected to fail) | None measured |
+| [R68](bug-r68-retention-can-fill-a-heap.md) | What many hostile badges retain for one another may fill a phone's heap | **open** | none yet; the benchmark's graph `retained-flood` measures it | None measured |
 | [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](bug-t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
