@@ -169,9 +169,7 @@ public final class SharedChannel {
     long[] queues = samples.values().stream().mapToLong(Sample::queueMillis).toArray();
     Arrays.sort(queues);
     long delayMillis = queues[(queues.length - 1) / 2];
-    // With many peers waiting, the step for fairness alone keeps the rate above that of one link.
-    double harmless = HARMLESS_RATE * Math.max(1, shares);
-    boolean pressing = rate > harmless && timers.since(limitedAt) < 2 * stepMillis();
+    boolean pressing = rate > HARMLESS_RATE && timers.since(limitedAt) < 2 * stepMillis();
     pathDelay.note(delayMillis, aimMillis(), pressing);
     queueMillis = Math.max(0, delayMillis - pathDelay.millis());
 
