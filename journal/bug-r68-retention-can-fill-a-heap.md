@@ -3,7 +3,7 @@
 - **Status:** open
 - **Test:** none yet; the benchmark's graph `retained-flood` measures it
 - **Cost:** none measured
-- **Known issue:** Ten colluding badges with modified clients made a node hold 103 MiB of a 128 MiB heap, and held its posts up for 30 s on a busy machine. More could stop a phone's node. Revoke such badges.
+- **Known issue:** Ten colluding badges with modified clients made a node hold 103 MiB of a 128 MiB heap, and held its posts up for 30 s on a busy machine. More could stop a phone's node.
 
 **How it showed.** In [the benchmark of hostile badges](../docs/performance.md#hostile-badges), after [the fix of K1](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md). No node ran out of memory there.
 

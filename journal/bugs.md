@@ -140,7 +140,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y6](bug-y6-second-gateway-doubles-airtime.md) | A second gateway in a hall doubled the Bluetooth traffic | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts` | None measured |
 | [Y20](bug-y20-row-of-phones-lags.md) | At the end of a row of Android phones, messages can be minutes late under heavy talk | **open** | `ExtrasTest.theEndOfARowOfPhonesKeepsUp` | None measured |
 | [Y21](bug-y21-carried-messages-are-late.md) | Under heavy talk, what a phone has carried for others can be slow to leave it | **open** | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried` | None measured |
-| [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections makes a gateway starve its hall | fixed | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond` | A true queue on a thin channel with many peers may be taken for the path's delay |
+| [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections makes a gateway starve its hall | **open** | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond` | None measured |
 | [Y41](bug-y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations and new rooms are not compared with a second opinion or across a crossing | **open** | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks` | None measured |
 | [Y42](bug-y42-forged-report-of-large-frames.md) | Six forged beacons turn a hall from multicast to unicast for five minutes | **open** | `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes` | None measured |
 | [Y43](bug-y43-forged-storage-claim-lasts.md) | One forged claim that a peer cannot store was believed for good | fixed | `HostileItemsTest.aForgedClaimThatAPeerCannotStoreLapses` | A peer that truly cannot store is relied on again, until its next repeat, if four or five repeats in a row are lost |
