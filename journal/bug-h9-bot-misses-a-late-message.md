@@ -13,3 +13,5 @@ Each number is a running sum over the events' ids, so a number from a lost or re
 The larger commits overran a small quota in `FullDiskTest`, so the database now leaves its log three sixteenths of a quota, where it left two. With a second index, a new Android store no longer fitted into the 200 KiB of `StorageFullTest`, so schema 8 drops that one. The reproduction passes.
 
 **Review.** No late message was missed in the random faults of `StockFaultsTest`. Two other shapes broke the fix, and are mended: [M40](bug-m40-token-outgrows-a-request.md) and [M41](bug-m41-lost-disk-leaves-spam-and-marks.md). The first test above fails on the old code. The second passes there, and guards only a case of the new code.
+
+`QueryPlanTest` has no line for the query of `hasArrival`, which can take one look-up for each room, as can the first use of the store after a rollback.

@@ -8,4 +8,4 @@
 
 **Cause.** After a freeze a recovering node doubts again that it holds its own latest events. That wait prevents a fork, but it was applied to rooms in which the node had already continued its chain.
 
-**Fix.** In a room where it has signed since its start, a node waits only for own events that it knows to be missing, as a host does for its guests. A first post in another room can still wait, within [the bound](bug-k6-refusals-without-end.md). The outside check does not replay a seed, so that run was not repeated.
+**Fix.** In a room where it has signed since its start, a node waits only for own events that it knows to be missing. A first post in another room, or a guest's post at a recovering host, can still wait, within [the bound](bug-k6-refusals-without-end.md). The outside check does not replay a seed, so that run was not repeated.

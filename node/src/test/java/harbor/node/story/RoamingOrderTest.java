@@ -137,6 +137,23 @@ class RoamingOrderTest {
   }
 
   @Test
+  @ExpectedToFail("The lead that made up for the slow clock is added to the right time")
+  void aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead() {
+    venue.pass(HOUR);
+    Event recent = new Peer(venue, venue.organiser).post("On time");
+    home.publish(recent);
+    Peer gateway = new Peer(venue, venue.enrol("gateway", Role.GATEWAY), -1_000 * HOUR);
+    gateway.timeline();
+    gateway.publish(recent);
+    gateway.switchOff();
+    gateway.skewMillis = 0;
+    gateway.restart();
+    venue.pass(180_000);
+
+    assertRoamsInOrder(gateway, home);
+  }
+
+  @Test
   void aClockThatIsSetRightWhileTheNodeRunsCountsOnceANeighbourAgrees() {
     Peer gateway = cutOffGateway(0);
     Peer phone = new Peer(venue, venue.enrol("slow", Role.ATTENDEE), -HOUR);
