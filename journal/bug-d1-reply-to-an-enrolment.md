@@ -11,4 +11,4 @@ showed "Harbor cannot run".
 
 **Fix.** It compares the author in the target's id. And a listener's fault no longer stops a node: see R1.
 
-`HostileNoticesTest`, a fuzzer, finds the bug in the old code. The reproduction passes. A ban from the venue no longer makes an enrolment void, so the test uses an overdraft, which still does.
+`HostileNoticesTest`, a fuzzer, finds the bug in the old code. The reproduction fails as it is written, before it reaches the phone: a ban from the venue no longer makes an enrolment void, and the attacker's own node refuses the reply with 403. So the test uses an overdraft, which still makes one void.

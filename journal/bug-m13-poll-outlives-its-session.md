@@ -10,6 +10,6 @@
 
 **Fix.** It authenticates again once the answer has been worked out, and gives 401 if the session has ended.
 
-The reproduction passes.
+The reproduction no longer runs as it is written, since `venue revoke` now refuses a node that is alone or behind. With `--force` it passes.
 
 **Review.** A reading of the fix found no way round it. Nothing new was run against it.

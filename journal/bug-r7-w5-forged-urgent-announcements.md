@@ -13,6 +13,6 @@ the Android app the home server's and the gateways'. An organiser's badge that w
 So the server, the web app, the Android app and stock clients are all mended in one place. Ignoring such a setting in each app would have been less: the forged one would still have *replaced* the organiser's, so a moderator of the
 real announcements could have switched them off. The app offers the urgent button only to organisers.
 
-The reproduction `w5-moderator-forges-urgent` passes. R7's two are now in `ModerationTest`.
+The reproduction `w5-moderator-forges-urgent` passes. R7's two are now in `ModerationTest`. One of them passes as it is written. The other, of a room that a revoked organiser's badge makes, fails in its set-up, where the accomplice is now refused the `announcements` setting. Without that step it passes: the room is not official.
 
 **Review.** The rule made a verdict depend on the order in which enrolments arrive: [R65](bug-r65-second-badge-on-one-device.md), now mended. Without the rule, eight cases of `AnnouncementsTest` fail.
