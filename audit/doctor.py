@@ -131,6 +131,16 @@ def a_sync_skips_a_message(h, alter):
     alter(sync)["rooms"][room]["events"].pop()
 
 
+@lie(promises.moderation_holds)
+def a_node_takes_a_post_after_it_has_shown_a_kick(h, alter):
+    kick = next(removal for removal in h.removals.values() if removal["verb"] == "kick")
+    write = next(write for write, *_ in h.attempts.values() if write["status"] == 200 and write["room"] == kick["room"]
+                 and h.users[write["node"]] == kick["subject"] and write["t"] < h.rejoined_at(kick))
+    sync = alter([sync for sync in h.lines["sync"] if sync["node"] == write["node"] and sync["t"] < write["began"]][-1])
+    sync["gone"] = [kick["room"]]
+    alter(kick)["began"] = sync["t"] - 1
+
+
 @lie(promises.sync_skips_nothing)
 def a_sync_goes_on_after_a_kick(h, alter):
     kick = next(removal for removal in h.removals.values() if removal["verb"] == "kick")

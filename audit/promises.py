@@ -348,9 +348,22 @@ def repeats_are_harmless(h):
         yield count > 1 and f"{count} events say {text[:30]}"
 
 
+def posts_after_a_known_kick(h):
+    """First tries by a kicked user, between being told of it and coming back."""
+    for kick in (removal for removal in h.removals.values() if removal["verb"] == "kick"):
+        told = [sync for sync in h.lines["sync"]
+                if h.users[sync["node"]] == kick["subject"] and kick["room"] in sync["gone"] and sync["t"] > kick["began"]]
+        for write, *_ in h.attempts.values():
+            if write["room"] == kick["room"] and write["t"] < h.rejoined_at(kick) and any(
+                    (sync["node"], sync["disk"]) == (write["node"], write["disk"]) and sync["t"] < write["began"] for sync in told):
+                yield write
+
+
 @promise
 def moderation_holds(h):
-    """Nothing said after a ban stays, from any device; nor an attendee's news, nor redacted text."""
+    """Nothing said after a ban stays, from any device; nor an attendee's news, nor redacted text. A node that has shown a kick obeys it."""
+    for write in posts_after_a_known_kick(h):
+        yield write["status"] == 200 and f"{at(write)} {write['id']} was confirmed after its node had shown the kick"
     finals = [(view, {event["id"]: event for event in view["events"]}) for view in h.finals]
     for write, *later in h.attempts.values():
         id, room = next((each["id"] for each in (write, *later) if each["id"]), None), write["room"]
