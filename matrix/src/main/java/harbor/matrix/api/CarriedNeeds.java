@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One page of the events that a browser's draft needs, directly or through others. The browser
@@ -58,7 +59,8 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     List<EventId> more = new ArrayList<>();
     Set<DeviceId> devices = new HashSet<>();
     Set<EventId> met = new HashSet<>(first);
-    ArrayDeque<EventId> open = new ArrayDeque<>(first.stream().distinct().toList());
+    ArrayDeque<EventId> open =
+        new ArrayDeque<>(first.stream().distinct().collect(Collectors.toList()));
     int read = 0;
     int bytes = 0;
     for (EventId id = open.poll(); id != null; id = open.poll()) {

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +100,10 @@ final class SigningApi {
 
   private static CompletableFuture<JsonNode> needs(Exchange exchange) {
     if (!exchange.session().keyInBrowser()) throw MatrixError.forbidden("Only for a browser.");
-    List<EventId> ids = exchange.call().body().texts("ids").stream().map(Ids::parseEvent).toList();
+    List<EventId> ids =
+        exchange.call().body().texts("ids").stream()
+            .map(Ids::parseEvent)
+            .collect(Collectors.toList());
     if (ids.size() > CarriedNeeds.PAGE_EVENTS) throw MatrixError.tooLarge("Ask for fewer.");
     return exchange.read(
         replica -> CarriedNeeds.from(replica, exchange.session().device().id(), ids),
@@ -309,7 +313,10 @@ final class SigningApi {
   private static List<EventId> seenIn(Call call) {
     List<String> seen = call.body().texts(SEEN);
     if (seen.size() > SEEN_MAX) throw MatrixError.tooLarge(SEEN + " is too long.");
-    return seen.stream().map(Ids::eventBehind).filter(Objects::nonNull).toList();
+    return seen.stream()
+        .map(Ids::eventBehind)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toList());
   }
 
   private static boolean holdsAll(History history, List<EventId> ids) {
