@@ -1,6 +1,7 @@
 package harbor.apk;
 
 import harbor.node.Clock;
+import harbor.node.folder.OrderFile;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.store.OnJdbc;
 import harbor.node.store.Tenure;
@@ -38,7 +39,8 @@ public final class ShippedPhone implements IntSupplier, AutoCloseable {
     Device device =
         Device.enrol(PrintedBadge.parse(badge), SigningKey.generate(new SecureRandom()));
     tenure = new OnJdbc(database);
-    assembly = new Assembly(device, false, tenure, Clock.SYSTEM);
+    OrderFile marks = new OrderFile(database.resolveSibling(database.getFileName() + ".order"));
+    assembly = new Assembly(device, false, tenure, marks, Clock.SYSTEM);
     assembly.joinLocalNetwork(
         new LocalNetwork.Settings(Collections.singletonList("lo"), lanPort, peers));
     if (!homes.isEmpty()) assembly.dial(homes);
