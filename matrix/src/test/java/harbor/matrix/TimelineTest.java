@@ -170,6 +170,40 @@ class TimelineTest {
   }
 
   @Test
+  void aPlaceIsGoodOnAnotherNodeAndAfterLateEventsAndALostDisk() {
+    benJoins();
+    long now = ana.event(room, ana.say(room, "a")).path("origin_server_ts").asLong();
+    ben.hears(phone, room);
+    ben.setClock(now + 3_600_000);
+    ben.says(room, "c");
+    ben.says(room, "d");
+    Attendee cy = new Attendee(3, "Cy");
+    cy.hears(phone, room);
+    cy.does(room, new Action.Join());
+    cy.says(room, "b");
+    ben.tells(phone);
+    String messages = "/rooms/" + room + "/messages?";
+    String place = ana.get(messages + "dir=b&limit=1").path("end").asText();
+
+    cy.tells(phone);
+    List<Event> all = phone.eventsIn(room);
+    phone.wipe();
+    phone.receive(all);
+    try (Phone other = new Phone(18, "Di")) {
+      other.receive(all);
+      Client di = other.owner();
+      di.post("/join/" + room, "");
+
+      for (Client reader : List.of(phone.owner(), di)) {
+        assertThat(Client.bodies(reader.get(messages + "dir=b&from=" + place).path("chunk")))
+            .containsExactly("c", "b", "a");
+        assertThat(Client.bodies(reader.get(messages + "dir=f&from=" + place).path("chunk")))
+            .containsExactly("d");
+      }
+    }
+  }
+
+  @Test
   void aPageOfLongMessagesIsCutShortAndLosesNone() {
     benJoins();
     for (int i = 0; i < 200; i++) ben.says(room, i + "x".repeat(7_900));

@@ -65,6 +65,28 @@ class DiskTest {
     assertThat(ana.timeline()).containsExactly(first);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPhoneWithItsDiskWholeSoonSendsAndStopsCatchingUpThoughNobodyAnswers(boolean alone) {
+    Set<Peer> hall = venue.air.hall(ana, ben);
+    ana.post("Before");
+    venue.awaitAgreement(ana, ben);
+    if (alone) hall.remove(ana);
+    venue.air.jam(item -> !(item instanceof Item.Presence));
+    venue.pass(5_000);
+
+    ana.restart();
+    Reply reply = new Reply();
+    ana.tell(replica -> replica.submit(ana.request(HELLO, null), reply));
+    venue.pass(9_500);
+    assertThat(reply.confirmations).hasSize(1);
+
+    // The two minutes run from the first neighbour that it hears.
+    if (!alone) venue.within(60_000, () -> ana.replica().status().neighbours() > 0);
+    venue.pass(120_000);
+    assertThat(ana.replica().status().catchingUp()).isFalse();
+  }
+
   @Test
   void aRepeatWithinOneCommitSharesItsFate() {
     ana.disk.setFull(true);

@@ -26,6 +26,18 @@ class PostingLimitsTest extends Story {
   }
 
   @Test
+  void slowModeKeepsWhatWasSaidQuicklyAcrossASplit() throws Refused {
+    Site elsewhere = hall.split();
+    hall.act(mod, new Action.Configure("slow_mode", "30"));
+    Event first = elsewhere.post(ben, "First");
+    elsewhere.actAt(first.clock() + 1, ben, POST);
+    hall.meet(elsewhere);
+
+    assertThat(hall.texts()).containsExactly("First", "Again").isEqualTo(elsewhere.texts());
+    assertRefused(RESTRICTED, () -> elsewhere.actAt(first.clock() + 2, ben, POST));
+  }
+
+  @Test
   void anArchivedRoomTakesNoPostsButKeepsWhatWasSaidAcrossASplit() throws Refused {
     Event regretted = hall.post(ben, "Regretted");
     Site elsewhere = hall.split();
