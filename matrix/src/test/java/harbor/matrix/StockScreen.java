@@ -36,12 +36,7 @@ final class StockScreen {
     JsonNode news = joined(sync, room);
     news.at("/state/events").forEach(event -> Follower.putState(state, event));
     List<JsonNode> events = new ArrayList<>(news.at("/timeline/events").valueStream().toList());
-    for (JsonNode event : events) {
-      Follower.putState(state, event);
-      if (event.path("type").asText().equals("m.reaction"))
-        marks.put(idOf(event), event.at("/content/m.relates_to/event_id").asText());
-      marks.remove(event.path("redacts").asText());
-    }
+    for (JsonNode event : events) Follower.putState(state, event);
     apply(events, heard);
     if (news.at("/timeline/limited").asBoolean()) {
       // It goes on from the last event that it knows, and reads the room again if there is none.
@@ -53,6 +48,11 @@ final class StockScreen {
         timeline.clear();
         events.addAll(0, client.history(room, "f", 1_000));
       }
+    }
+    for (JsonNode event : events) {
+      if (event.path("type").asText().equals("m.reaction"))
+        marks.put(idOf(event), event.at("/content/m.relates_to/event_id").asText());
+      marks.remove(event.path("redacts").asText());
     }
     apply(events, timeline);
     return news;
