@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked`
-- **Cost:** a new store schema with one more column and index, so each commit writes at least one more page, and checking a token looks in each room that has had an event since. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
+- **Cost:** a new store schema with one more column and index, so each commit writes at least one more page. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
 
 **How it showed.** A matrix-nio bot was away while its gateway restarted and a split healed. It heard 41 of 42 messages, although it filled gaps as Matrix says.
 
@@ -14,4 +14,4 @@ The larger commits overran a small quota in `FullDiskTest`, so the database now 
 
 **Review.** No late message was missed in the random faults of `StockFaultsTest`. Two other shapes broke the fix, and are mended: [M40](bug-m40-token-outgrows-a-request.md) and [M41](bug-m41-lost-disk-leaves-spam-and-marks.md). The first test above fails on the old code. The second passes there, and guards only a case of the new code.
 
-`QueryPlanTest` has no line for the query of `hasArrival`, which can take one look-up for each room, as can the first use of the store after a rollback.
+A later review found two more, which are mended too: [M52](bug-m52-forged-token-reads-every-room.md) and [M53](bug-m53-bot-misses-a-returned-message.md).

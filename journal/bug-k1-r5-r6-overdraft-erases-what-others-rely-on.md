@@ -22,7 +22,7 @@ Each badge has a budget for what it retains, or one accomplice could have a floo
 - A chain is known to be retained only from its end. `RefusedEvents` keeps the last megabyte of refused events, so a late node needs 8 s for 100 of them on simulated Bluetooth, where a round trip for each took 7 minutes. Beyond that megabyte it still takes a round trip for each.
 
 `LateFloodTest` lets a badge that is revoked or banned from the venue sign anything and then overdraw, and holds that no other user's verdict changes. It has two exceptions, and neither hides a message.
-Nobody need hold a void event, so a reaction to one falls with it, and a hostile reply that was rejected for coming before it is accepted. And whatever waited for an event of that badge that can never be placed is placed, which no honest event does.
+Nobody need hold a void event, so a reaction to one falls with it, and a hostile reply that was rejected for coming before it is accepted. And whatever waited for an event of that badge that can never be placed is placed, which no honest event does. Each story is also checked with those events left out, and an accepted message is never excused.
 
 **Old stores.** Every migration now places all events again: see [migrating a store](migrations.md). A gateway's folder and its backup, both written by `6803a93`, were also opened by hand with real processes. A first start with 200,000 events in SQLite took 9 s of processor time, where a later one took 3 s.
 

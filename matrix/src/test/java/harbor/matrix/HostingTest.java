@@ -300,6 +300,7 @@ class HostingTest {
     for (int i = 0; i < 2_500; i++)
       gateway.client(null).call("POST", Client.HARBOR + "/device/challenge", "{}");
     for (int i = 0; i < 30; i++) logIn("u18", "a guess");
+    for (int i = 0; i < 100; i++) logIn("u17", "a guess");
 
     for (int i = 0; i < 20; i++) ben.signIn(gateway);
     logIn("u17", password).ok();

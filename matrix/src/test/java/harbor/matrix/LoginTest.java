@@ -48,7 +48,7 @@ class LoginTest {
   }
 
   @Test
-  void guessingIsCutShortEvenForTheRightPassword() {
+  void whoeverKeepsGuessingIsToldToWait() {
     Client.Reply reply = logIn("u17", "a guess");
     for (int i = 0; i < 100 && reply.status() == 403; i++) reply = logIn("u17", "a guess");
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.Action;
+import harbor.room.event.Cut;
 import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.identity.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +113,57 @@ class StockGapTest {
 
     screen.syncUntilSilent();
     assertThat(screen.heardByABot()).isEmpty();
+  }
+
+  @Test
+  void aBotHearsAMessageThatWasRejectedAsItCameAndIsAcceptedInAGap() {
+    Attendee organiser = new Attendee(1, Role.ORGANISER, "Olga");
+    for (int i = 0; i < 2_100; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    organiser.bansFromTheVenue(cy.user());
+    organiser.tells(phone);
+    cy.says(room, "said under a ban that falls");
+    cy.tells(phone);
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).hasSize(2_100);
+
+    phone.receive(List.of(Badges.revocation(organiser.user(), Cut.KEEPS_NOTHING)));
+    phone.restart();
+    List<String> given = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      given.addAll(Client.bodies(screen.sync().at("/timeline/events")));
+      // A second gap, before the search has come to the message.
+      if (i == 1) phone.restart();
+    }
+
+    assertThat(screen.heardByABot()).contains("said under a ban that falls");
+    assertThat(given).as("what is given besides the room's end").hasSizeLessThan(50);
+  }
+
+  @Test
+  void aBotHearsAMessageWhoseBanLosesToADemotionInAGap() {
+    Attendee dee = new Attendee(4, "Dee");
+    dee.hears(ben);
+    dee.does(room, new Action.Join());
+    ben.hears(dee);
+    ben.does(room, new Action.SetPower(PowerLevels.USUAL.with(dee.user(), 50)));
+    dee.hears(ben);
+    for (int i = 0; i < 40; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    dee.does(room, new Action.Ban(cy.user()));
+    dee.tells(phone);
+    cy.says(room, "said under a ban that falls");
+    cy.tells(phone);
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).hasSize(40);
+
+    ben.does(room, new Action.SetPower(PowerLevels.USUAL));
+    ben.tells(phone);
+    phone.restart();
+    screen.syncUntilSilent();
+
+    assertThat(screen.heardByABot()).contains("said under a ban that falls");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static harbor.matrix.Follower.joined;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,6 +78,21 @@ final class StockScreen {
 
   List<String> heardByABot() {
     return Client.bodies(heard.values());
+  }
+
+  List<String> shownIds() {
+    return messageIds(timeline.values());
+  }
+
+  List<String> idsHeardByABot() {
+    return messageIds(heard.values());
+  }
+
+  static List<String> messageIds(Collection<JsonNode> events) {
+    return events.stream()
+        .filter(each -> each.at("/content/body").isTextual())
+        .map(StockScreen::idOf)
+        .toList();
   }
 
   boolean marks(String message) {

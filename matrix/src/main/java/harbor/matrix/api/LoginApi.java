@@ -26,6 +26,7 @@ import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +86,17 @@ final class LoginApi {
     UserId user = Ids.parseUser(name.startsWith("@") ? name : "@" + name + ":" + Ids.SERVER);
     String client = clientIn(body);
     Guesser guesser = new Guesser(call.peer(), user);
-    wrongGuesses.check(guesser);
+    // The right password always passes, or anyone at a user's address could lock that user out. It
+    // is the length of a password that defeats guessing.
     return sessions
         .check(user, body.text("password"))
-        .whenComplete(
+        .handle(
             (proof, failure) -> {
-              if (failure != null) wrongGuesses.charge(guesser);
+              if (failure == null) return proof;
+              wrongGuesses.spend(guesser);
+              throw failure instanceof CompletionException wrapped
+                  ? wrapped
+                  : new CompletionException(failure);
             })
         .thenCompose(proof -> open(proof, client))
         .thenApply(LoginApi::describe);

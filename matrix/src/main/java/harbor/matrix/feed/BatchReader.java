@@ -2,7 +2,6 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import harbor.matrix.view.Page;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
@@ -66,9 +65,10 @@ final class BatchReader {
             isNews.put(id, changed);
         });
     List<RoomBatch> rooms = new ArrayList<>();
+    TimelineBudget budget = new TimelineBudget(isNews.size());
     isNews.forEach(
         (id, changed) -> {
-          RoomBatch room = read(id, changed, position == null, Page.BYTES_MAX / isNews.size());
+          RoomBatch room = read(id, changed, position == null, budget);
           if (changed || !room.isEmpty()) rooms.add(room);
         });
     return rooms;
@@ -88,11 +88,12 @@ final class BatchReader {
     return view.ignoresSenderOf(requireNonNull(view.room().member(query.user())).since());
   }
 
-  private RoomBatch read(EventId id, boolean membershipChanged, boolean afresh, int bytesMax) {
+  private RoomBatch read(
+      EventId id, boolean membershipChanged, boolean afresh, TimelineBudget budget) {
     RoomView view = view(id);
     Membership membership = view.room().membership(query.user());
     boolean departed = membership != Membership.JOINED && membership != Membership.INVITED;
-    RoomReader reader = new RoomReader(departed ? view.asDeparted() : view, query, bytesMax);
+    RoomReader reader = new RoomReader(departed ? view.asDeparted() : view, query, budget);
     for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
     for (FeedItem.Personal news : personal) reader.note(news);
     if (departed && !afresh) return reader.departure();

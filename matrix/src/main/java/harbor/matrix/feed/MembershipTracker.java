@@ -31,15 +31,19 @@ final class MembershipTracker {
    */
   Map<EventId, Tracked> refresh(Replica replica, UserId user) {
     Map<EventId, Tracked> memberships = byUser.getOrDefault(user, Map.of());
+    Map<EventId, Tracked> changes = new TreeMap<>();
     for (EventId id : replica.history().roomsConcerning(user)) {
       Room room = requireNonNull(replica.room(id));
       Tracked known = memberships.get(id);
       Membership membership = room.membership(user);
       if (membership != (known == null ? Membership.NONE : known.membership())) {
-        // A copy, since those who wait compare with what they were given.
-        memberships = new TreeMap<>(memberships);
-        memberships.put(id, new Tracked(membership, feed.mark()));
+        changes.put(id, new Tracked(membership, feed.mark()));
       }
+    }
+    if (!changes.isEmpty()) {
+      // A copy, since those who wait compare with what they were given.
+      memberships = new TreeMap<>(memberships);
+      memberships.putAll(changes);
     }
     byUser.put(user, memberships);
     return memberships;

@@ -41,7 +41,7 @@ final class RoomReader {
 
   private final RoomView view;
   private final SyncQuery query;
-  private final int bytesMax;
+  private final TimelineBudget budget;
   private final Map<EventId, Entry> shown = new HashMap<>();
   private final Map<EventId, Verdict> withdrawn = new LinkedHashMap<>();
   private final Set<EventId> returned = new LinkedHashSet<>();
@@ -49,11 +49,11 @@ final class RoomReader {
   private final Set<UserId> people = new LinkedHashSet<>();
   private boolean wholeState;
 
-  RoomReader(RoomView view, SyncQuery query, int bytesMax) {
+  RoomReader(RoomView view, SyncQuery query, TimelineBudget budget) {
 
     this.view = view.filtered(query.filter().timeline());
     this.query = query;
-    this.bytesMax = bytesMax;
+    this.budget = budget;
     this.wholeState = query.fullState();
   }
 
@@ -109,13 +109,13 @@ final class RoomReader {
     List<ClientEvent> lines = new ArrayList<>();
     int bytes = 0;
     for (Entry entry : inOrder) {
-      if (bytes > bytesMax) return afresh();
+      if (bytes > budget.shareBytes()) return afresh();
       ClientEvent line = view.line(entry);
       lines.add(line);
       bytes += line.weightBytes();
       if (line.slot() != null) slots.add(line.slot());
     }
-    return batch(lines, false, placeBefore(lines));
+    return budget.refuses(lines) ? afresh() : batch(lines, false, placeBefore(lines));
   }
 
   /** A client that asks for the full state may be new to the room, even if nothing has changed. */
@@ -151,13 +151,18 @@ final class RoomReader {
   RoomBatch endWith(Collection<EventId> ids) {
     wholeState = true;
     int limit = query.filter().timelineLimit();
-    Page page = Page.read(view, new Page.Query(true, null, null, limit, bytesMax));
+    Page page = Page.read(view, new Page.Query(true, null, null, limit, budget.shareBytes()));
+    if (budget.refuses(page.lines())) {
+      List<ClientEvent> kept = new ArrayList<>(page.lines());
+      page = new Page(kept, PageTokens.tokenAfter(kept.remove(kept.size() - 1).placed().key()));
+    }
     List<ClientEvent> lines = inOrder(ids, page.lines());
     String start = PageTokens.tokenBefore(view.room().creation().key());
     return batch(lines, true, page.next() != null ? page.next() : start);
   }
 
   private RoomBatch batch(List<ClientEvent> lines, boolean limited, @Nullable String earlier) {
+    budget.spend(lines);
     Room room = view.room();
     Membership membership = room.membership(query.user());
     Map<StateKey, ClientEvent> state = new LinkedHashMap<>();

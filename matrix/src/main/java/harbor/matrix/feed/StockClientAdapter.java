@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>gap</em> is where the feed cannot list a room's changes, as after a restart. The client
  * is then told to read the room again, and is <em>behind</em> there until it has been given all
- * that the store gained since its token. If any of that may have withdrawn older events, the room
- * is then <em>searched</em> for them, a page in each sync. No step waits for anything. See
+ * that the store gained since its token. If any of that may have changed older verdicts, the room
+ * is then <em>searched</em> for those, a page in each sync. No step waits for anything. See
  * journal/stock-clients.md for what else was tried.
  */
 final class StockClientAdapter {
@@ -64,6 +65,7 @@ final class StockClientAdapter {
   private final SortedMap<String, Long> behind = new TreeMap<>();
   private final SortedMap<String, Long> searching = new TreeMap<>();
   private final Map<EventId, Long> toSearch = byName();
+  private final SortedSet<Long> gapStarts;
   private final Set<EventId> withdrawn = new HashSet<>();
   private @Nullable Long lastVenueSanction;
   private ReloadSchedule reloads = ReloadSchedule.NONE;
@@ -76,6 +78,7 @@ final class StockClientAdapter {
     this.marked = RoomTag.MARKED.in(query.since());
     this.arrivals = replica.arrivals();
     this.cursor = cursorIn(query.since(), arrivals);
+    this.gapStarts = GapStarts.in(query.since());
   }
 
   /** Of a disk that the client has not followed, it may lack anything. */
@@ -132,6 +135,9 @@ final class StockClientAdapter {
       }
       addWithdrawals(news);
       boolean gap = hasGap(news);
+      // The news of a room that is behind is dropped if the room has no turn in this sync.
+      if (gap || (owed.containsKey(id) && !news.returned().isEmpty()))
+        gapStarts.add(cursor.number());
       // nheko takes any limited timeline for a reading.
       if (gap && query.clientKind() != ClientKind.NHEKO) {
         owed.merge(id, lastArrivalGiven(id), Math::min);
@@ -151,13 +157,14 @@ final class StockClientAdapter {
       if (needsReload(news)) reloads = reloads.with(id, nowMillis);
     }
     int turns = Math.min(owed.size(), RoomPositions.LISTED_MAX);
-    int bytesMax = Page.BYTES_MAX / Math.max(1, turns);
+    TimelineBudget budget = new TimelineBudget(turns);
     for (Map.Entry<EventId, Long> each : owed.entrySet()) {
       EventId id = each.getKey();
-      if (turns-- > 0) given.add(catchUp(room(id), each.getValue(), newsOfOwed.get(id), bytesMax));
+      if (turns-- > 0 && !budget.isSpent())
+        given.add(catchUp(room(id), each.getValue(), newsOfOwed.get(id), budget));
       else leaveBehind(id, each.getValue());
     }
-    searchForWithdrawals();
+    search(given);
     for (EventId id : toReadSoon) reloads = reloads.withGapIn(id, nowMillis);
     for (EventId id : batch.deliveries().keySet()) {
       Placed placed = placed(id);
@@ -171,6 +178,7 @@ final class StockClientAdapter {
     next = RoomTag.MARKED.onto(next, marked);
     next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk()).onto(next);
     next = RoomPositions.onto(RoomPositions.onto(next, BEHIND, behind), SEARCHING, searching);
+    if (!behind.isEmpty() || !searching.isEmpty()) next = GapStarts.onto(next, gapStarts);
     return batch.withRooms(given).withSynthetics(next, synthetics);
   }
 
@@ -214,12 +222,13 @@ final class StockClientAdapter {
    * matrix-js-sdk keeps the order that it has just read. It drops whatever comes before an event
    * that it knows in such a timeline. So if it has not just read all of them, they are appended.
    */
-  private RoomBatch catchUp(Room room, long from, @Nullable RoomBatch news, int bytesMax) {
+  private RoomBatch catchUp(Room room, long from, @Nullable RoomBatch news, TimelineBudget budget) {
     RoomView view = view(room);
     List<EventId> arrived = arrivals.arrivedAfter(room.id(), from, Page.LINES_MAX + 1);
     int count = 0;
-    for (int bytes = 0; count < Math.min(arrived.size(), Page.LINES_MAX) && bytes <= bytesMax; )
-      bytes += ClientEvent.weightBytes(view.entry(arrived.get(count++)));
+    int countMax = Math.min(arrived.size(), Page.LINES_MAX);
+    for (int bytes = 0; count < countMax && bytes <= budget.shareBytes(); )
+      bytes += weightBytes(view, arrived.get(count++));
     boolean isLast = count == arrived.size();
     if (!isLast) leaveBehind(room.id(), arrivals.arrivalOf(arrived.get(count - 1)));
     if (lastVenueSanction() > from
@@ -228,7 +237,7 @@ final class StockClientAdapter {
 
     List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
     if (news != null) for (ClientEvent line : news.timeline()) ids.add(line.id());
-    RoomReader reader = new RoomReader(view, query, bytesMax);
+    RoomReader reader = new RoomReader(view, query, budget);
     boolean withEnd = isLast && news == null && !isMarked(room.id());
     RoomBatch page = withEnd ? reader.endWith(ids) : reader.only(ids);
     if (page.timeline().size() > (withEnd ? query.filter().timelineLimit() : 0))
@@ -236,6 +245,14 @@ final class StockClientAdapter {
     markOwnMessages(page, true);
     if (isLast) addRecentWithdrawals(room);
     return page;
+  }
+
+  /** What is not shown still has to be read. */
+  private static int weightBytes(RoomView view, EventId id) {
+    Entry entry = view.entry(id);
+    return entry.verdict().isAccepted() && view.shows(entry.placed())
+        ? view.line(entry).weightBytes()
+        : ClientEvent.weightBytes(entry);
   }
 
   /** A disk can have gained most of a room before the user's join comes back to it. */
@@ -268,18 +285,14 @@ final class StockClientAdapter {
    */
   private Batch reread(List<Room> rooms, Batch waiting) {
     List<RoomBatch> ends = new ArrayList<>();
+    TimelineBudget budget = new TimelineBudget(rooms.size());
     for (Room room : rooms) {
       if (query.clientKind() == ClientKind.NHEKO)
-        ends.add(endOf(room, query.forTheLast(RECENT), Page.BYTES_MAX / rooms.size()));
+        ends.add(new RoomReader(view(room), query.forTheLast(RECENT), budget).afresh());
       else addReload(room);
     }
     String next = ReloadSchedule.mendedAt(nowMillis).onto(requireNonNull(query.since()));
     return Batch.ofOnly(ends, waiting.status()).withSynthetics(next, synthetics);
-  }
-
-  private RoomBatch endOf(Room room, SyncQuery asked, int bytesMax) {
-
-    return new RoomReader(view(room), asked, bytesMax).afresh();
   }
 
   /** The token comes from the client, so it may name anything. */
@@ -330,9 +343,10 @@ final class StockClientAdapter {
 
   /**
    * For the clients that never read a room again. Verdicts are not stored, so what was withdrawn in
-   * a gap is not known, and they are told of all that is withdrawn now.
+   * a gap is not known, and they are told of all that is withdrawn now. They are also given what
+   * was rejected when a gap began, and is accepted now.
    */
-  private void searchForWithdrawals() {
+  private void search(List<RoomBatch> given) {
     unfinished(SEARCHING).forEach((id, from) -> toSearch.merge(id, from, Math::min));
     // The feed has nothing of an event that is rejected as it arrives, but the lost disk showed it.
     if (cursor.followedOtherDisk() && cursor.number() != arrivals.latestArrival()) {
@@ -340,21 +354,53 @@ final class StockClientAdapter {
         toSearch.merge(room.id(), cursor.number(), Math::min);
     }
     int left = Page.LINES_MAX;
+    int bytesLeft = Page.BYTES_MAX;
     for (Map.Entry<EventId, Long> each : toSearch.entrySet()) {
-      String name = RoomTag.nameOf(each.getKey());
+      EventId room = each.getKey();
+      String name = RoomTag.nameOf(room);
       long reached = each.getValue();
-      if (left > 0 && !behind.containsKey(name)) {
-        List<EventId> page = arrivals.arrivedAfter(each.getKey(), reached, left);
-        for (EventId id : page) {
-          Placed placed = placed(id);
-          addWithdrawal(placed, replica.history().verdict(placed));
+      if (left > 0 && bytesLeft > 0 && !behind.containsKey(name)) {
+        List<EventId> page = arrivals.arrivedAfter(room, reached, left);
+        Predicate<Placed> wasRejected = page.isEmpty() ? placed -> false : wasRejectedAtAGap(room);
+        List<EventId> returned = new ArrayList<>();
+        int count = 0;
+        while (count < page.size() && bytesLeft > 0) {
+          Placed placed = placed(page.get(count++));
+          Verdict verdict = replica.history().verdict(placed);
+          addWithdrawal(placed, verdict);
+          if (!verdict.isAccepted() || !wasRejected.test(placed)) continue;
+          returned.add(placed.id());
+          bytesLeft -= weightBytes(view(room(room)), placed.id());
         }
-        left -= page.size();
-        if (left > 0) continue;
-        reached = arrivals.arrivalOf(page.get(page.size() - 1));
+        if (!returned.isEmpty()) giveLate(room(room), returned, given);
+        boolean isDone = count == page.size() && count < left;
+        left -= count;
+        // To resolve a room again is about as much work as to read its state.
+        if (count > 0 && !gapStarts.isEmpty()) left -= replica.history().stateEvents(room).size();
+        if (isDone) continue;
+        reached = arrivals.arrivalOf(page.get(count - 1));
       }
       searching.merge(name, reached, Math::min);
     }
+  }
+
+  /** If some gaps have been forgotten, anything may have been. A repeat is better than a loss. */
+  private Predicate<Placed> wasRejectedAtAGap(EventId room) {
+    if (gapStarts.size() >= GapStarts.COUNT_MAX) return placed -> true;
+    Predicate<Placed> rejected = placed -> false;
+    for (long start : gapStarts) rejected = rejected.or(replica.history().rejectedAt(room, start));
+    return rejected;
+  }
+
+  /** Adds events to what this sync gives of their room. */
+  private void giveLate(Room room, List<EventId> ids, List<RoomBatch> given) {
+    List<EventId> all = new ArrayList<>(ids);
+    for (RoomBatch news : given) {
+      if (news.id().equals(room.id())) for (ClientEvent line : news.timeline()) all.add(line.id());
+    }
+    given.removeIf(news -> news.id().equals(room.id()));
+    given.add(new RoomReader(view(room), query, new TimelineBudget(1)).only(all));
+    reloads = reloads.with(room.id(), nowMillis);
   }
 
   /** The arrival number of the last event that may have withdrawn talk in every room. */

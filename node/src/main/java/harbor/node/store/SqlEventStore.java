@@ -17,10 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The events of a {@link SqlStore}. It remembers only the latest arrivals, until a rollback. */
@@ -39,7 +38,10 @@ final class SqlEventStore implements EventStore {
 
   private final CommitGroup group;
   private final Weights weights;
-  private final Map<EventId, Long> latestByRoom = new HashMap<>();
+
+  /** Read when a number is first looked for, since no index has them apart from their rooms. */
+  private @Nullable ArrivalNumbers arrivalNumbers;
+
   private long latestArrival;
   private long latestReadAtRollback = -1;
 
@@ -104,7 +106,7 @@ final class SqlEventStore implements EventStore {
         kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null,
         arrival);
     latestArrival = arrival;
-    latestByRoom.put(placed.room(), arrival);
+    if (arrivalNumbers != null) arrivalNumbers.add(arrival);
   }
 
   /** For an event that was not held before. */
@@ -325,12 +327,13 @@ final class SqlEventStore implements EventStore {
   @Override
   public long latestArrival() {
     if (latestReadAtRollback != group.rollbacks()) {
-      latestByRoom.clear();
+      latestArrival = ArrivalOrder.START;
       // Through the index, from the end of each room to the end of the one before it.
       for (Latest last = latestBefore(AFTER_ALL_ROOMS);
           last != null;
-          last = latestBefore(last.room().toBytes())) latestByRoom.put(last.room(), last.arrival());
-      latestArrival = latestByRoom.values().stream().reduce(ArrivalOrder.START, Math::max);
+          last = latestBefore(last.room().toBytes()))
+        latestArrival = Math.max(latestArrival, last.arrival());
+      if (arrivalNumbers != null) arrivalNumbers.dropAfter(latestArrival);
       latestReadAtRollback = group.rollbacks();
     }
     return latestArrival;
@@ -346,16 +349,18 @@ final class SqlEventStore implements EventStore {
         (Object) room);
   }
 
-  /** It looks in each room that has had an event since. */
   @Override
   public boolean hasArrival(long number) {
     if (number == ArrivalOrder.START || number == latestArrival()) return true;
-    for (Map.Entry<EventId, Long> room : latestByRoom.entrySet()) {
-      if (room.getValue() < number) continue;
-      String sql = "SELECT arrival FROM events WHERE room = ? AND arrival = ?";
-      if (arrival(sql, room.getKey().toBytes(), number) == number) return true;
+    if (arrivalNumbers == null) {
+      LongStream.Builder numbers = LongStream.builder();
+      group.visit(
+          "SELECT arrival FROM events WHERE room < ? AND arrival IS NOT NULL",
+          row -> numbers.add(row.number(0)),
+          (Object) AFTER_ALL_ROOMS);
+      arrivalNumbers = new ArrivalNumbers(numbers.build().sorted().toArray());
     }
-    return false;
+    return arrivalNumbers.contains(number);
   }
 
   @Override

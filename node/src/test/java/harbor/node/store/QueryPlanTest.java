@@ -23,7 +23,7 @@ class QueryPlanTest {
   void everyCallGoesStraightToItsRows() {
     Path file = folder.resolve("store.db");
     Sqlite.open(file, Sqlite.NO_QUOTA).close();
-    try (Store store = new SqlStore(explaining(new JdbcSqlite.Driver().open(file)))) {
+    try (Store store = new SqlStore(explaining(new JdbcSqlite.Driver().open(file), false))) {
       EventStore events = store.events();
       assertPlan("COVERING INDEX events_by_id", () -> events.forEachHeld((clock, prefix) -> {}));
       assertPlan("COVERING INDEX events_by_id (id=?)", () -> events.holds(HALL));
@@ -52,6 +52,28 @@ class QueryPlanTest {
     }
   }
 
+  /** Any client can put numbers into its sync token. */
+  @Test
+  void arrivalNumbersAreReadOnceHoweverManyAreLookedFor() {
+    Path file = folder.resolve("store.db");
+    try (Store store = Sqlite.open(file, Sqlite.NO_QUOTA)) {
+      store.events().putPlaced(Ledger.event(1));
+      store.commit();
+    }
+    try (Store store = new SqlStore(explaining(new JdbcSqlite.Driver().open(file), true))) {
+      EventStore events = store.events();
+      events.latestArrival();
+      plans.clear();
+
+      for (int number = 1; number <= 100; number++) assertThat(events.hasArrival(number)).isFalse();
+
+      assertThat(plans)
+          .singleElement()
+          .asString()
+          .contains("COVERING INDEX events_by_room_arrival");
+    }
+  }
+
   private void assertPlan(String step, Runnable call) {
     plans.clear();
     call.run();
@@ -60,13 +82,13 @@ class QueryPlanTest {
         .doesNotContain("SCAN events", "USE TEMP B-TREE FOR ORDER BY");
   }
 
-  private Database explaining(Database real) {
+  private Database explaining(Database real, boolean answers) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
           if (!method.getName().equals("query")) return method.invoke(real, arguments);
           String explain = "EXPLAIN QUERY PLAN " + arguments[0];
           real.query(explain, row -> plans.add(row.text(3)), (Object[]) arguments[2]);
-          return null;
+          return answers ? method.invoke(real, arguments) : null;
         };
     ClassLoader loader = Database.class.getClassLoader();
     return (Database) Proxy.newProxyInstance(loader, new Class<?>[] {Database.class}, handler);

@@ -92,6 +92,21 @@ public abstract class StoreContract {
   }
 
   @Test
+  void arrivalNumbersComeAndGoWithTheirEventsWhileTheStoreIsOpen() {
+    List<Long> numbers = new ArrayList<>();
+    for (int i = 1; i <= 6; i++) {
+      events.putPlaced(message(i));
+      numbers.add(events.latestArrival());
+      assertThat(events.hasArrival(events.latestArrival() + 1)).isFalse();
+      if (i == 3) store.rollback();
+      else store.commit();
+    }
+
+    assertThat(numbers.stream().map(events::hasArrival))
+        .containsExactly(true, true, false, true, true, true);
+  }
+
+  @Test
   void theEventsThatRelyOnABadgeAreEachVisitedOnce() {
     List<Event> expected = new ArrayList<>();
     for (int i = 0; i < 30; i++) {
