@@ -1,7 +1,7 @@
 # M8. A stock client is not told to read again, so banned spam stays and late messages are lost
 
 - **Status:** fixed
-- **Test:** `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`
+- **Test:** `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway`
 - **Cost:** one more sync when a user comes back to a room; after a gap that held a sanction, one more for each 1,000 events of the room
 
 **How it showed.** A venue ban on a busy node left the spam in a small room. After a wipe, a late message was dropped if the user joined anew, or if the token still held the mark of a lost message. The audit's seed 20106 was the last case.

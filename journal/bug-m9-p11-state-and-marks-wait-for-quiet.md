@@ -1,7 +1,7 @@
 # M9, P11. After a gap, a busy room's state and marks never reach a stock client
 
 - **Status:** fixed
-- **Test:** `StockGapTest.aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading`
+- **Test:** `StockGapTest.aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway`
 - **Cost:** none beyond that of H9
 
 **How it showed.** After a restart, 50 syncs did not bring a room's new name, and 20 did not mark an unsent message, as long as each had a new message.

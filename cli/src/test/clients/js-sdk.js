@@ -38,6 +38,11 @@ await obey({
     if (crypto) await client.getCrypto().userHasCrossSigningKeys(userId, true);
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
+  async useToken(baseUrl, userId, accessToken) {
+    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken });
+    await client.startClient();
+    if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
+  },
   directory: async () => (await client.publicRooms()).chunk.map((each) => each.name),
   rooms: () => client.getRooms().filter((each) => each.getMyMembership() === "join").map((each) => each.name),
   async join(id) {

@@ -42,9 +42,17 @@ def describe(sources):
 class Verbs:
     async def logIn(self, url, user, password):
         self.client = nio.AsyncClient(url, user)
+        ok(await self.client.login(password))
+        await self.listen()
+
+    async def useToken(self, url, user, token):
+        self.client = nio.AsyncClient(url, user)
+        self.client.restore_login(user, "OWNER", token)
+        await self.listen()
+
+    async def listen(self):
         self.heard = []
         self.client.add_event_callback(lambda _, event: self.heard.append(event.source), nio.Event)
-        ok(await self.client.login(password))
         ok(await self.client.sync())
         self.syncing = asyncio.create_task(self.client.sync_forever(timeout=30_000))
 

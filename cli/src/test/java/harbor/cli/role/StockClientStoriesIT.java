@@ -3,6 +3,7 @@ package harbor.cli.role;
 import static harbor.cli.role.StockClient.Kind.HYDROGEN;
 import static harbor.cli.role.StockClient.Kind.JS_SDK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.identity.PrintedBadge;
@@ -20,7 +21,9 @@ import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What docs/clients.md says of each client. */
 @ParameterizedClass
@@ -193,6 +196,51 @@ class StockClientStoriesIT {
       String look = kind == JS_SDK ? "scrollBack" : "shown";
       Shell.await("the late message is shown", () -> client.does(look).contains("Late"));
       Shell.await("the mark is off", () -> client.does(look).contains("Line 60"));
+    }
+  }
+
+  @ParameterizedTest(name = "its disk is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway(boolean losesItsDisk)
+      throws Exception {
+    // Sessions are lost with the disk, and Hydrogen cannot be given the password as its token.
+    assumeFalse(losesItsDisk && kind == HYDROGEN);
+    String toHome = " --home 127.0.0.1:" + internet.port();
+    String phone = SmallVenue.ANA + " --lan lo" + toHome;
+    RunningNode ana = venue.start(venue.shell, phone);
+    RunningNode ben = venue.start(SmallVenue.BEN + toHome);
+    RunningNode organiser = venue.start(venue.addOrganiser("Olga") + toHome);
+    int port = URI.create(ana.url()).getPort();
+    try (StallingProxy door = new StallingProxy(port)) {
+      String url = "http://127.0.0.1:" + door.port();
+      client.does(losesItsDisk ? "useToken" : "logIn", url, ANA, ana.password());
+      join(ana);
+      ben.join(room);
+      ben.say(room, "Buy my book");
+      client.awaits("shown", List.of("Buy my book"));
+
+      door.cut();
+      ana.kill();
+      Path folder = venue.shell.folder();
+      if (losesItsDisk) Files.move(folder.resolve("ana/store"), folder.resolve("lost"));
+      String ban = "{\"user_id\": \"" + BEN + "\"}";
+      Shell.await(
+          "the ban is taken",
+          () -> !organiser.call("POST", "unstable/chat.harbor/ban", ban).has("errcode"));
+      home.call("PUT", path("state/m.room.name"), "{\"name\": \"Foyer\"}");
+      home.say(room, "Late");
+      venue.start(venue.shell, phone + " --api-port " + port).awaitTexts(room, "Late");
+      door.mend();
+
+      Shell.await(
+          "the new name is shown while the talk goes on",
+          () -> {
+            home.say(room, "More");
+            return client.does("rooms").contains("Foyer");
+          });
+      String look = kind == JS_SDK ? "scrollBack" : "shown";
+      Shell.await("the late message is shown", () -> client.does(look).contains("Late"));
+      Shell.await("the spam is gone", () -> !client.does(look).contains("Buy my book"));
     }
   }
 
