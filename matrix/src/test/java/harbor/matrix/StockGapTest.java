@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A stock client is given every change, also where its node cannot list them: after a restart, a
@@ -287,7 +286,6 @@ class StockGapTest {
   }
 
   @Test
-  @ExpectedToFail("P24: a mark that comes before the last known event is dropped")
   void everyUnsentMessageThatIsReadAfterARestartIsMarked() {
     phone.restart();
     List<String> unsent = List.of(ana.say(room, "one"), ana.say(room, "two"));

@@ -32,7 +32,9 @@ final class SyntheticEventJson {
           .put("rel_type", "m.annotation")
           .put("event_id", id)
           .put("key", UNSENT);
-      events.insert(indexOf(id, events) + 1, reaction);
+      // Of a limited timeline, matrix-js-sdk drops all before the last event that it knows.
+      boolean limited = timeline.path("limited").asBoolean();
+      events.insert(limited ? events.size() : indexOf(id, events) + 1, reaction);
     } else if (synthetic instanceof SyntheticEvent.Sent) {
       events.add(redaction(id + ".sent" + once, mark, "It has left this device", about));
     } else if (synthetic instanceof SyntheticEvent.Withdrawn withdrawn) {
