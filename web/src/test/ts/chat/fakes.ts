@@ -1,4 +1,3 @@
-import assert from "node:assert/strict";
 import type { RoomEvent, RoomSync } from "../../../main/ts/chat/model/events";
 import type { Table } from "../../../main/ts/chat/model/Table";
 
@@ -102,6 +101,3 @@ export function roomSync(events: RoomEvent[], rest: Partial<RoomSync> = {}): Roo
     ...rest,
   };
 }
-
-/** Marks the assertion that a known bug breaks. The test fails once that bug is mended. */
-export const expectedToFail = (check: () => void) => assert.throws(check, assert.AssertionError);

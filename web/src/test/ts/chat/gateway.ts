@@ -1,6 +1,6 @@
 /** As much of a gateway as a page talks to, and the bytes of the events that it drafts. */
 import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { hashOf, idOf, parse } from "../../../main/ts/chat/roaming/drafts";
+import { hashOf, idOf, parse, type Parsed } from "../../../main/ts/chat/roaming/drafts";
 import { drawKey, fromBase64, join, toBase64 } from "../../../main/ts/chat/roaming/signing";
 
 export const ROOM = `!${"ab".repeat(20)}:harbor`;
@@ -25,20 +25,25 @@ export interface Fields {
   body: number[] | string;
 }
 
+const varint = (value: number): number[] =>
+  value < 128 ? [value] : [(value % 128) + 128, ...varint(Math.floor(value / 128))];
+
 const idBytes = (id: string) => hexToBytes(id.slice(1, 41));
 
 /** The first event of a chain, by default a message of Ana's browser. */
 export function bytesOf(fields: Fields): string {
   const { kind = MESSAGE, user = 1, room = ROOM, time = 0, advance, target, body } = fields;
   const { device = hashOf(fromBase64(KEY.publicKey)).slice(0, 6) } = fields;
+  // A time beyond every clock is reached by an advance.
+  const [clock, ahead] = time < 2 ** 48 ? [time, advance] : [0, varint(time)];
   const isSalted = kind >= MESSAGE && kind <= MESSAGE + 2;
   return toBase64(
     join(
-      [0x40 | kind, (target ? 1 : 0) | (advance ? 64 : 0), user],
+      [0x40 | kind, (target ? 1 : 0) | (ahead ? 64 : 0), user],
       hexToBytes(device),
       [0],
-      hexToBytes(time.toString(16).padStart(12, "0")),
-      advance ?? [],
+      hexToBytes(clock.toString(16).padStart(12, "0")),
+      ahead ?? [],
       idBytes(room),
       target ? idBytes(target) : [],
       isSalted ? crypto.getRandomValues(new Uint8Array(8)) : [],
@@ -59,8 +64,9 @@ export class Gateway {
   readonly events = new Map<string, string>();
   /** The events of others that it holds, by id. */
   readonly others = new Map<string, string>();
+  private readonly uploaded = new Map<string, Parsed>();
   delivery = "only_on_this_device";
-  /** The latest time in the order that it can give a draft. */
+  /** The latest time in the order that it can give a draft, or place an event at. */
   timeMax = Infinity;
   online = false;
   /** What it makes of each draft before it offers it. */
@@ -70,12 +76,32 @@ export class Gateway {
   extraNeeds: string[] = [];
   /** Whether it can read an event. One that it cannot fails the whole request. */
   reads = (_event: string) => true;
+  /** Its answer to a signature. */
+  signed = (): [status: number, json: unknown] => [200, {}];
   /** The least time that each request for a draft has named. */
   readonly notBefores: number[] = [];
 
   constructor(private readonly name: string) {}
 
   texts = () => [...this.events.values()];
+
+  /** The messages that it can place and that are not deleted, in the room's order. */
+  shown(): Parsed[] {
+    const placed = [...this.uploaded].filter(([, event]) => this.places(event));
+    const deleted = placed.map(([, { kind, target }]) => kind === "redaction" && target);
+    return placed
+      .filter(([id, { kind }]) => kind === "message" && !deleted.includes(id))
+      .map(([, event]) => event)
+      .sort((a, b) => a.declaredTime - b.declaredTime);
+  }
+
+  shownTexts = () => this.shown().map(({ body }) => new TextDecoder().decode(body));
+
+  private places({ target, declaredTime }: Parsed): boolean {
+    const own = this.uploaded.get(target ?? "");
+    const hasTarget = own ? this.places(own) : !target || this.others.has(`$${target}`);
+    return hasTarget && declaredTime <= this.timeMax;
+  }
 
   answer(path: string, hasToken: boolean, body: any): [status: number, json: unknown] {
     if (path.endsWith("/device/challenge")) return [200, { challenge: "" }];
@@ -87,25 +113,27 @@ export class Gateway {
     if (path.endsWith("/status")) return [200, { online: this.online }];
     if (path.endsWith("/needs"))
       return [200, { needs: body.ids.map((id: string) => this.others.get(id)) }];
-    if (path.includes("not_before")) return this.draft(path, body);
+    if (path.includes("?chat.harbor.")) return this.draft(path, body);
     if (this.isFull) return [507, { errcode: "CHAT.HARBOR_STORAGE_FULL" }];
-    if (path.includes("/drafts/")) return [200, {}];
+    if (path.includes("/drafts/")) return this.signed();
     if (JSON.stringify(body).length > 65_536) return [413, { errcode: "M_TOO_LARGE" }];
     if (!body.events.every(({ draft }: { draft: string }) => this.reads(draft)))
       return [400, { errcode: "M_BAD_JSON" }];
     for (const need of body.needs ?? [])
       if (need !== DEVICE.enrolment) this.others.set(eventIdOf(need), need);
     const events = body.events.map(({ draft, signature }: Record<string, string>) => {
-      const { kind, body, target } = parse(fromBase64(draft!));
+      const event = parse(fromBase64(draft!));
+      const { kind, body } = event;
+      this.uploaded.set(idOf(event, fromBase64(signature!)), event);
       this.events.set(signature!, kind === "message" ? new TextDecoder().decode(body) : kind);
-      const isPlaced = !target || this.others.has(`$${target}`);
-      return { delivery: this.delivery, verdict: isPlaced ? "accepted" : "waiting" };
+      return { delivery: this.delivery, verdict: this.places(event) ? "accepted" : "waiting" };
     });
     return [200, { events }];
   }
 
   private draft(path: string, request: any): [status: number, json: unknown] {
-    const asked = new URL(path, WEST).searchParams.get("chat.harbor.not_before")!;
+    const { searchParams } = new URL(path, WEST);
+    const asked = searchParams.get("chat.harbor.at") ?? searchParams.get("chat.harbor.not_before")!;
     if (!/^[0-9]{1,18}$/.test(asked)) return [400, { errcode: "M_INVALID_PARAM" }];
     const notBefore = Number(asked);
     this.notBefores.push(notBefore);

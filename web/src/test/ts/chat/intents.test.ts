@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { SeenEvents } from "../../../main/ts/chat/model/SeenEvents";
 import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
 import { check, intentsOf, VENUE } from "../../../main/ts/chat/roaming/intents";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { HARBOR } from "../../../main/ts/common/api";
-import { BEN, expectedToFail } from "./fakes";
+import { BEN, eventAt, idAt } from "./fakes";
 import { bytesOf, type Fields, KIND, ROOM } from "./gateway";
 
 const [ONE, OTHER] = [`$${"01".repeat(20)}`, `$${"02".repeat(20)}`];
@@ -114,10 +115,48 @@ test("levels that the host made up change nobody but the member who was chosen",
   judge([...USUAL, 1, 9, 100]);
 });
 
-test("known issue: a ban whose cut keeps nothing that the moderator has seen is not signed", () => {
+test("a ban whose cut keeps nothing that the moderator has seen is not signed", () => {
   const request = { user_id: BEN, "chat.harbor.seen": [OTHER] };
   const [intent] = intentsOf("POST", `/rooms/${ROOM}/ban`, request);
   const draft = parse(fromBase64(bytesOf({ kind: KIND.ban, body: [2, 0, 1, ...TIP] })));
 
-  expectedToFail(() => assert.throws(() => check(draft, intent!, ROOM), BadDraft));
+  assert.throws(() => check(draft, intent!, ROOM), BadDraft);
+});
+
+test("nor is a kick, a demotion or a ban from the venue", () => {
+  const seen = { user_id: BEN, "chat.harbor.seen": [OTHER] };
+  for (const [path, request, fields] of [
+    [`/rooms/${ROOM}/kick`, seen, { kind: KIND.kick, body: [2, 0, 1, ...TIP] }],
+    [`${HARBOR}/ban`, seen, { kind: KIND.ban, room: VENUE, body: [2, 0, 1, ...TIP] }],
+    [
+      `/rooms/${ROOM}/state/m.room.power_levels`,
+      { ...LEVELS, ...seen },
+      { kind: KIND.power, body: [...USUAL, 1, 2, 100, 1, ...TIP, ...BEFORE] },
+    ],
+  ] as [string, object, Fields][]) {
+    const judge = (id: string) => {
+      const [intent] = intentsOf("PUT", path, { ...request, "chat.harbor.seen": [id] });
+      check(parse(fromBase64(bytesOf(fields))), intent!, intent!.room!);
+    };
+    judge(ONE);
+    assert.throws(() => judge(OTHER), BadDraft);
+  }
+});
+
+test("one host's word that an event continues a chain does not stand for what another showed", () => {
+  const seen = new SeenEvents();
+  const show = (visit: number, place: number, previous?: number) => {
+    const unsigned = {
+      "chat.harbor.order": "",
+      "chat.harbor.previous": previous ? idAt(previous) : undefined,
+    };
+    seen.note(eventAt(place, { unsigned }), visit);
+  };
+  // Two devices' chains at an honest host. A hostile one then repeats an end, and makes up more.
+  for (const [place, previous] of [[1], [2], [3, 1], [4, 2], [5, 3]]) show(1, place!, previous);
+  show(2, 5, 3);
+  for (let place = 6; place < 1_000; place++) show(2, place, place - 1);
+
+  assert.deepEqual(seen.tipsOf(BEN, () => true).sort(), [idAt(4), idAt(5), idAt(999)]);
+  assert.deepEqual(seen.tipsOf(BEN, (id) => id !== idAt(5)).sort(), [idAt(3), idAt(4), idAt(999)]);
 });

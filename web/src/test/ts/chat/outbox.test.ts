@@ -5,7 +5,7 @@ import { type Kept, Outbox } from "../../../main/ts/chat/model/Outbox";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Refusal } from "../../../main/ts/common/api";
-import { expectedToFail, memoryStorage, memoryTable, seeded, settle } from "./fakes";
+import { memoryStorage, memoryTable, seeded, settle } from "./fakes";
 
 const post = (outbox: Outbox, text: string) => outbox.add("!room", { kind: "post", text });
 
@@ -283,12 +283,16 @@ test("an entry is given up once the try that was under way has been refused too"
   assert.equal(tabs[0]!.tries.length, 2);
 });
 
-test("known issue: an entry is not given up while another tab's try is under way", async (t) => {
+test("an entry is not given up while another tab's try is under way", async (t) => {
   const { wait, lacking, tabs, entry } = await heldUpReply(t, 2);
   tabs[0]!.outbox.giveUp(entry().id);
   tabs[0]!.tries[1]!.fail(lacking);
   await wait();
 
   assert.equal(tabs[1]!.tries.length, 2);
-  expectedToFail(() => assert.equal(entry().refusal, undefined));
+  assert.equal(entry().refusal, undefined);
+
+  tabs[1]!.tries[1]!.fail(lacking);
+  await wait();
+  assert.equal(entry().refusal?.errcode, "M_NOT_FOUND");
 });

@@ -2,14 +2,14 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Outbox } from "../../../main/ts/chat/model/Outbox";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
-import { parse } from "../../../main/ts/chat/roaming/drafts";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
 import { Unconfirmed } from "../../../main/ts/chat/model/requests";
 import { VENUE } from "../../../main/ts/chat/roaming/intents";
 import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
-import { ANA, expectedToFail, memoryStorage, memoryTable, settle } from "./fakes";
+import { Refusal } from "../../../main/ts/common/api";
+import { ANA, memoryStorage, memoryTable, settle } from "./fakes";
 import { bytesOf, DEVICE, eventIdOf, Gateway, KIND, ROOM, WEST } from "./gateway";
 
 /** Two gateways and one browser, in virtual time. */
@@ -36,7 +36,8 @@ function venue(context: TestContext) {
       originToken: { get: () => token, set: (next) => (token = next) },
       isVisible: () => true,
     });
-    const outbox = new Outbox(shelf.within("outbox"), hosts.request, { roams: true });
+    const { request, signer } = hosts;
+    const outbox = new Outbox(shelf.within("outbox"), request, { roams: true, signer });
     const say = (text: string, replyTo?: string) =>
       outbox.add(ROOM, { kind: "post", text, replyTo });
     return { hosts, outbox, say };
@@ -51,17 +52,17 @@ function venue(context: TestContext) {
   return { east, west, log, openTab, pass };
 }
 
-for (const phase of [50, 1_500, 2_950]) {
-  test(`a gateway that loses power ${phase} ms after a probe is left within 8 s`, async (context) => {
+for (const phase of [50, 1_000, 1_950]) {
+  test(`a gateway that loses power ${phase} ms after a probe is left within 6 s`, async (context) => {
     const { east, west, openTab, pass } = venue(context);
     const tab = openTab();
     tab.say("one");
-    await pass(3_000 + phase);
+    await pass(2_000 + phase);
     assert.deepEqual([...east.events.values()], ["one"]);
 
     east.power = "off";
     tab.say("two");
-    await pass(8_000);
+    await pass(6_000);
 
     assert.equal(tab.hosts.current.value?.name, "West");
     assert.deepEqual([...west.events.values()], ["one", "two"]);
@@ -157,10 +158,13 @@ test("a draft that would come before her last message is not signed", async (con
   assert.deepEqual(west.texts(), ["one", "two"]);
 });
 
+/** A time that only an attacker gives an event, and the latest that an honest host then reaches. */
+const [BEYOND, REACH] = [2 ** 51, 2 ** 50 + 2 ** 31];
+
 test("a time that no host can follow does not silence her for good", async (context) => {
   const { east, west, openTab, pass } = venue(context);
-  east.tamper = (fields) => ({ ...fields, time: 5_000 });
-  [west.timeMax, west.online] = [4_000, true];
+  east.tamper = (fields) => ({ ...fields, time: BEYOND });
+  [west.timeMax, west.online] = [REACH, true];
   const tab = openTab();
   tab.say("one");
   await pass(500);
@@ -168,7 +172,7 @@ test("a time that no host can follow does not silence her for good", async (cont
   tab.say("two");
   await pass(150_000);
 
-  assert.deepEqual(west.texts(), ["one", "two"]);
+  assert.deepEqual(west.shownTexts(), ["one", "two"]);
 });
 
 test("a host that drafts something else gets no signature, and is left", async (context) => {
@@ -181,10 +185,10 @@ test("a host that drafts something else gets no signature, and is left", async (
   assert.deepEqual(west.texts(), ["Good morning"]);
 });
 
-test("once the order has been given up, her later messages keep theirs and do not wait", async (context) => {
-  const { east, west, log, openTab, pass } = venue(context);
-  east.tamper = (fields) => ({ ...fields, time: 5_000 });
-  [west.timeMax, west.online] = [4_000, true];
+test("messages keep their order, and show once, though no host could reach the first one's time", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.tamper = (fields) => ({ ...fields, time: BEYOND });
+  [west.timeMax, west.online] = [REACH, true];
   const tab = openTab();
   tab.say("one");
   await pass(500);
@@ -195,41 +199,135 @@ test("once the order has been given up, her later messages keep theirs and do no
   tab.outbox.stop();
   openTab().say("four");
   await pass(10_000);
+  assert.deepEqual(west.shownTexts(), ["one", "two", "three", "four"]);
 
-  assert.deepEqual(west.texts(), ["one", "two", "three", "four"]);
-  const times = (await log.events.all()).map(({ time }) => time);
-  assert.deepEqual(times, [5_000, 0, 1, 2]);
+  west.timeMax = Infinity;
+  assert.deepEqual(west.shownTexts(), ["one", "two", "three", "four"]);
 });
 
-test("known issue: a message keeps its place though no host can reach its time for minutes", async (context) => {
-  const { east, west, log, openTab, pass } = venue(context);
-  east.tamper = (fields) => ({ ...fields, time: 5_000 });
-  [west.timeMax, west.online] = [4_000, true];
+test("a message that its host spoilt and called safe is found, and sent again in its place", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const question = talkAt(east, 1);
+  const withheld = east.others.get(question)!;
+  const answer = east.answer.bind(east);
+  east.answer = (path, ...rest) => (path.endsWith("/needs") ? [200, {}] : answer(path, ...rest));
+  east.delivery = "reached_home";
   const tab = openTab();
-  tab.say("one");
+  for (const text of ["one", "spoilt", "three"])
+    tab.say(text, text === "spoilt" ? question : undefined);
   await pass(500);
   east.power = "off";
-  tab.say("two");
-  await pass(150_000);
-  west.timeMax = Infinity;
-  await pass(10_000);
+  tab.say("four");
+  await pass(600_000);
+  assert.deepEqual(west.shownTexts(), ["one", "three", "four"]);
+  assert.equal(tab.hosts.signer.waiting.value.size, 1);
 
-  const [one, two] = await log.events.all();
-  expectedToFail(() => assert.ok(one!.time < two!.time));
+  await Promise.all([tab.hosts.sendAgain(), pass(500)]);
+  assert.deepEqual(west.shownTexts(), ["one", "spoilt", "three", "four"]);
+  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+  west.others.set(question, withheld);
+  assert.deepEqual(west.shownTexts(), ["one", "spoilt", "three", "four"]);
 });
 
-test("known issue: a reply keeps its quote through a split of two minutes", async (context) => {
-  const { east, west, log, openTab, pass } = venue(context);
-  const question = talkAt(west, 1);
-  openTab().say("yes", question);
-  await pass(120_000);
-  east.others.set(question, west.others.get(question)!);
+test("a message that its host called safe and the room rejects is pointed out", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.delivery = "reached_home";
+  west.answer = new Proxy(west.answer, {
+    apply(answer, _, call) {
+      const [status, json] = answer.apply(west, call as never) as [number, any];
+      if (json.events) json.events[0].verdict = "not_joined";
+      return [status, json];
+    },
+  });
+  const tab = openTab();
+  tab.say("spoilt");
+  tab.say("two");
+  await pass(500);
+  east.power = "off";
   await pass(10_000);
 
-  assert.deepEqual(east.texts(), ["yes"]);
-  const [reply] = await log.events.all();
-  const { target } = parse(fromBase64(reply!.upload!.draft));
-  expectedToFail(() => assert.equal(`$${target}`, question));
+  const rejected = tab.hosts.signer.rejectedIn(ROOM);
+  assert.deepEqual(
+    rejected.map(([, order]) => parseInt(order.slice(0, 16), 16)),
+    [0],
+  );
+});
+
+/** Ana answers what her gateway lacks, and goes on talking. */
+async function replyAcrossASplit(context: TestContext) {
+  const scene = venue(context);
+  const { east, west, openTab, pass } = scene;
+  const [tab, question] = [openTab(), talkAt(west, 1)];
+  tab.say("before");
+  tab.say("yes", question);
+  tab.say("after");
+  await pass(5_000);
+  assert.deepEqual(east.shownTexts(), ["before", "after"]);
+  const heal = () => east.others.set(question, west.others.get(question)!);
+  const quotes = () => east.shown().map(({ target }) => `$${target}` === question);
+  return {
+    ...scene,
+    tab,
+    heal,
+    quotes,
+    reply: tab.outbox.entries.value.find((each) => !each.eventId)!.id,
+  };
+}
+
+test("a reply keeps its quote and its place through a split of ten minutes, and holds up nothing", async (context) => {
+  const { east, pass, heal, quotes } = await replyAcrossASplit(context);
+  await pass(600_000);
+  heal();
+  await pass(10_000);
+
+  assert.deepEqual(east.shownTexts(), ["before", "yes", "after"]);
+  assert.deepEqual(quotes(), [false, true, false]);
+});
+
+for (const [choice, seconds, texts] of [
+  [undefined, 920, ["before", "yes", "after"]],
+  ["drop", 5, ["before", "yes", "after"]],
+  ["keep", 920, ["before", "after"]],
+] as const) {
+  test(`a reply whose target never comes goes as its writer says (${choice ?? "nothing"})`, async (context) => {
+    const { east, pass, tab, reply } = await replyAcrossASplit(context);
+    if (choice) tab.outbox.decideQuote(reply, choice);
+    await pass(seconds * 1_000);
+
+    assert.deepEqual(east.shownTexts(), texts);
+  });
+}
+
+test("what is stopped in one tab is signed in no other, until it is tried again", async (context) => {
+  const { east, pass, heal, tab, reply, openTab } = await replyAcrossASplit(context);
+  tab.outbox.giveUp(reply);
+  await pass(5_000);
+  heal();
+  const late = openTab().hosts.request("PUT", `/rooms/${ROOM}/send/m.room.message/${reply}`, {
+    body: "yes",
+  });
+  await Promise.all([assert.rejects(late), pass(500)]);
+  assert.deepEqual(east.shownTexts(), ["before", "after"]);
+
+  tab.outbox.retry(reply);
+  await pass(5_000);
+  assert.deepEqual(east.shownTexts(), ["before", "yes", "after"]);
+});
+
+test("a room whose host fails before its name is signed is made at no other", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const body = [0, ...[0, 0, 100, 100, 100, 100, 200, 1, 0], 0];
+  east.tamper = () => ({ kind: KIND.create, room: VENUE, body });
+  east.signed = () => [503, { errcode: "CHAT.HARBOR_UNKNOWN_DRAFT" }];
+  const making = openTab().hosts.request("POST", "/createRoom", {
+    preset: "public_chat",
+    name: "A",
+  });
+  await Promise.all([assert.rejects(making, Refusal), pass(500)]);
+  east.power = "off";
+  await pass(10_000);
+
+  assert.deepEqual([east.texts(), west.texts()], [[], []]);
 });
 
 test("a time beyond what an event can hold is not signed", async (context) => {

@@ -2,6 +2,15 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Random;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.identity.Role;
+import harbor.room.event.Citations;
+import harbor.room.event.Draft;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.session.Secrets;
@@ -15,7 +24,6 @@ import harbor.room.identity.SigningKey;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A browser that keeps its device's key, at two gateways that never meet. */
 class BrowserKeyTest {
@@ -44,7 +52,6 @@ class BrowserKeyTest {
   }
 
   @Test
-  @ExpectedToFail("The creation is stored before the browser has signed the name")
   void aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName() {
     Client client = logIn(east, ana);
     confirm(client, client.call("POST", "/createRoom", "{'name': 'Hall'}").json(), ana);
@@ -115,7 +122,6 @@ class BrowserKeyTest {
   }
 
   @Test
-  @ExpectedToFail("Of the needs that came from other nodes, a browser is given only the nearest")
   void aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode() {
     try (Phone north = Phone.gateway(4)) {
       Client bens = logIn(north, ben);
@@ -137,6 +143,136 @@ class BrowserKeyTest {
       upload(atWest, join, ana);
 
       assertThat(upload(atWest, draft, ana).path("verdict").asText()).isEqualTo("accepted");
+    }
+  }
+
+  @Test
+  void whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted() {
+    Attendee cy = new Attendee(19, "Cy");
+    String room = cy.creates(JoinRule.PUBLIC);
+    String last = "";
+    for (int i = 0; i < 300; i++) last = cy.says(room, "talk" + i);
+    String secret = cy.says(room, "a secret");
+    cy.does(room, new Action.Redact(Ids.parseEvent(secret)));
+    String tip = cy.says(room, "sorry");
+    cy.tells(east);
+    Client client = logIn(east, ana);
+    confirm(client, client.call("POST", "/join/" + room, "{}").json(), ana).ok();
+    assertThat(needsOf(react(client, room, last), client)).hasSizeGreaterThan(300);
+
+    Device home = Badges.device(4, Role.HOME, "Home");
+    Body receipt = new Body.HomeReceipt(List.of(Ids.parseEvent(tip).high()));
+    east.receive(
+        List.of(
+            home.enrolment(),
+            home.sign(
+                new Draft(EventId.VENUE, 0, null, 1, null, Citations.INHERITED, List.of(), receipt))));
+    assertThat(needsOf(react(client, room, secret), client)).doesNotContain(secret);
+    east.restart();
+    assertThat(needsOf(react(client, room, tip), client)).contains(tip).hasSizeLessThan(70);
+  }
+
+  @Test
+  void knowingAnIdIsNotEnoughToReadAnEventAmongNeeds() {
+    Attendee cy = new Attendee(19, "Cy");
+    String closed = cy.creates(JoinRule.INVITE);
+    String secret = cy.says(closed, "a secret");
+    cy.tells(east);
+    Client client = logIn(east, ana);
+    String room = createRoom(client);
+
+    for (String cursor : List.of(secret, secret + ".AAAAAAAAAAAAAAAA")) {
+      assertThat(client.call("POST", Client.HARBOR + "/needs", "{'ids': ['" + cursor + "']}").error())
+          .isEqualTo("503 CHAT.HARBOR_UNKNOWN_DRAFT");
+    }
+    // Nor is citing it from another room, on a second device of the badge.
+    Device other =
+        Device.enrol(
+            Badges.printed(17, Role.ATTENDEE, "Ana"), SigningKey.generate(new Random(99)));
+    EventId roomId = Ids.parseRoom(room);
+    Citations cited = new Citations(null, roomId, List.of(Ids.parseEvent(secret)));
+    RoomEvent bait =
+        other.sign(new Draft(roomId, 0, null, 5, null, cited, List.of(), new Body.Message("bait")));
+    east.receive(List.of(other.enrolment(), bait));
+    assertThat(needsOf(react(client, room, Ids.event(bait.id())), client))
+        .contains(Ids.event(bait.id()))
+        .doesNotContain(secret);
+  }
+
+  @Test
+  void aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client);
+    JsonNode one = draft(client, room, "one", 0);
+    upload(client, one, ana);
+    long kept = one.path("time").asLong() + 1;
+    upload(client, draft(client, room, "three", kept + 1), ana);
+
+    String path = "/rooms/" + room + "/send/m.room.message/t?chat.harbor.at=" + kept;
+    upload(client, client.call("PUT", path, Client.text("two")).json(), ana);
+    upload(client, draft(client, room, "four", 0), ana);
+
+    assertThat(client.texts(room)).containsExactly("one", "two", "three", "four");
+  }
+
+  @Test
+  void aCutNamesWhatTheModeratorHasSeenThoughTheHostHoldsMore() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client, ana, PUBLIC);
+    Client bens = logIn(east, ben);
+    confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
+    String seen = upload(bens, draft(bens, room, "seen", 0), ben).path("event_id").asText();
+    String later = upload(bens, draft(bens, room, "later", 0), ben).path("event_id").asText();
+    assertThat(client.event(room, later).at("/unsigned/chat.harbor.previous").asText())
+        .isEqualTo(seen);
+
+    String ban = "{'user_id': '@u18:harbor', 'chat.harbor.seen': ['" + seen + "']}";
+    JsonNode draft = client.call("POST", "/rooms/" + room + "/ban", ban).json();
+
+    RoomEvent event = (RoomEvent) Event.decode(Secrets.bytes(draft.path("draft").asText()));
+    assertThat(((Body.SetMembership) event.body()).cut().tips()).contains(Ids.parseEvent(seen));
+    confirm(client, draft, ana).ok();
+    assertThat(client.texts(room)).containsExactly("seen", "later");
+  }
+
+  @Test
+  void aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart() {
+    String request = "{'name': 'Hall', 'topic': '" + "x".repeat(8_000) + "'}";
+    Client atWest = logIn(west, ana);
+    List<JsonNode> drafts = new ArrayList<>();
+    Client.Reply reply = atWest.call("POST", "/createRoom", request);
+    for (; reply.status() == 428; reply = confirm(atWest, reply.json(), ana))
+      drafts.add(reply.json());
+    Client atEast = logIn(east, ana);
+    // Such a room takes just over a tenth of what she may sign, nearly all of it for its topic.
+    for (int i = 0; i < 9; i++) createRoom(atEast, ana, request);
+
+    assertThat(atEast.call("POST", "/createRoom", request).error())
+        .isEqualTo("403 CHAT.HARBOR_ALLOWANCE_SPENT");
+    List<String> uploads = new ArrayList<>();
+    for (JsonNode each : drafts) {
+      uploads.add(
+          "{'draft': '%s', 'signature': '%s'}"
+              .formatted(each.path("draft").asText(), signature(each, ana)));
+    }
+    atEast.post(Client.HARBOR + "/events", "{'events': " + uploads + "}");
+    assertThat(atEast.get("/joined_rooms").path("joined_rooms")).hasSize(9);
+  }
+
+  private static JsonNode react(Client client, String room, String target) {
+    String reaction = "{'m.relates_to': {'event_id': '" + target + "', 'key': '+'}}";
+    Client.Reply reply = client.call("PUT", "/rooms/" + room + "/send/m.reaction/t", reaction);
+    assertThat(reply.error()).isEqualTo(SIGN);
+    return reply.json();
+  }
+
+  private static List<String> needsOf(JsonNode draft, Client client) {
+    List<String> ids = new ArrayList<>();
+    for (JsonNode page = draft; ; ) {
+      for (JsonNode need : page.path("needs"))
+        ids.add(Ids.event(Event.decode(Secrets.bytes(need.asText())).id()));
+      if (page.path("more_needs").isEmpty()) return ids;
+      page = client.post(Client.HARBOR + "/needs", "{'ids': " + page.path("more_needs") + "}");
     }
   }
 

@@ -65,6 +65,15 @@ class RoomsTest {
   }
 
   @Test
+  void norIsOneAmongWhoseEventsTheAllowanceEnds() {
+    String request = "{'name': 'Hall', 'topic': '" + "x".repeat(8_000) + "'}";
+    int made = 0;
+    while (ana.call("POST", "/createRoom", request).status() == 200) made++;
+
+    assertThat(ana.get("/joined_rooms").path("joined_rooms")).hasSize(made);
+  }
+
+  @Test
   void aJoinOfARoomThatHasNotArrivedCanBeTriedAgain() {
     String room = ben.creates(JoinRule.PUBLIC);
 

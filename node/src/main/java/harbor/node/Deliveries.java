@@ -22,6 +22,7 @@ import java.util.Set;
 final class Deliveries {
   private final Archive archive;
   private final boolean atHome;
+  final HeldAtHome heldAtHome;
 
   /** By the prefix that the home server's receipts use. */
   private final Map<Long, EventId> underway = new HashMap<>();
@@ -34,6 +35,7 @@ final class Deliveries {
   Deliveries(Archive archive, boolean atHome) {
     this.archive = archive;
     this.atHome = atHome;
+    heldAtHome = new HeldAtHome(archive.store.events(), this::isHome);
   }
 
   /** Once it is durable. */
@@ -69,6 +71,7 @@ final class Deliveries {
   }
 
   void takeIfHomeReceipt(Event event) {
+    heldAtHome.note(event);
     if (underway.isEmpty() || !(event instanceof RoomEvent signed)) return;
     if (!(signed.body() instanceof Body.HomeReceipt receipt) || !isHome(signed.device())) return;
     for (long prefix : receipt.prefixes()) {

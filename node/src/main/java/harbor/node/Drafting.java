@@ -1,5 +1,18 @@
 package harbor.node;
 
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Cut;
+import harbor.room.event.Draft;
+import harbor.room.event.EventId;
+import harbor.room.graph.OrderKey;
+import harbor.room.wire.Malformed;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import harbor.room.Refused;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
@@ -8,18 +21,18 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Composes an event for a device whose key is in a browser, and stores nothing. The event's
  * signature is a placeholder: the browser signs it, and it comes back as an {@link Upload}.
- *
- * @param notBefore the least time in the order that the event may have. It keeps the event after
- *     the browser's last one, even if this node has not got that yet
  */
 record Drafting(
     Request request,
-    long notBefore,
+    DraftTerms terms,
     CompletableFuture<Placed> draft,
     Archive archive,
     Readiness readiness,
     Clock clock)
     implements Write {
+  /** Beyond so many of a device's later events, an event that is put back starts a new chain. */
+  private static final int STEPS_BACK_MAX = 256;
+
   @Override
   public Runnable apply(Group group) throws Refused {
     // The browser uploads its past before it asks for a draft, so there is none to wait for.
@@ -27,7 +40,7 @@ record Drafting(
     readiness.check(request, archive.history());
     try {
       long time =
-          Math.max(notBefore, archive.orderClock.timeToSign(request.room(), archive.history()));
+          Math.max(terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
       RoomEvent event =
           archive
               .history()
@@ -38,11 +51,90 @@ record Drafting(
                   clock.wallMillis(),
                   time,
                   null);
-      Placed placed = archive.history().placeOf(event);
+      Placed usual = archive.history().placeOf(withTips(event));
+      Placed placed =
+          terms.isExact() && usual.kind().isPost() ? archive.history().placeOf(putBack(usual)) : usual;
       return () -> draft.complete(placed);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }
+  }
+
+  private RoomEvent withTips(RoomEvent event) throws Refused {
+    Body body = event.body();
+    if (body instanceof Body.SetPower set) {
+      body = new Body.SetPower(set.levels(), withTips(set.cut()), set.replaced());
+    } else if (body instanceof Body.SetMembership set && !terms.tips().isEmpty()) {
+      body =
+          new Body.SetMembership(
+              set.kind(), set.subject(), set.prior(), withTips(set.cut()), set.reason());
+    }
+    if (terms.tips().isEmpty() || body.equals(event.body())) return event;
+    Draft wider =
+        new Draft(
+            request.room(),
+            event.sequence(),
+            event.previous(),
+            event.clock(),
+            event.advance(),
+            null,
+            event.citations(),
+            List.of(),
+            body);
+    try {
+      RoomEvent signed = request.author().sign(wider);
+      archive.history().requireAllowanceFor(signed);
+      return signed;
+    } catch (Malformed tooLarge) {
+      throw new Refused(Refused.Reason.MALFORMED, "its cut would be too large");
+    }
+  }
+
+  private Cut withTips(Cut cut) {
+    Set<EventId> tips = new LinkedHashSet<>(terms.tips());
+    for (EventId tip : cut.tips()) if (tips.size() < Cut.TIPS_MAX) tips.add(tip);
+    return Cut.at(tips);
+  }
+
+  /** The same post, on a branch that leaves its device's chain at the time that it is to have. */
+  private RoomEvent putBack(Placed usual) throws Refused {
+    Placed previous = placed(usual.previous());
+    for (int steps = 0; previous != null && previous.time() >= terms.notBefore(); steps++)
+      previous = steps < STEPS_BACK_MAX ? placed(previous.previous()) : null;
+    long earliest = previous == null ? 0 : previous.time() + 1;
+    long time = Math.min(terms.notBefore(), OrderKey.reachFrom(earliest, 0));
+    for (Placed answered : Arrays.asList(placed(usual.target()), placed(usual.threadRoot()))) {
+      if (answered != null && answered.time() >= time)
+        throw new Refused(Refused.Reason.UNKNOWN_TARGET, "what it answers comes later");
+    }
+    RoomEvent event = usual.roomEvent();
+    return request
+        .author()
+        .sign(
+            new Draft(
+                request.room(),
+                previous == null ? 0 : previous.roomEvent().sequence() + 1,
+                previous == null ? null : previous.id(),
+                event.clock(),
+                time - event.clock(),
+                event.target(),
+                new Citations(usual.power(), usual.membership(), stateAmong(event.citations().after())),
+                List.of(),
+                event.body()));
+  }
+
+  /** The rest are talk that the event no longer follows. */
+  private List<EventId> stateAmong(List<EventId> ids) {
+    List<EventId> state = new ArrayList<>();
+    for (EventId id : ids) {
+      Placed cited = placed(id);
+      if (cited != null && cited.kind().isState()) state.add(id);
+    }
+    return state;
+  }
+
+  private @Nullable Placed placed(@Nullable EventId id) {
+    return id == null ? null : archive.history().placed(id);
   }
 
   @Override

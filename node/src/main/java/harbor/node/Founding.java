@@ -6,13 +6,14 @@ import harbor.room.event.RoomEvent;
 import java.util.List;
 
 /**
- * A room's creation and its first settings, in one commit, so that no crash or full disk leaves the
+ * A room's creation and its first settings, in one commit, so that no crash, full disk or spent allowance leaves the
  * room without them. Nothing can be missing from a new room, so only the creation waits for
  * catch-up.
  */
 record Founding(Submission creation, List<Action> steps) implements Write {
   @Override
   public Runnable apply(Group group) throws Refused {
+    RoomSetUp.requireWhole(creation.request(), steps, creation.archive().history());
     RoomEvent room = creation.checkAndSign(group);
     for (Action step : steps) {
       creation.with(new Request(creation.request().author(), room.id(), step, null)).sign(group);

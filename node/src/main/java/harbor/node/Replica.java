@@ -180,14 +180,15 @@ public final class Replica {
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
-  public void draft(Request request, long notBefore, CompletableFuture<Placed> draft) {
+  public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
     if (canStore())
-      requests.add(new Drafting(request, notBefore, draft, archive, readiness, clock));
+      requests.add(new Drafting(request, terms, draft, archive, readiness, clock));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
   }
 
+  /** Those that are given in one turn of the node are stored in one commit. */
   public void upload(Upload upload) {
     chores.add(upload.writeTo(archive, isHome(device)));
   }
@@ -456,6 +457,21 @@ public final class Replica {
    */
   public boolean isUnderway(EventId id) {
     return deliveries.isUnderway(id);
+  }
+
+  /**
+   * Whether the home server is known to hold the event with all its needs.
+   *
+   * @param looksAhead whether to look for a receipt for the later events of its chain too
+   */
+  public boolean isAtHome(Placed placed, boolean looksAhead) {
+    HeldAtHome held = deliveries.heldAtHome;
+    return isHome(device) || (looksAhead ? held.covers(placed) : held.names(placed.id()));
+  }
+
+  /** The time in the order for an event that this node drafts now. */
+  public long orderTime(EventId room) {
+    return archive.orderClock.nowMillis(room);
   }
 
   /** Own messages that no other node is known to hold. Joins, reactions and so on do not count. */

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import java.util.List;
+import java.util.ArrayList;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Admission;
@@ -16,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * given the same event to this node or to others before.
  *
  * @param transaction the browser's name for it, which must belong to no other event
+ * @param setUp for a room's creation, the events that come with it and set the room up
  * @param outcome completes once the event is durable, or fails with {@link Refused}
  */
 public record Upload(
-    RoomEvent event, String transaction, CompletableFuture<Upload.Outcome> outcome) {
+    RoomEvent event, String transaction, List<RoomEvent> setUp, CompletableFuture<Upload.Outcome> outcome) {
   /**
    * @param verdict null while the event waits for something that it needs
    */
@@ -43,7 +46,9 @@ public record Upload(
   }
 
   private Delivery store(Archive archive, Group group, boolean atHome) throws Refused {
-    archive.history().requireAllowanceFor(event);
+    List<RoomEvent> whole = new ArrayList<>(List.of(event));
+    if (archive.history().placed(event.id()) == null) whole.addAll(setUp);
+    archive.history().requireAllowanceFor(whole);
     Admission admission = archive.add(new Arrival(event, null, false, true, 0));
     if (admission == Admission.ALREADY_HELD) {
       OwnEvent own = archive.store.own(event.id());

@@ -4,7 +4,7 @@ import { Icon } from "../ui/Icon";
 import { nodeOf } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Text } from "./Text";
-import { whyHeldUp, whyRefused } from "./words";
+import { lacksQuote, whyHeldUp, whyRefused } from "./words";
 
 function textOf(deed: Deed): string {
   if (deed.kind === "react") return `Your reaction ${deed.key}`;
@@ -54,7 +54,15 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
         </div>
         {obstacle && (
           <div class="remedies">
-            <span class="quiet">{whyHeldUp(obstacle, deed, nodeOf(room.session))}</span>
+            <span class="quiet">{whyHeldUp(obstacle, entry, nodeOf(room.session))}</span>
+            {lacksQuote(obstacle, entry) && (
+              <>
+                <button onClick={() => outbox.decideQuote(id, "drop")}>Send without it</button>
+                {!entry.quote && (
+                  <button onClick={() => outbox.decideQuote(id, "keep")}>Keep waiting</button>
+                )}
+              </>
+            )}
             <button onClick={() => outbox.giveUp(id)}>Stop trying</button>
           </div>
         )}

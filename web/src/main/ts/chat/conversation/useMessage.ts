@@ -16,6 +16,7 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
   const live = room.session.connection.value === "live";
   // A sync replaces, withdraws, edits or deletes it even when it lies before what is shown.
   const copy = room.timeline.get(id);
+  const isWithdrawn = room.timeline.withdrawnElsewhere.value.has(id);
   const changes = loaded
     ? 0
     : room.timeline.events.value.filter(
@@ -33,7 +34,7 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
       isCurrent = false;
       stop();
     };
-  }, [id, !loaded, live, copy, changes, room.timeline.gaps.value]);
+  }, [id, !loaded, live, copy, isWithdrawn, changes, room.timeline.gaps.value]);
   return loaded ?? (fetched === "missing" || fetched?.id === id ? fetched : held);
 }
 

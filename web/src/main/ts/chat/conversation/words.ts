@@ -1,5 +1,10 @@
 /** Times, verdicts and refusals, in words for the user. */
-import type { Deed, Objection } from "../model/Outbox";
+import {
+  ASIDE_PATIENCE_MILLIS,
+  type Objection,
+  type Outgoing,
+  TARGET_PATIENCE_MILLIS,
+} from "../model/Outbox";
 
 const DAY_MILLIS = 86_400_000;
 const CLOCK = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
@@ -39,11 +44,21 @@ export function whyWithdrawn(verdict: string, who?: string): string {
   return reasons[verdict] ?? "the room no longer counts it";
 }
 
-export function whyHeldUp(obstacle: Objection, deed: Deed, node: string): string {
+/** Whether it is a reply that waits for what it answers. */
+export const lacksQuote = ({ errcode }: Objection, { deed }: Outgoing) =>
+  ["M_NOT_FOUND", "CHAT.HARBOR_CATCHING_UP"].includes(errcode) &&
+  deed.kind === "post" &&
+  deed.replyTo !== undefined;
+
+export function whyHeldUp(obstacle: Objection, entry: Outgoing, node: string): string {
   if (obstacle.errcode === "CHAT.HARBOR_STORAGE_FULL") return whyRefused(obstacle, node);
-  return obstacle.errcode === "M_NOT_FOUND" && deed.kind === "post" && deed.replyTo
-    ? `This ${node} has not got what you answered. If that does not come in a minute, yours goes without the quote.`
-    : `This ${node} has not yet got all that you have seen.`;
+  if (!lacksQuote(obstacle, entry)) return `This ${node} has not yet got all that you have seen.`;
+  const millis = entry.asideSince === undefined ? TARGET_PATIENCE_MILLIS : ASIDE_PATIENCE_MILLIS;
+  const then =
+    entry.quote === "keep"
+      ? "Yours waits until it has."
+      : `If that does not come in ${counted(millis / 60_000, "minute")}, yours goes without the quote.`;
+  return `This ${node} has not got what you answered. ${then}`;
 }
 
 export function whyRefused({ errcode, error, verdict }: Objection, node: string) {

@@ -1,6 +1,4 @@
 import { useSignal } from "@preact/signals";
-import { Refusal } from "../../common/api";
-import { BEHIND } from "../model/requests";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
@@ -9,6 +7,7 @@ import { FormDialog } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
 import { StaffMark } from "./StaffMark";
+import { useAnyway } from "./useAnyway";
 import { mayBanFromVenue, VenueBan } from "./VenueBan";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
@@ -30,27 +29,20 @@ interface Props {
 export function MemberCard({ room, member, onClose }: Props) {
   const chosen = useSignal<Deed | undefined>(undefined);
   const banning = useSignal(false);
-  const isBehind = useSignal(false);
+  const anyway = useAnyway("messages");
   if (banning.value) return <VenueBan room={room} user={member.user} onClose={onClose} />;
   if (chosen.value) {
     const { question, verb, danger, consequence, perform } = chosen.value;
-    const submit = async ({ anyway }: Record<string, string>) => {
-      try {
-        await perform(anyway !== undefined);
-      } catch (failure) {
-        if (failure instanceof Refusal && failure.errcode === BEHIND) isBehind.value = true;
-        throw failure;
-      }
-    };
     return (
-      <FormDialog title={question} verb={verb} danger={danger} onSubmit={submit} onClose={onClose}>
+      <FormDialog
+        title={question}
+        verb={verb}
+        danger={danger}
+        onSubmit={anyway.submit(perform)}
+        onClose={onClose}
+      >
         <p>{consequence}</p>
-        {isBehind.value && (
-          <label class="choice">
-            <input type="checkbox" name="anyway" />
-            Do not wait, even if that withdraws messages of theirs that I have seen
-          </label>
-        )}
+        {anyway.choice}
       </FormDialog>
     );
   }

@@ -1,7 +1,10 @@
 import { HARBOR } from "../../common/api";
 import { badgeOf } from "../model/Roll";
+import { SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
+import { capped } from "../model/SeenEvents";
 import { FormDialog } from "../ui/FormDialog";
+import { useAnyway } from "./useAnyway";
 
 export const mayBanFromVenue = ({ session, state }: Room, user: string) =>
   state.roll.isStaff(session.user) && !state.roll.isStaff(user);
@@ -15,12 +18,18 @@ interface Props {
 /** It cannot be undone, so the organiser types the badge's number as well. */
 export function VenueBan({ room, user, onClose }: Props) {
   const badge = badgeOf(user);
+  const anyway = useAnyway("bans, invitations or deletions");
+  const { session } = room;
+  const ban = (atOnce: boolean) => {
+    const seen = atOnce ? [] : session.rooms.value.flatMap((each) => each.seenOf(user, true));
+    return session.request("POST", `${HARBOR}/ban`, { user_id: user, [SEEN]: capped(seen) });
+  };
   return (
     <FormDialog
       title={`Ban ${room.state.nameOf(user)} from the venue?`}
       verb="Ban from the venue"
       danger
-      onSubmit={() => room.session.request("POST", `${HARBOR}/ban`, { user_id: user })}
+      onSubmit={anyway.submit(ban)}
       onClose={onClose}
     >
       <p>
@@ -31,6 +40,7 @@ export function VenueBan({ room, user, onClose }: Props) {
         Type their badge number, {badge}
         <input pattern={`[uU]?${badge.slice(1)}`} autocomplete="off" required />
       </label>
+      {anyway.choice}
     </FormDialog>
   );
 }

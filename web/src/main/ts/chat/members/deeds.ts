@@ -60,7 +60,7 @@ export function deedsUpon(room: Room, member: Member): Deed[] {
   return [...changesOfLevel(room, member), ...removals(room, member)];
 }
 
-/** What a node lacks of someone is withdrawn with their rights, so it is told what to have. */
+/** What a node lacks of someone is withdrawn with their rights, so it is told what to keep. */
 const keeping = (room: Room, user: string, anyway = false) => ({
   [SEEN]: anyway ? [] : room.seenOf(user),
 });
@@ -76,7 +76,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     question: `Unban ${name}?`,
     consequence: "They may join again. What the ban withdrew stays withdrawn.",
     verb: "Unban",
-    perform: ask("unban"),
+    perform: () => session.request("POST", roomPath(id, "unban"), { user_id: user }),
   };
   const kick: Deed = {
     label: "Kick",

@@ -6,6 +6,7 @@ import {
   browserIsFull,
   isFinal,
   pauseAfter,
+  Rejected,
   roomPath,
   SEEN,
   type Request,
@@ -13,8 +14,15 @@ import {
 import type { Shelf } from "./Shelf";
 import { isUnavailable, type Table } from "./Table";
 
-/** What a reply answers may be lost for good, and all that is written later waits behind it. */
-const TARGET_PATIENCE_MILLIS = 60_000;
+// What a reply answers may be lost for good, and no node can tell that from a split. So in the end
+// the text goes without it, unless its writer has said otherwise.
+/** For a reply that holds up all that is written later. */
+export const TARGET_PATIENCE_MILLIS = 60_000;
+/** For one that holds up nothing. */
+export const ASIDE_PATIENCE_MILLIS = 15 * 60_000;
+
+/** A request ends sooner than this, so the tab that began such a try is gone. */
+const TRY_MILLIS_MAX = 60_000;
 
 export type Deed =
   | { kind: "post"; text: string; replyTo?: string }
@@ -36,6 +44,14 @@ export interface Outgoing {
   deed: Deed;
   /** The state events that let the user write it. A host that lacks one cannot refuse for good. */
   seen?: string[];
+  /** The time in the order of the last event that the user had seen. */
+  after?: number;
+  /** For a reply whose place is kept while later messages go ahead: since when. */
+  asideSince?: number;
+  /** What the writer of a reply wants done if no node has its target. */
+  quote?: "keep" | "drop";
+  /** Set once the user has asked to stop, until no tab's try can send it any more. */
+  isStopping?: boolean;
   /** Until it is known to be on the disk. It is neither shown nor sent before. */
   tentative?: boolean;
   refusal?: Objection;
@@ -46,7 +62,22 @@ export interface Outgoing {
 /** A discarded entry leaves its id, since a killed browser may find it on the shelf again. */
 export type Kept = Outgoing | { id: string; discarded: true };
 
+/** On the shelf while a tab has a request under way for an entry. */
+interface Try {
+  key: string;
+  entry: string;
+  began: number;
+}
+
+/** Whatever signs entries in this browser: see `Signer`. */
+export interface EntrySigner {
+  keepPlace(id: string, room: string, after?: number): Promise<void>;
+  bar(id: string): Promise<boolean>;
+  unbar(id: string): Promise<void>;
+}
+
 interface Options {
+  signer?: EntrySigner;
   /** The shelf is what tabs share and work from, but only this is sure to be on the disk. */
   durable?: Table<Kept>;
   /** The entry that an event came from, for when the node cannot say. */
@@ -72,8 +103,7 @@ export class Outbox {
   readonly obstacles = signal<ReadonlyMap<string, Objection>>(new Map());
   private readonly taken = new Map<string, Outgoing>();
   private readonly sending = new Set<string>();
-  /** For the entries that a request is under way for, whether the user has given each up since. */
-  private readonly underway = new Map<string, boolean>();
+  private readonly tab = crypto.getRandomValues(new Uint32Array(2)).join("-");
   /** The targets that a node was found to lack. */
   private readonly missed = new Set<string>();
   /** For the targets of replies, since when no node has taken an answer to each. */
@@ -92,13 +122,13 @@ export class Outbox {
   }
 
   /** False if the browser could not store it. It is then not sent either. */
-  async add(room: string, deed: Deed, seen?: string[]): Promise<boolean> {
+  async add(room: string, deed: Deed, seen?: string[], after?: number): Promise<boolean> {
     const time = Date.now();
     // The clock may stand still, or be set back.
-    const last = [this.shelf.all<Outgoing>().pop(), this.entries.value.slice(-1)[0]];
+    const last = [this.stored().pop(), this.entries.value.slice(-1)[0]];
     const turn = Math.max(time, ...last.map((entry) => parseInt(entry?.id ?? "0") + 1));
     const id = `${String(turn).padStart(15, "0")}-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
-    const entry: Outgoing = { id, room, time, deed, seen, tentative: true };
+    const entry: Outgoing = { id, room, time, deed, seen, after, tentative: true };
     // At once, since a page that is closed now would not see the durable write through.
     if (!this.shelf.put(id, entry)) return false;
     return this.inTurn(async () => {
@@ -110,15 +140,27 @@ export class Outbox {
   }
 
   retry(id: string) {
-    this.amend(id, undefined);
-    this.reload();
+    // The bar goes first, or the next try could meet it.
+    const resume = () => {
+      this.amend(id, { refusal: undefined, isStopping: undefined });
+      this.reload();
+    };
+    if (this.options.signer) void this.options.signer.unbar(id).then(resume, resume);
+    else resume();
   }
 
-  /** Takes the obstacle that an entry keeps meeting for a refusal, once no try of this tab may send it. */
+  /** Takes the obstacle that an entry keeps meeting for a refusal, once no try may send it. */
   giveUp(id: string) {
     const obstacle = this.obstacles.value.get(id);
-    if (this.underway.has(id)) this.underway.set(id, true);
-    else if (obstacle) this.amend(id, obstacle);
+    this.amend(id, { isStopping: true });
+    this.reload();
+    if (obstacle && !this.isBeingTried(id))
+      void this.refuse(id, obstacle).then(() => this.reload());
+  }
+
+  /** Says whether a reply is to wait for its target however long that takes, or not at all. */
+  decideQuote(id: string, quote: "keep" | "drop") {
+    this.amend(id, { quote });
     this.reload();
   }
 
@@ -142,9 +184,11 @@ export class Outbox {
 
   /**
    * Entries of one queue are sent in order. Each room has one. A reaction, an edit or a deletion
-   * whose target a node lacks waits in that target's, so that it holds up no message.
+   * whose target a node lacks waits in that target's, so that it holds up no message. A reply whose
+   * place is kept waits alone.
    */
-  queueOf({ room, deed }: Outgoing): string {
+  queueOf({ id, room, deed, asideSince }: Outgoing): string {
+    if (asideSince !== undefined) return id;
     return deed.kind !== "post" && this.missed.has(deed.target) ? deed.target : room;
   }
 
@@ -158,7 +202,7 @@ export class Outbox {
 
   /** Reads the storage, which another tab may have changed, and sends what is there. */
   reload() {
-    const stored = this.shelf.all<Outgoing>().filter(({ id }) => !this.taken.has(id));
+    const stored = this.stored().filter(({ id }) => !this.taken.has(id));
     this.entries.value = [
       ...this.taken.values(),
       ...stored.filter((entry) => !entry.tentative || entry.refusal),
@@ -183,31 +227,40 @@ export class Outbox {
     this.reload();
   }
 
+  private stored(): Outgoing[] {
+    return this.shelf.all<Outgoing | Try>().filter((each) => "deed" in each);
+  }
+
+  private triesOf(id: string): Try[] {
+    return this.shelf.all<Try>().filter(({ entry }) => entry === id);
+  }
+
+  private isBeingTried(id: string): boolean {
+    return this.triesOf(id).some(({ began }) => Math.abs(Date.now() - began) < TRY_MILLIS_MAX);
+  }
+
   private async drain(queue: string) {
     this.sending.add(queue);
     for (let failures = 0; !this.stopped;) {
-      const entry = this.shelf.all<Outgoing>().find((each) => this.queueOf(each) === queue);
+      const entry = this.stored().find((each) => this.queueOf(each) === queue);
       if (!entry || entry.refusal) break;
+      if (entry.isStopping && this.isBeingTried(entry.id)) {
+        await pauseAfter(undefined, failures++);
+        continue;
+      }
       try {
         if (entry.tentative) {
           // Whichever tab wrote it may be gone, or may take it back in its turn.
           if (await this.inTurn(() => this.confirm(entry))) continue;
           throw browserIsFull();
         }
-        this.underway.set(entry.id, false);
-        const { event_id } = await this.put(entry);
-        this.underway.delete(entry.id);
+        const { event_id } = await this.try(entry);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
         this.remove(entry.id);
         failures = 0;
       } catch (failure) {
-        const obstacle = this.mayPass(failure) ? failure : undefined;
-        const isOver = !obstacle || this.underway.get(entry.id);
-        this.underway.delete(entry.id);
-        const refused = isOver && isFinal(failure) && this.amend(entry.id, objectionIn(failure));
-        this.note(entry, obstacle);
-        if (mayLackTarget(failure)) this.noteMissing(entry.deed);
-        failures = refused || this.queueOf(entry) !== queue ? 0 : failures + 1;
+        const hasLeftQueue = await this.meet(failure, entry, queue);
+        failures = hasLeftQueue ? 0 : failures + 1;
         this.show(queue, failures > 0);
         if (failures > 0) await pauseAfter(failure, failures);
         continue;
@@ -219,8 +272,50 @@ export class Outbox {
     this.sending.delete(queue);
   }
 
+  private async try(entry: Outgoing) {
+    const key = `${entry.id}/${this.tab}`;
+    this.shelf.put(key, { key, entry: entry.id, began: Date.now() } satisfies Try);
+    try {
+      return await this.put(entry);
+    } finally {
+      this.shelf.remove(key);
+    }
+  }
+
+  /** Deals with a try that failed. Returns whether the entry is refused, or waits elsewhere now. */
+  private async meet(failure: unknown, entry: Outgoing, queue: string): Promise<boolean> {
+    const { id, room, deed } = entry;
+    const isReply = deed.kind === "post" && deed.replyTo !== undefined;
+    const lacksTarget = mayLackTarget(failure);
+    const mayPass = this.mayPass(failure) || (isReply && lacksTarget);
+    const obstacle = mayPass ? (failure as Refusal) : undefined;
+    this.note(entry, obstacle);
+    const isOver = obstacle
+      ? this.shelf.get<Outgoing>(id)?.isStopping && !this.isBeingTried(id)
+      : isFinal(failure);
+    if (isOver) {
+      const objection = objectionIn(failure as Refusal);
+      if (failure instanceof Rejected) return this.amend(id, { refusal: objection });
+      return this.refuse(id, objection);
+    }
+    if (!lacksTarget) return false;
+    this.noteMissing(deed);
+    const { signer } = this.options;
+    if (!isReply || !signer || queue !== room) return this.queueOf(entry) !== queue;
+    return signer.keepPlace(id, room, entry.after).then(
+      () => this.amend(id, { asideSince: Date.now() }),
+      () => false,
+    );
+  }
+
+  /** False if another tab has signed it meanwhile, so that it goes after all. */
+  private async refuse(id: string, refusal: Objection): Promise<boolean> {
+    const { signer } = this.options;
+    return (!signer || (await signer.bar(id))) && this.amend(id, { refusal });
+  }
+
   /** Whether a refusal tells only of this node, as it is now. */
-  private mayPass(failure: unknown): failure is Refusal {
+  private mayPass(failure: unknown): boolean {
     if (!(failure instanceof Refusal)) return false;
     if (failure.errcode === "CHAT.HARBOR_STORAGE_FULL") return this.options.roams === true;
     return failure.status === 404 || failure.errcode === BEHIND;
@@ -247,16 +342,17 @@ export class Outbox {
     });
   }
 
-  private amend(id: string, refusal: Objection | undefined): boolean {
+  private amend(id: string, change: Partial<Outgoing>): boolean {
     const entry = this.shelf.get<Outgoing>(id);
     if (!entry) return true;
-    if (!this.shelf.put(id, { ...entry, refusal })) return false;
-    void this.inTurn(() => this.keep({ ...entry, refusal }));
+    if (!this.shelf.put(id, { ...entry, ...change })) return false;
+    void this.inTurn(() => this.keep({ ...entry, ...change }));
     return true;
   }
 
   /** If it comes back after a kill, it is sent again under its id, which makes no second event. */
   private remove(id: string) {
+    for (const { key } of this.triesOf(id)) this.shelf.remove(key);
     this.shelf.remove(id);
     void this.inTurn(() => this.forget(id));
   }
@@ -286,23 +382,39 @@ export class Outbox {
     await this.options.durable?.remove(id).catch(() => {});
   }
 
-  private async put({ id, room, deed, seen }: Outgoing): Promise<{ event_id: string }> {
-    const send = (path: string, body: object) =>
-      this.request<{ event_id: string }>("PUT", path, { ...body, [SEEN]: seen });
-    if (deed.kind === "redact") return send(roomPath(room, "redact", deed.target, id), {});
-    const type = deed.kind === "react" ? "m.reaction" : "m.room.message";
-    const path = roomPath(room, "send", type, id);
+  private async put(entry: Outgoing): Promise<{ event_id: string }> {
+    const { id, room, deed, seen } = entry;
+    const send = (deed: Deed) => {
+      const { path, body } = requestOf(room, id, deed);
+      return this.request<{ event_id: string }>("PUT", path, { ...body, [SEEN]: seen });
+    };
     try {
-      const receipt = await send(path, contentOf(deed));
+      const receipt = await send(deed);
       if (deed.kind === "post" && deed.replyTo) this.missingSince.delete(deed.replyTo);
       return receipt;
     } catch (failure) {
-      if (deed.kind !== "post" || !mayLackTarget(failure)) throw failure;
-      const since = this.missingSince.get(deed.replyTo ?? "") ?? Infinity;
-      if (Date.now() - since < TARGET_PATIENCE_MILLIS) throw failure;
-      return send(path, contentOf({ ...deed, replyTo: undefined }));
+      if (deed.kind !== "post" || !deed.replyTo || !mayLackTarget(failure)) throw failure;
+      if (!this.mayDropQuote(id, deed.replyTo)) throw failure;
+      return send({ ...deed, replyTo: undefined });
     }
   }
+
+  private mayDropQuote(id: string, target: string): boolean {
+    const entry = this.shelf.get<Outgoing>(id);
+    if (!entry || entry.isStopping) return false;
+    if (entry.quote) return entry.quote === "drop";
+    return (
+      Date.now() - (this.missingSince.get(target) ?? Infinity) >= TARGET_PATIENCE_MILLIS &&
+      Date.now() - (entry.asideSince ?? -Infinity) >= ASIDE_PATIENCE_MILLIS
+    );
+  }
+}
+
+/** What to PUT for a deed, with this transaction id. */
+export function requestOf(room: string, id: string, deed: Deed): { path: string; body: object } {
+  if (deed.kind === "redact") return { path: roomPath(room, "redact", deed.target, id), body: {} };
+  const type = deed.kind === "react" ? "m.reaction" : "m.room.message";
+  return { path: roomPath(room, "send", type, id), body: contentOf(deed) };
 }
 
 /** A node that has lost its disk says that it is catching up, for as long as it is alone. */

@@ -15,13 +15,12 @@ import type { Deed } from "./Outbox";
 import { Reading } from "./Reading";
 import { Roll } from "./Roll";
 import { RoomState } from "./RoomState";
+import { SeenEvents } from "./SeenEvents";
 import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
 import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
-/** Of one sender. Each stands for those before it on its device. */
-const SEEN_MAX = 200;
 
 /** One room, as the user knows it. */
 export class Room {
@@ -60,8 +59,7 @@ export class Room {
     () => this.membership.value === "invite" && this.session.blocked.has(this.inviter.value),
   );
   private readonly inviter = signal("");
-  /** For each sender, in order. */
-  private readonly seen = new Map<string, { id: string; order: string }[]>();
+  private readonly seen = new SeenEvents();
   private arrivals: RoomEvent[] = [];
 
   constructor(
@@ -76,7 +74,7 @@ export class Room {
         session.deliveries.noteIn(event);
         session.outbox.echoed(event);
         this.reading.given(event);
-        this.noteSeen(event);
+        this.seen.note(event, session.hosts?.visit ?? 0);
       },
       arrived: (event) => {
         this.reading.arrived(event);
@@ -125,16 +123,20 @@ export class Room {
 
   /** False if the browser could not store it. */
   send(deed: Deed): Promise<boolean> {
-    return this.session.outbox.add(this.id, deed, this.state.idsThatEntitle(this.session.user));
+    const { outbox, user } = this.session;
+    const last = this.timeline.events.value.slice(-1)[0];
+    // An order key begins with the time.
+    const after = last && parseInt(orderOf(last).slice(0, 16), 16);
+    return outbox.add(this.id, deed, this.state.idsThatEntitle(user), after);
   }
 
-  /** The latest of someone's events that have been shown, even if the present host lacks them. */
-  seenOf(user: string): string[] {
+  /** The tips that keep what has been shown of someone, even if the present host lacks it. */
+  seenOf(user: string, onlyActions = false): string[] {
     const isWithdrawn = (id: string) => {
       const event = this.timeline.get(id);
       return event && ![undefined, UNEXPLAINED].includes(verdictOf(event));
     };
-    return (this.seen.get(user) ?? []).map(({ id }) => id).filter((id) => !isWithdrawn(id));
+    return this.seen.tipsOf(user, (id, isAction) => (isAction || !onlyActions) && !isWithdrawn(id));
   }
 
   jumpTo(eventId: string) {
@@ -158,7 +160,8 @@ export class Room {
 
   /** Brings back the markers of watched messages that the loaded history turns out to lack. */
   async recallWithdrawn() {
-    for (const [id, order] of this.watched()) {
+    const rejected = this.session.hosts?.signer.rejectedIn(this.id) ?? [];
+    for (const [id, order] of [...this.watched(), ...rejected]) {
       if (!this.timeline.covers(order) || this.timeline.get(id)) continue;
       await this.timeline.explain(id);
       if (this.timeline.get(id)) continue;
@@ -167,14 +170,6 @@ export class Room {
         this.watched().filter(([each]) => each !== id),
       );
     }
-  }
-
-  private noteSeen(event: RoomEvent) {
-    const [id, order, seen] = [event.event_id, orderOf(event), this.seen.get(event.sender) ?? []];
-    const at = firstFrom(seen, order, (each) => each.order);
-    if (seen[at]?.id !== id) seen.splice(at, 0, { id, order });
-    if (seen.length > SEEN_MAX) seen.shift();
-    this.seen.set(event.sender, seen);
   }
 
   /** A blocked moderator's deletions still count. */

@@ -59,6 +59,7 @@ export class Session {
     this.outbox = new Outbox(this.shelf.within("outbox"), request, {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
       entryOf: (id) => hosts?.signer.nameOf(id),
+      signer: hosts?.signer,
       roams: hosts !== undefined,
     });
   }

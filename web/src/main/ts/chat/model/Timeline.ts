@@ -64,6 +64,8 @@ export class Timeline {
   readonly stale = computed(() => this.shownFrom.value < this.trueFrom.value);
   /** Counts limited syncs. Anything that was read before one may have changed unseen. */
   readonly gaps = signal(0);
+  /** The events that syncs have withdrawn and that are not held. A quote may still show one. */
+  readonly withdrawnElsewhere = signal<ReadonlySet<string>>(new Set());
 
   constructor(
     private readonly room: string,
@@ -87,6 +89,9 @@ export class Timeline {
     this.change(() => {
       for (const event of events) this.put(event, !limited);
       for (const [id, verdict] of withdrawn) this.withdraw(id, verdict);
+      const elsewhere = withdrawn.map(([id]) => id).filter((id) => !this.byId.has(id));
+      if (elsewhere.length > 0)
+        this.withdrawnElsewhere.value = new Set([...this.withdrawnElsewhere.value, ...elsewhere]);
       if (limited) {
         this.gaps.value++;
         this.awaited.clear();

@@ -23,6 +23,7 @@ export interface RoomEvent {
   };
   unsigned: {
     "chat.harbor.order": string;
+    "chat.harbor.previous"?: string;
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;

@@ -22,13 +22,20 @@ export const browserIsFull = () => new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", 
 
 /** The browser has signed it, and no host has said that it has it. It goes to the next that will. */
 export class Unconfirmed extends Error {
-  /** @param isPartial whether the request had further events, which were not signed */
+  /** @param isPartial whether the user asked for further events, which were not signed */
   constructor(readonly isPartial = false) {
     super(
       isPartial
         ? "Harbor could not be reached halfway, so only a part of it will be done."
         : "Not confirmed yet. It will be done as soon as Harbor can be reached.",
     );
+  }
+}
+
+/** The browser has signed it, and the room's rules reject it. */
+export class Rejected extends Refusal {
+  constructor(verdict: string | undefined) {
+    super(403, "M_FORBIDDEN", "The room did not accept it.", undefined, verdict);
   }
 }
 

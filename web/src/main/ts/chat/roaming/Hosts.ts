@@ -6,8 +6,8 @@ import { BadDraft } from "./drafts";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
 
-// A host that loses power closes no connection. Together these notice that within 6 s.
-const PROBE_EVERY_MILLIS = 3_000;
+// A host that loses power closes no connection. Together these three move a page within 6 s.
+const PROBE_EVERY_MILLIS = 2_000;
 const PROBE_PATIENCE_MILLIS = 3_000;
 /** The host in use is asked first, so that one lost request does not move the page. */
 const HEAD_START_MILLIS = 500;
@@ -70,6 +70,8 @@ export class Hosts {
   /** The host that was last reached. */
   readonly current = signal<HostInfo | undefined>(undefined);
   readonly signer: Signer;
+  /** Counts the times that a host was joined. Whatever answers may be another machine each time. */
+  visit = 0;
   private readonly tokens = new Map<string, string>();
   private readonly underway = new Map<AbortController, { isPoll: boolean }>();
   private last: Connection | undefined;
@@ -87,17 +89,25 @@ export class Hosts {
     this.signer = options.signer;
   }
 
-  readonly request: Request = async (method, path, body) => {
+  readonly request: Request = (method, path, body) =>
+    this.atOneHost((send) =>
+      method === "GET" ? send(method, path) : this.signer.write(send, method, path, body),
+    );
+
+  /** See `Signer.sendAgain`. */
+  sendAgain() {
+    return this.atOneHost((send) => this.signer.sendAgain(send));
+  }
+
+  /** One request may be several exchanges, and all must go to the same host. */
+  private async atOneHost<T>(exchange: (send: Request) => Promise<T>): Promise<T> {
     if (!this.connection) {
       this.search();
       void this.watch();
     }
-    // One request may be several exchanges, and all must go to the same host.
     const connection = await this.connection!;
-    const send: Request = (...call) => this.send(connection, ...call);
-    if (method === "GET") return send(method, path);
     try {
-      return await this.signer.write(send, method, path, body);
+      return await exchange((...call) => this.send(connection, ...call));
     } catch (failure) {
       if (failure instanceof BadDraft && connection === this.last) {
         this.distrusted.add(connection.address);
@@ -105,7 +115,7 @@ export class Hosts {
       }
       throw failure;
     }
-  };
+  }
 
   stop() {
     this.stopped = true;
@@ -250,10 +260,11 @@ export class Hosts {
     }
     const connection = { address, token };
     // A host with a full disk can still be read from.
-    await this.signer.uploadAll(joining(connection)).catch(unlessDiskFull);
+    await this.signer.uploadAll(joining(connection), address).catch(unlessDiskFull);
     this.current.value = await this.probe(address, token, JOIN_PATIENCE_MILLIS);
     if (token !== this.last?.token) this.abort(() => true);
     [this.last, this.searching] = [connection, false];
+    this.visit++;
     return connection;
   }
 

@@ -1,7 +1,10 @@
 import type { Delivery } from "../model/events";
 import { type Table, tableOf } from "../model/Table";
 
-/** An event that this browser has signed. */
+/**
+ * An event that this browser has signed. With an empty `eventId` it is a note instead, which shares
+ * the table's transactions: a place that is kept for an outbox entry, or a bar to signing one.
+ */
 export interface Signed {
   /** The outbox entry's id, or for any other event its own. */
   name: string;
@@ -10,8 +13,12 @@ export interface Signed {
   room: string;
   /** Its time in the room's order. */
   time: number;
-  /** Set if no host could follow that time, so that later events need not. */
-  isOutOfOrder?: boolean;
+  /** The address of the host that drafted it. */
+  host?: string;
+  /** Set once another host has accepted it. The one that drafted it may have spoilt it, and lied. */
+  isConfirmed?: boolean;
+  /** Set if it is not expected to show, so that nothing waits for it or need follow it. */
+  isGivenUp?: boolean;
   /** What a host needs to store it. An earlier version dropped it once the event was safe. */
   upload?: { draft: string; signature: string };
   /** Noted once the event is safe on other machines. */

@@ -2,11 +2,19 @@ import { signal } from "@preact/signals";
 import { HARBOR, Refusal } from "../../common/api";
 import { Deliveries } from "../model/Deliveries";
 import type { Delivery, Status } from "../model/events";
-import { BEHIND, browserIsFull, isFinal, type Request, Unconfirmed } from "../model/requests";
-import { expect, hashOf, idOf, parse } from "./drafts";
-import { check, hexOf, type Intent, intentsOf, numberOf } from "./intents";
+import {
+  BEHIND,
+  browserIsFull,
+  isFinal,
+  Rejected,
+  type Request,
+  roomPath,
+  Unconfirmed,
+} from "../model/requests";
+import { deletionOf, expect, hashOf, idOf, type Parsed, parse } from "./drafts";
+import { check, hexOf, type Intent, intentsOf, numberOf, requestFor } from "./intents";
 import { needsIn, type NeedsPage, newNeeds } from "./needs";
-import type { Signed, SignedLog } from "./SignedLog";
+import type { Need, Signed, SignedLog } from "./SignedLog";
 import { type DeviceKey, fromBase64, publicKeyOf, signAs, toBase64 } from "./signing";
 
 const FROM_OUTBOX = /^\/rooms\/[^/]+\/(?:send|redact)\/[^/]+\/([^/]+)$/;
@@ -14,8 +22,12 @@ const FROM_OUTBOX = /^\/rooms\/[^/]+\/(?:send|redact)\/[^/]+\/([^/]+)$/;
 const BATCH_LENGTH_MAX = 48_000;
 /** So many are brought to a new host even if a second node holds them, in case it lags. */
 const RECENT_MAX = 30;
-/** See `giveUpOrderIfHopeless`. */
+/** See `catchHostUp`. */
 const ORDER_PATIENCE_MILLIS = 120_000;
+/** Any host can draft a time up to this. Only an attacker takes a room beyond it. */
+const FREE_TIME_MAX = 2 ** 50;
+/** Before an outbox entry's name, for the note that keeps its place in the order. */
+const PLACE = "place ";
 /** No event's clock and advance add up to this. A host could not even be asked to follow it. */
 const TIME_LIMIT = 2 ** 57;
 
@@ -23,6 +35,19 @@ interface Draft extends NeedsPage {
   draft_id: string;
   draft: string;
   time: string;
+}
+
+/** Where an event is to stand in its room's order. */
+interface Place {
+  notBefore: number;
+  /** For one that was written before others that are signed already: the time kept for it. */
+  at?: number;
+}
+
+/** An event that is signed and not yet logged, so no host may be given the whole of its request. */
+interface Unlogged {
+  signed: Signed;
+  needs: Need[];
 }
 
 interface Outcome {
@@ -41,12 +66,17 @@ export class Signer {
   readonly deliveries = new Deliveries();
   /** Events that the host cannot show, since it lacks one that they need. */
   readonly waiting = signal<ReadonlySet<string>>(new Set());
+  /** The events that a host has rejected, by id. */
+  private readonly rejected = new Map<string, Signed>();
   private readonly names = new Map<string, string>();
   /** Whether a signed event may have missed the host in use. */
   private owesUpload = false;
   /** For each room whose drafts come too early in the order, since when they have. */
   private readonly tooEarlySince = new Map<string, number>();
   private readonly deviceTag: string;
+  /** The address of the host in use. */
+  private host = "";
+  private isReplacing = false;
 
   constructor(
     private readonly user: string,
@@ -70,30 +100,91 @@ export class Signer {
     return (await this.readLog()).filter(isAtRisk).length;
   }
 
+  /** The ids and order keys of the user's events that a room was found to reject. */
+  rejectedIn(room: string): [id: string, order: string][] {
+    return [...this.rejected]
+      .filter(([, event]) => event.room === room)
+      .map(([id, { time }]) => [id, time.toString(16).padStart(16, "0") + hexOf(id)]);
+  }
+
+  /** Keeps an outbox entry's place in the order, so that later ones can be signed before it. */
+  async keepPlace(name: string, room: string, after = 0) {
+    const earliest = await this.notBefore(room, await this.readLog());
+    // Out there, the time may have to be taken back: see `catchHostUp`.
+    if (earliest > FREE_TIME_MAX) throw new Error("No place can be kept.");
+    const time = Math.max(earliest, after < FREE_TIME_MAX ? after + 1 : 0);
+    await this.log.events.addIfAbsent({ name: PLACE + name, eventId: "", room, time });
+  }
+
+  /** Bars every tab from signing an outbox entry. False if one has signed it. */
+  async bar(name: string): Promise<boolean> {
+    const first = await this.log.events.addIfAbsent({ name, eventId: "", room: "", time: 0 }).catch(
+      // Without room for this, there is none for a signature either.
+      async () => (await this.readLog().catch(() => [])).find((each) => each.name === name),
+    );
+    return !first || !isEvent(first);
+  }
+
+  async unbar(name: string) {
+    const records = await this.log.events.all(name);
+    if (records.some((each) => each.name === name && !isEvent(each)))
+      await this.log.events.remove(name);
+  }
+
   /** Makes a request that may write events. */
   async write<T>(send: Request, method: string, path: string, body: unknown): Promise<T> {
     const intents = intentsOf(method, path, body);
     if (intents.length === 0) return send<T>(method, path, body);
     if (this.owesUpload) await this.uploadAll(send);
-    const name = FROM_OUTBOX.exec(path)?.[1];
-    const ask = (notBefore: number) =>
-      send<T>(method, `${path}?chat.harbor.not_before=${notBefore}`, body);
-    return name
-      ? ((await this.writeOnce(send, ask, intents[0]!, decodeURIComponent(name))) as T)
-      : this.writeSuspended(send, ask, intents);
+    const ask = asking<T>(send, method, path, body);
+    const [intent, events] = [intents[0]!, await this.readLog()];
+    const notBefore = intent.kind === "create" ? 0 : await this.notBefore(intent.room!, events);
+    const encodedName = FROM_OUTBOX.exec(path)?.[1];
+    if (!encodedName) return this.writeSuspended(send, ask, intents, { notBefore });
+    const name = decodeURIComponent(encodedName);
+    const kept = (await this.log.events.all(PLACE)).find((each) => each.name === PLACE + name);
+    const place = kept ? placeAt(kept, events) : { notBefore };
+    return { event_id: (await this.writeOnce(send, ask, intent, name, place)).eventId } as T;
   }
 
-  /** Gives a host all that it might lack. */
-  async uploadAll(send: Request) {
-    this.owesUpload = false;
+  /** Gives a host all that it might lack, and what no host but its drafter has vouched for. */
+  async uploadAll(send: Request, host = this.host) {
+    [this.owesUpload, this.host] = [false, host];
     // A browser whose storage has failed can still read.
     const events = await this.readLog().catch(() => []);
     // A room's last event is shown only if all before it are held, back to the user's join.
     const lastOfRoom = new Map(events.filter(isInOrder).map((event) => [event.room, event]));
-    const offered = events.filter((each) => !each.delivery || lastOfRoom.get(each.room) === each);
+    const offered = events.filter(
+      (each) =>
+        !each.delivery ||
+        lastOfRoom.get(each.room) === each ||
+        (!each.isConfirmed && each.host !== host),
+    );
     const ids = new Set(offered.map((each) => each.eventId));
     this.waiting.value = new Set([...this.waiting.value].filter((id) => ids.has(id)));
     await this.deliver(send, offered);
+  }
+
+  /**
+   * Signs the posts that wait at the host anew, each in its old place. A hostile host may have
+   * drafted them so that they wait for ever. But the host in use may be the liar, so this is for the
+   * user to ask.
+   */
+  async sendAgain(send: Request, only = (_event: Signed) => true) {
+    await this.followUp(send);
+    const stranded = (await this.readLog()).filter(
+      (each) => this.waiting.value.has(each.eventId!) && isInOrder(each) && only(each),
+    );
+    let refusal: unknown;
+    for (const event of stranded) {
+      try {
+        await this.replace(send, event, stranded);
+      } catch (failure) {
+        if (!isFinal(failure)) throw failure;
+        refusal ??= failure;
+      }
+    }
+    if (refusal) throw refusal;
   }
 
   /** Gives the host in use what it has missed, and asks again about the events that wait there. */
@@ -110,137 +201,216 @@ export class Signer {
   /** For a request with a transaction id, which makes one event that any host will take. */
   private async writeOnce(
     send: Request,
-    ask: (notBefore: number) => Promise<unknown>,
+    ask: (place: Place) => Promise<unknown>,
     intent: Intent,
     name: string,
-  ) {
-    const events = await this.readLog();
-    let signed = events.find((each) => each.name === name);
+    place: Place,
+  ): Promise<Signed> {
+    const logged = async () => (await this.readLog()).find((each) => each.name === name);
+    let signed = await logged();
     if (!signed) {
-      const room = intent.room!;
-      const notBefore = this.notBefore(room, events);
-      const failure = await ask(notBefore).catch((refusal) => refusal);
+      const failure = await ask(place).catch((refusal) => refusal);
       const draft = draftIn(failure);
       // Another tab may have signed it meanwhile, and then a refusal here is not the last word.
       signed = draft
-        ? await this.sign(send, draft, intent, room, notBefore, name)
-        : (await this.readLog()).find((each) => each.name === name);
+        ? await this.keep([await this.sign(send, draft, intent, intent.room!, place)], name)
+        : await logged();
       if (!signed) throw failure;
+      if (!isEvent(signed)) throw new Refusal(403, "M_FORBIDDEN", "It was stopped.");
     }
-    const receipt = { event_id: signed.eventId };
-    if (!signed.upload) return receipt;
+    if (!signed.upload) return signed;
     // A signed event may reach a host at any time, so the user must not be offered to discard it.
     const verdicts = await this.deliver(send, [signed]).catch(() => {
       throw new Unconfirmed();
     });
     const verdict = verdicts.get(signed.name);
-    if (verdict === "accepted" || verdict === "waiting") return receipt;
-    throw new Refusal(403, "M_FORBIDDEN", "The room did not accept it.", undefined, verdict);
+    if (verdict === "accepted" || verdict === "waiting") return signed;
+    throw new Rejected(verdict);
   }
 
-  /** For any other request: the host suspends it for each of its events, until that is signed. */
+  /**
+   * For any other request: the host suspends it for each of its events, until that is signed. It
+   * stores none before the last is, and nor does the log, so a room is made whole or not at all.
+   */
   private async writeSuspended<T>(
     send: Request,
-    ask: (notBefore: number) => Promise<T>,
+    ask: (place: Place) => Promise<T>,
     intents: Intent[],
+    place: Place,
   ): Promise<T> {
-    let room = intents[0]!.room!;
-    const isCreation = intents[0]!.kind === "create";
-    const notBefore = isCreation ? 0 : this.notBefore(room, await this.readLog());
-    let answer = ask(notBefore);
-    for (let count = 0; ; count++) {
-      let draft: Draft | undefined;
-      try {
-        return await answer;
-      } catch (failure) {
-        draft = draftIn(failure);
-        if (!draft && (count === 0 || (count === 1 && isVerdict(failure)))) throw failure;
-      }
-      try {
-        const intent = intents[count];
-        expect(draft !== undefined && intent !== undefined, "number of events");
-        const signed = await this.sign(send, draft, intent, room, notBefore);
-        room = signed.room;
-        const { signature } = signed.upload!;
-        answer = send<T>("POST", `${HARBOR}/drafts/${draft.draft_id}`, { signature });
-      } catch (failure) {
-        if (count === 0) throw failure;
-        // What is signed cannot be taken back, since a host may have it. So it did not fail.
-        this.owesUpload = true;
-        throw new Unconfirmed(count < intents.length);
-      }
+    const events: Unlogged[] = [];
+    let answer = ask(place);
+    for (const intent of intents) {
+      const draft = await answer.then(
+        () => undefined,
+        (failure) => draftIn(failure) ?? Promise.reject(failure),
+      );
+      // A request for what is so already makes no event.
+      if (!draft && events.length === 0) return answer;
+      expect(draft !== undefined, "number of events");
+      const before = events.map(({ signed }) => signed);
+      const room = before[0]?.room ?? intent.room!;
+      const event = await this.sign(send, draft, intent, room, place, before);
+      if (events.push(event) === intents.length) await this.keep(events);
+      const { signature } = event.signed.upload!;
+      answer = send<T>("POST", `${HARBOR}/drafts/${draft.draft_id}`, { signature });
     }
+    return answer.catch((failure) => {
+      if (isVerdict(failure)) throw failure;
+      // What is signed cannot be taken back, since a host may have it. So it did not fail.
+      this.owesUpload = true;
+      throw new Unconfirmed();
+    });
   }
 
-  private notBefore(room: string, events: Signed[]): number {
-    return (events.filter((each) => each.room === room && isInOrder(each)).pop()?.time ?? -1) + 1;
+  private async notBefore(room: string, events: Signed[]): Promise<number> {
+    const places = await this.log.events.all(PLACE);
+    return timeAfter([...events, ...places].filter((each) => each.room === room));
   }
 
-  /** Checks a draft, and logs it with its signature. What it needs is stored first. */
+  /**
+   * Checks a draft, signs it, and fetches what it needs.
+   *
+   * @param before the earlier events of its request
+   */
   private async sign(
     send: Request,
     offered: Draft,
     intent: Intent,
     room: string,
-    notBefore: number,
-    name?: string,
-  ): Promise<Signed> {
+    { notBefore, at = Infinity }: Place,
+    before: Signed[] = [],
+  ): Promise<Unlogged> {
     const draft = parse(fromBase64(offered.draft));
     check(draft, intent, room);
     expect(draft.user === numberOf(this.user) && draft.device === this.deviceTag, "author");
     // A later event names its room by four bytes only, and inherits it from the one before.
-    const previous = (await this.readLog()).find(
+    const previous = [...before, ...(await this.readLog())].find(
       ({ eventId }) => hexOf(eventId!) === draft.previous,
     );
     expect(!previous || previous.room === room, "room");
     const earliest = previous ? previous.time + 1 : draft.previous ? Number(offered.time) : 0;
     // A creation is first in its room, whatever its host's clock says.
     const time = draft.kind === "create" ? 0 : Math.max(draft.declaredTime, earliest);
-    expect(time >= 0 && time < TIME_LIMIT, "time");
+    expect(time >= 0 && time < TIME_LIMIT && time <= at, "time");
     if (time < notBefore) {
-      await this.giveUpOrderIfHopeless(send, room, time);
+      await this.catchHostUp(send, room);
       throw new Refusal(409, BEHIND, "This node has not got your earlier messages.");
     }
     this.tooEarlySince.delete(room);
 
+    const signed = this.signed(draft, offered.draft, room, time);
+    // The enrolment is kept with the events, since signing out deletes the login's copy.
+    const first = { ...offered, needs: [this.device.enrolment, ...(offered.needs ?? [])] };
+    return { signed, needs: await newNeeds(send, this.log.needs, signed.room, first) };
+  }
+
+  private signed(draft: Parsed, bytes: string, room: string, time: number): Signed {
     const signature = signAs(this.device, "event", draft.signedContent);
     const id = idOf(draft, signature);
     if (draft.kind === "create") room = `!${id}:harbor`;
-    // The enrolment is kept with the events, since signing out deletes the login's copy.
-    const first = { ...offered, needs: [this.device.enrolment, ...(offered.needs ?? [])] };
-    const needs = await newNeeds(send, this.log.needs, room, first);
-    const upload = { draft: offered.draft, signature: toBase64(signature) };
-    const signed = { name: name ?? id, eventId: `$${id}`, room, time, upload };
+    const upload = { draft: bytes, signature: toBase64(signature) };
+    return { name: id, eventId: `$${id}`, room, time, upload, host: this.host };
+  }
+
+  /** Logs a request's events, after what they need. Of those with one name, the first is kept. */
+  private async keep(events: Unlogged[], name?: string): Promise<Signed> {
+    const needs = events.flatMap((each) => each.needs);
+    const signed = events.map((each) => each.signed);
     try {
       if (needs.length > 0) await this.log.needs.put(needs);
-      return await this.log.events.addIfAbsent(signed);
+      if (name) return await this.log.events.addIfAbsent({ ...signed[0]!, name });
+      await this.log.events.put(signed);
+      return signed[0]!;
     } catch {
       throw browserIsFull();
     }
   }
 
   /**
-   * A hostile host may have drafted an event at a time that no honest one can follow. If hosts that
-   * are in touch with the home server cannot for minutes, the order is given up, and not the room:
-   * but only that of the events at or beyond the time which they can reach.
+   * A host drafts too early only if it cannot place the user's last event. Another tab may have given
+   * that to another host. Or an attacker took it to a time that no honest host can reach: if hosts
+   * that are in touch with the home server cannot for minutes, such events are sent again.
    */
-  private async giveUpOrderIfHopeless(send: Request, room: string, reached: number) {
+  private async catchHostUp(send: Request, room: string) {
+    if (this.isReplacing) return;
+    const isBeyond = (each: Signed) => each.room === room && each.time > FREE_TIME_MAX;
+    const events = (await this.readLog()).filter((each) => each.room === room && isInOrder(each));
+    const unknown = events.slice(-1).filter(({ eventId }) => !this.waiting.value.has(eventId!));
+    await this.deliver(send, unknown);
     const { online } = await send<Status>("GET", `${HARBOR}/status`);
     if (!online) return void this.tooEarlySince.delete(room);
     const since = this.tooEarlySince.get(room) ?? Date.now();
     this.tooEarlySince.set(room, since);
     if (Date.now() - since <= ORDER_PATIENCE_MILLIS) return;
-    const beyond = (await this.readLog()).filter(
-      (each) => each.room === room && each.time >= reached,
+    this.isReplacing = true;
+    await this.sendAgain(send, isBeyond).finally(() => (this.isReplacing = false));
+  }
+
+  /** Makes a copy of an event that waits, and gives the event up. Of a ban or a setting it makes none. */
+  private async replace(send: Request, event: Signed, stranded: Signed[]) {
+    const { room } = event;
+    const log = (await this.readLog()).filter((each) => each.room === room && each.upload);
+    const others = log.filter(({ name }) => !stranded.some((each) => each.name === name));
+    const draft = draftOf(event);
+    const later = log.filter(({ time }) => time > event.time).map(draftOf);
+    const isLast = timeAfter(others) <= event.time;
+    const place =
+      event.time > FREE_TIME_MAX && isLast
+        ? { notBefore: timeAfter(others) }
+        : placeAt(event, others);
+    const isDeleted = later.some(
+      ({ kind, target }) => kind === "redaction" && target === hexOf(event.eventId!),
     );
-    await this.log.events.put(beyond.map((each) => ({ ...each, isOutOfOrder: true })));
+    const givenUp = [event];
+    if (draft.kind === "join" && !later.some(({ kind }) => kind === "leave")) {
+      const path = roomPath(room, "join");
+      const ask = asking(send, "POST", path, {});
+      await this.writeSuspended(send, ask, intentsOf("POST", path), {
+        notBefore: timeAfter(others),
+      });
+    } else if (!isDeleted) {
+      const copy = await this.copy(send, event, latestCopy(draft.target, log), place);
+      if (copy && draft.kind === "message") {
+        // If the original shows after all, so does this, and the text is not there twice.
+        const bytes = deletionOf(draft, hexOf(event.eventId!), hexOf(copy.eventId!));
+        givenUp.push(this.signed(parse(bytes), toBase64(bytes), room, event.time + 1));
+      }
+    }
+    const marked = givenUp.map((each) => ({ ...each, isGivenUp: true }));
+    await this.keep(marked.map((signed) => ({ signed, needs: [] })));
+    await this.deliver(send, marked);
+  }
+
+  /** If the host lacks the target, a reply goes without it, and anything else does not go. */
+  private async copy(
+    send: Request,
+    event: Signed,
+    target: string | undefined,
+    place: Place,
+  ): Promise<Signed | undefined> {
+    const [draft, name] = [draftOf(event), copyName(event.eventId!)];
+    const request = requestFor(draft, event.room, name, target);
+    if (!request) return undefined;
+    const { path, body } = request;
+    const [intent] = intentsOf("PUT", path, body);
+    // A deletion has no place among the messages.
+    const where = draft.kind === "redaction" ? { notBefore: place.notBefore } : place;
+    try {
+      return await this.writeOnce(send, asking(send, "PUT", path, body), intent!, name, where);
+    } catch (failure) {
+      if (!target || !(failure instanceof Refusal) || failure.status !== 404) throw failure;
+      return draft.kind === "message" ? this.copy(send, event, undefined, place) : undefined;
+    }
   }
 
   /** Uploads events. In a room where the host then lacks something, it is given all there is. */
   private async deliver(send: Request, events: Signed[]): Promise<Map<string, string>> {
     try {
       const verdicts = await this.upload(send, events);
-      const lacking = events.filter(({ name }) => isLacking(verdicts.get(name)));
+      const lacking = events.filter(
+        (each) => isInOrder(each) && isLacking(verdicts.get(each.name)),
+      );
       for (const room of new Set(lacking.map((each) => each.room))) {
         const needs = (await needsIn(this.log.needs, room)).map(({ event }) => event);
         for (const batch of inBatches(needs))
@@ -263,21 +433,30 @@ export class Signer {
       const uploads = batch.map(({ name, upload }) => ({ ...upload, transaction_id: name }));
       const events = await outcomesOf(uploads, (events) => post(send, { events }));
       const waiting = new Set(this.waiting.value);
-      for (const [index, { name, eventId }] of batch.entries()) {
+      const confirmed: Signed[] = [];
+      for (const [index, event] of batch.entries()) {
+        const { name, eventId } = event;
         const { delivery, verdict } = events[index]!;
         verdicts.set(name, verdict);
         if (delivery) this.deliveries.note(eventId!, delivery);
-        if (isLacking(verdict)) waiting.add(eventId!);
+        if (isLacking(verdict) && isInOrder(event)) waiting.add(eventId!);
         else waiting.delete(eventId!);
+        if (verdict !== "accepted") {
+          if (!isLacking(verdict) && isInOrder(event)) this.rejected.set(eventId!, event);
+        } else if (!event.isConfirmed && event.host !== this.host) {
+          confirmed.push({ ...event, isConfirmed: true });
+        }
       }
       this.waiting.value = waiting;
+      // Without room for the note, the events are only offered once more.
+      if (confirmed.length > 0) await this.log.events.put(confirmed).catch(() => {});
     }
     return verdicts;
   }
 
   /** In order of time. On the way, it notes which events have become safe. */
   private async readLog(): Promise<Signed[]> {
-    const events = (await this.log.events.all()).sort((a, b) => a.time - b.time);
+    const events = (await this.log.events.all()).filter(isEvent).sort((a, b) => a.time - b.time);
     const safe = events.filter((event, index) => {
       const { upload } = event;
       event.eventId ??= `$${idOf(parse(fromBase64(upload!.draft)), fromBase64(upload!.signature))}`;
@@ -305,7 +484,37 @@ const isVerdict = (failure: unknown) => isFinal(failure) && failure.verdict !== 
 /** A host calls an event malformed if it lacks its device's enrolment. */
 const isLacking = (verdict: string | undefined) => verdict === "waiting" || verdict === "malformed";
 
-const isInOrder = (event: Signed) => !event.isOutOfOrder;
+const isInOrder = (event: Signed) => !event.isGivenUp;
+
+const isEvent = (record: Signed) => record.eventId !== "";
+
+const draftOf = ({ upload }: Signed) => parse(fromBase64(upload!.draft));
+
+const timeAfter = (events: Signed[]) =>
+  events.filter(isInOrder).reduce((next, { time }) => Math.max(next, time + 1), 0);
+
+/** The place that a note or an event has, among the user's other events. */
+const placeAt = ({ room, time }: Signed, events: Signed[]): Place => ({
+  notBefore: timeAfter(events.filter((each) => each.room === room && each.time < time)),
+  at: time,
+});
+
+const copyName = (id: string) => `again-${hexOf(id)}`;
+
+/** @param target in hex */
+function latestCopy(target: string | undefined, log: Signed[]): string | undefined {
+  const copy = target && log.find(({ name }) => name === copyName(`$${target}`));
+  return copy ? latestCopy(hexOf(copy.eventId!), log) : target && `$${target}`;
+}
+
+const asking =
+  <T>(send: Request, method: string, path: string, body: unknown) =>
+  ({ notBefore, at }: Place) =>
+    send<T>(
+      method,
+      `${path}?chat.harbor.${at === undefined ? `not_before=${notBefore}` : `at=${at}`}`,
+      body,
+    );
 
 const post = async (send: Request, body: object) =>
   (await send<{ events: Outcome[] }>("POST", `${HARBOR}/events`, body)).events;

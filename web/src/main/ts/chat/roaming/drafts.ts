@@ -1,6 +1,6 @@
 /** Reads an event's bytes, as in docs/protocol.md, 2, so that the browser knows what it signs. */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { join, SIGNATURE_BYTES } from "./signing";
 
 /** In the order of the wire format. */
@@ -64,6 +64,7 @@ export class Reader {
     for (let value = 0, weight = 1; ; weight *= 128) {
       const byte = this.u8();
       value += (byte & 127) * weight;
+      expect(weight < 2 ** 56, "number");
       if (byte < 128) return value;
     }
   };
@@ -88,6 +89,8 @@ export interface Parsed {
   device: string;
   /** The room, if it is the first of its chain; else the first bytes of the room's id. */
   roomPrefix: string;
+  sequence: number;
+  clock: number;
   previous?: string;
   target?: string;
   /** Its clock and its advance. It is ordered then, or just after `previous` if that is later. */
@@ -112,8 +115,9 @@ export function parse(event: Uint8Array): Parsed {
   const flags = from.bytes(2)[1]!;
   expect(!(flags & BODY_IS_HASHED), "flags");
   const [user, device, sequence] = [from.varint(), bytesToHex(from.bytes(3)), from.varint()];
+  const clock = from.fixed(6);
   // A zero comes before an advance that is negative.
-  const declaredTime = from.fixed(6) + (flags & HAS_ADVANCE ? from.varint() || -from.varint() : 0);
+  const declaredTime = clock + (flags & HAS_ADVANCE ? from.varint() || -from.varint() : 0);
   const roomPrefix = bytesToHex(from.bytes(sequence > 0 ? HINT_BYTES : ID_BYTES));
   const previous = sequence > 0 ? from.id() : undefined;
   const target = flags & HAS_TARGET ? from.id() : undefined;
@@ -129,8 +133,31 @@ export function parse(event: Uint8Array): Parsed {
     from.bytes(SALT_BYTES);
   }
   const body = from.rest();
-  return { kind, user, device, roomPrefix, previous, target, declaredTime, body, signedContent };
+  const header = { kind, user, device, roomPrefix, sequence, clock, previous, target };
+  return { ...header, declaredTime, body, signedContent };
 }
+
+/**
+ * The draft of a deletion that needs a message and its copy, and nothing else. No host can draft
+ * it, since it is for a message that the host cannot place.
+ */
+export function deletionOf(message: Parsed, id: string, copy: string): Uint8Array {
+  const clock = Math.min(message.clock, message.declaredTime);
+  return join(
+    [(VERSION << 5) | KINDS.indexOf("redaction"), HAS_TARGET | HAS_AFTER],
+    varint(message.user),
+    hexToBytes(message.device),
+    varint(message.sequence + 1),
+    hexToBytes(Math.max(0, clock).toString(16).padStart(12, "0")),
+    hexToBytes(message.roomPrefix.slice(0, 2 * HINT_BYTES) + id + id),
+    [1],
+    hexToBytes(copy),
+    new Uint8Array(SIGNATURE_BYTES),
+  );
+}
+
+const varint = (value: number): number[] =>
+  value < 128 ? [value] : [(value % 128) + 128, ...varint(Math.floor(value / 128))];
 
 export function idOf({ signedContent, user }: Parsed, signature: Uint8Array): string {
   const hash = sha256(join(signedContent, signature)).subarray(0, ID_HASH_BYTES);

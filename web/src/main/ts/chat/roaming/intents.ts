@@ -4,6 +4,7 @@
  */
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { HARBOR } from "../../common/api";
+import { type Deed, requestOf } from "../model/Outbox";
 import { MEMBER, SEEN } from "../model/requests";
 import type { Levels } from "../model/RoomState";
 import { expect, ID_BYTES, type Kind, type Parsed, Reader } from "./drafts";
@@ -111,10 +112,19 @@ const change = (room: string, kind: Kind, request: any): Intent => ({
   checkBody(body) {
     expect(body.varint() === numberOf(request.user_id), "subject");
     body.optionalId();
-    const keepsSome = body.list(body.id).length > 0;
-    expect(keepsSome || kind !== "ban" || !request[SEEN]?.length, "cut");
+    expectCut(body, request);
   },
 });
+
+/** A tip that the host chose may be made up, and keep nothing. So those seen must be tips too. */
+function expectCut(body: Reader, request: any) {
+  const tips = body.list(body.id);
+  const seen: string[] = request[SEEN] ?? [];
+  expect(
+    seen.every((id) => tips.includes(hexOf(id))),
+    "cut",
+  );
+}
 
 const setting = (room: string | undefined, key: string, value = ""): Intent => ({
   room,
@@ -132,7 +142,7 @@ function state(room: string, type: string | undefined, key: string, content: any
   if (type !== "m.room.power_levels") return [];
   const checkBody = (body: Reader) => {
     expectLevels(body, content);
-    body.list(body.id);
+    expectCut(body, content);
     // The request's levels came from the host too. An event changes only the entries that differ
     // from those it replaces, so made-up ones do nothing if they are in both tables.
     expectLevels(body, content, numberOf(content[MEMBER]));
@@ -166,4 +176,17 @@ function expectLevels(body: Reader, levels: Levels, except?: number) {
   const ofOthers = (entries: (readonly number[])[]) =>
     JSON.stringify(entries.filter(([user]) => user !== except));
   expect(ofOthers(drafted) === ofOthers(asked), "levels");
+}
+
+/** The request that would make a post or a deletion anew, with this target. */
+export function requestFor(event: Parsed, room: string, name: string, target: string | undefined) {
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(event.body);
+  const deeds: Partial<Record<Kind, Deed>> = {
+    message: { kind: "post", text, replyTo: target },
+    edit: { kind: "edit", text, target: target! },
+    reaction: { kind: "react", key: text, target: target! },
+    redaction: { kind: "redact", target: target! },
+  };
+  const deed = deeds[event.kind];
+  return deed && requestOf(room, name, deed);
 }

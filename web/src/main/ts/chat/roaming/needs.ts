@@ -2,18 +2,19 @@
 import { HARBOR } from "../../common/api";
 import type { Request } from "../model/requests";
 import type { Table } from "../model/Table";
-import { expect, hashOf, idOf, kindOf, parse } from "./drafts";
+import { hashOf, idOf, kindOf, parse } from "./drafts";
 import type { Need } from "./SignedLog";
 import { fromBase64, SIGNATURE_BYTES } from "./signing";
 
 const IDS_PER_REQUEST = 64;
-// Only so that a hostile host cannot go on for ever.
+// Only so that a hostile host cannot go on for ever. What lies beyond is left behind.
 const PAGES_MAX = 2_000;
 const LENGTH_MAX = 32_000_000;
 
 /** A host gives the first page with its draft. */
 export interface NeedsPage {
   needs?: string[];
+  /** Each is an id, a full stop, and the host's leave to ask for it. */
   more_needs?: string[];
 }
 
@@ -48,10 +49,9 @@ export async function newNeeds(
       length += event.length;
     }
     wanted = [...new Set([...wanted, ...(page.more_needs ?? [])])].filter(
-      (id) => !held.has(`${room} ${id}`),
+      (cursor) => !held.has(`${room} ${cursor.split(".")[0]}`),
     );
-    if (wanted.length === 0) return found;
-    expect(pages < PAGES_MAX && length < LENGTH_MAX, "needs");
+    if (wanted.length === 0 || pages >= PAGES_MAX || length >= LENGTH_MAX) return found;
     const ids = wanted.splice(0, IDS_PER_REQUEST);
     page = await send<NeedsPage>("POST", `${HARBOR}/needs`, { ids });
   }

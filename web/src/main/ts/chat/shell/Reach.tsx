@@ -1,10 +1,12 @@
 import { useComputed, useSignal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import { keepsNothing } from "../entry/storage";
 import type { Status } from "../model/events";
 import type { Session } from "../model/Session";
 import { unsentIn } from "../rooms/counts";
 import { Dialog } from "../ui/Dialog";
+import { FormDialog } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
 import { counted } from "../ui/words";
 import { isCutOff, sightsIn, type Sight } from "./sights";
@@ -12,6 +14,8 @@ import { isCutOff, sightsIn, type Sight } from "./sights";
 /** The line that is always there: who is in reach, and what is still on its way. */
 export function Reach({ session }: { session: Session }) {
   const explaining = useSignal(false);
+  const resending = useSignal(false);
+  const isHeldUp = session.outbox.delayed.value.size > 0 && session.outbox.entries.value.length > 0;
   const unsent = useComputed(() =>
     session.rooms.value.reduce((sum, room) => sum + unsentIn(room), 0),
   ).value;
@@ -52,6 +56,18 @@ export function Reach({ session }: { session: Session }) {
           <Note
             icon="clock"
             text={`${counted(waiting, "message")} of yours will show once earlier ones arrive`}
+          >
+            <button type="button" onClick={() => (resending.value = true)}>
+              Send again
+            </button>
+          </Note>
+        )}
+        {/* No page can tell whether its window is a private one. */}
+        {isHeldUp && session.hosted.value && !keepsNothing && (
+          <Note
+            icon="warning"
+            text="If this window is private, closing it loses what is not sent"
+            calm
           />
         )}
         {/* With company, each message is unsent for a moment, and this would flicker. */}
@@ -65,6 +81,24 @@ export function Reach({ session }: { session: Session }) {
       {explaining.value && (
         <Explanation sights={sights} onClose={() => (explaining.value = false)} />
       )}
+      {resending.value && (
+        <FormDialog
+          title="Send what waits again?"
+          verb="Send again"
+          onSubmit={() => session.hosts?.sendAgain()}
+          onClose={() => (resending.value = false)}
+        >
+          <p>
+            Your messages mostly show by themselves once the halls are in touch again. If they do
+            not, this sends a copy of each, in its old place. Wherever the first has been shown, it
+            is deleted.
+          </p>
+          <p>
+            A reply loses its quote if that is not here. A ban or a change to a room that waits is
+            not sent again: do it anew.
+          </p>
+        </FormDialog>
+      )}
     </aside>
   );
 }
@@ -75,10 +109,17 @@ function lostText(session: Session): string {
   return `Cannot reach the ${host}. Trying again…`;
 }
 
-function Note({ icon, text, calm }: { icon: IconName; text: string; calm?: boolean }) {
+interface NoteProps {
+  icon: IconName;
+  text: string;
+  calm?: boolean;
+  children?: ComponentChildren;
+}
+
+function Note({ icon, text, calm, children }: NoteProps) {
   return (
     <p class={calm ? "reach-note" : "reach-note alarm"}>
-      <Icon name={icon} size={15} /> {text}
+      <Icon name={icon} size={15} /> {text} {children}
     </p>
   );
 }

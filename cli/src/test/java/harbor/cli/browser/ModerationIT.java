@@ -68,6 +68,29 @@ class ModerationIT extends BrowserTest {
   }
 
   @Test
+  void aQuoteOfAMessageThatIsNotLoadedGoesWhenThatIsWithdrawn() throws Exception {
+    Host cysPhone = start(CY);
+    cysPhone.node().join(room);
+    anasPhone.leaveHall();
+    ben.send("Buy my coins");
+    cysPhone.awaitText(room, "Buy my coins");
+    String spam = ben.message("Buy my coins").getAttribute("data-event-id");
+    cysPhone.sayMany(room, "talk", 400);
+    Map<String, ?> relation = Map.of("m.in_reply_to", Map.of("event_id", spam));
+    cysPhone.call(
+        "PUT",
+        "v3/rooms/!" + room + ":harbor/send/m.room.message/reply",
+        Map.of("msgtype", "m.text", "body", "No thanks", "m.relates_to", relation));
+    Chat cy = enter(cysPhone, room);
+    assertThat(cy.message("No thanks")).containsText("Buy my coins");
+    actOnBen("Ban");
+
+    anasPhone.enterHall();
+
+    assertThat(cy.message("No thanks")).containsText("Withdrawn");
+  }
+
+  @Test
   void aModeratorKicksAndDeletesAndAMemberCannot() throws Exception {
     ana.send("Rules are rules");
     ben.openMenuOf(ben.message("Rules are rules"));

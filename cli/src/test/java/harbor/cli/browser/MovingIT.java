@@ -3,10 +3,12 @@ package harbor.cli.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.CHECKBOX;
+import static com.microsoft.playwright.options.AriaRole.DIALOG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.TEXTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.APIResponse;
 import com.microsoft.playwright.Route;
 import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
@@ -66,11 +68,48 @@ class MovingIT extends BrowserTest {
     ana.send("The answer");
     ana.send("See you");
     assertThat(ana.row("The answer")).containsText("has not got what you answered");
+    west.awaitText(venue.room, "See you");
     ana.tab().photograph("held-up");
 
     west.enterHall();
 
     west.node().awaitTexts(venue.room, "A question", "The answer", "See you");
+  }
+
+  @Test
+  void whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce() throws Exception {
+    east.node().join(venue.room);
+    Chat ana = arrive(east, "u3");
+    west.leaveHall();
+    east.say(venue.room, "A question");
+    String atEast = east.publicAddress();
+    ana.page()
+        .route(
+            url -> url.startsWith(atEast) && url.contains("/send/"),
+            route -> {
+              APIResponse draft = route.fetch();
+              String withheld = draft.text().replace("\"needs\"", "\"withheld\"");
+              route.fulfill(new Route.FulfillOptions().setResponse(draft).setBody(withheld));
+            });
+    ana.choose(ana.message("A question"), "Reply");
+    ana.send("One");
+    ana.send("Two");
+    assertThat(ana.message("Two")).isVisible();
+    east.toBrowsers().cut();
+    ana.send("Three");
+    ana.tab().awaitNotice("Now connected through West.");
+    assertThat(ana.message("Three")).isVisible();
+
+    ana.tab().photograph("spoilt");
+    ana.tab().button("^Send again$").click();
+    ana.tab().audit("send-again");
+    ana.tab().find(DIALOG, ".").locator(ana.tab().button("^Send again$")).click();
+
+    assertThat(ana.tab().button("^Send again$")).hasCount(0);
+    west.node().awaitTexts(venue.room, "One", "Two", "Three");
+    west.enterHall();
+    for (Host each : List.of(east, west))
+      each.node().awaitTexts(venue.room, "A question", "One", "Two", "Three");
   }
 
   @Test

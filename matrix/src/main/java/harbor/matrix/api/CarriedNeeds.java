@@ -1,10 +1,14 @@
 package harbor.matrix.api;
 
+import java.util.function.Function;
+import harbor.room.Room;
+import harbor.room.event.JoinRule;
+import harbor.room.state.Membership;
+import harbor.room.identity.UserId;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.Secrets;
-import harbor.matrix.view.Ids;
 import harbor.node.Replica;
 import harbor.room.History;
 import harbor.room.event.Event;
@@ -25,15 +29,16 @@ import java.util.stream.Collectors;
  * One page of the events that a browser's draft needs, directly or through others. The browser
  * keeps them, and brings them to a host that lacks them: its own event could not show without.
  *
- * <p>It is given every need that came in at this host and has not reached the home server, since
- * those may be lost with the host. Of the other needs it is given only the nearest, which is mostly
- * enough for its event to show at once on the far side of a split.
+ * <p>It is given every need that the home server is not known to hold, since the nodes that have
+ * those may all be lost. Of the other needs it is given only the nearest, which is mostly enough
+ * for its event to show at once on the far side of a split.
  *
  * @param events with their devices' enrolments
  * @param more the needs that the browser must still ask for, unless it has them
  */
 record CarriedNeeds(List<Event> events, List<EventId> more) {
   static final int PAGE_EVENTS = 64;
+  private static final int LATER_PAGE_EVENTS = 256;
   private static final int PAGE_BYTES = 48 << 10;
 
   /** While the home server is in reach, what came from other nodes is there, or soon will be. */
@@ -44,16 +49,16 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
 
   static CarriedNeeds ofDraft(Replica replica, RoomEvent draft) {
     int nearest = replica.status().online() ? NEAREST_WHILE_ONLINE : PAGE_EVENTS;
-    return walk(replica, draft.device(), draft.needs(), nearest);
+    return walk(replica, draft.device(), draft.needs(), nearest, PAGE_EVENTS);
   }
 
   /** The page that goes on from some of an earlier page's {@link #more}. */
   static CarriedNeeds from(Replica replica, DeviceId browser, List<EventId> more) {
-    return walk(replica, browser, more, 0);
+    return walk(replica, browser, more, 0, LATER_PAGE_EVENTS);
   }
 
   private static CarriedNeeds walk(
-      Replica replica, DeviceId browser, List<EventId> first, int nearest) {
+      Replica replica, DeviceId browser, List<EventId> first, int nearest, int eventsMax) {
     History history = replica.history();
     List<Event> events = new ArrayList<>();
     List<EventId> more = new ArrayList<>();
@@ -61,29 +66,50 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     Set<EventId> met = new HashSet<>(first);
     ArrayDeque<EventId> open =
         new ArrayDeque<>(first.stream().distinct().collect(Collectors.toList()));
+    Set<EventId> atHome = new HashSet<>();
+    // The events whose successors were searched for a receipt already.
+    Set<EventId> passed = new HashSet<>();
     int read = 0;
     int bytes = 0;
     for (EventId id = open.poll(); id != null; id = open.poll()) {
-      boolean isAtRisk = replica.isUnderway(id);
-      if (!isAtRisk && read >= nearest) continue;
-      if (read >= PAGE_EVENTS || bytes >= PAGE_BYTES) {
-        if (isAtRisk) more.add(id);
+      if (read >= eventsMax || bytes >= PAGE_BYTES) {
+        more.add(id);
         continue;
       }
       read++;
       Placed placed = history.placed(id);
       // The browser has its own events, and what they need.
       if (placed == null || !(placed.event() instanceof RoomEvent event)) continue;
-      if (event.device().equals(browser) || (!isAtRisk && isHidden(history, placed))) continue;
+      if (event.device().equals(browser)) continue;
+      boolean isAtRisk =
+          replica.isUnderway(id)
+              || !(atHome.contains(id) || replica.isAtHome(placed, !passed.contains(id)));
+      if (!isAtRisk && read > nearest) continue;
+      if (!mayCarry(replica, browser.user(), placed, isAtRisk)) continue;
       if (devices.add(event.device())) events.addAll(history.enrolments(event.device()));
       events.add(event);
       bytes += event.bytes().length;
+      if (!isAtRisk) atHome.addAll(event.needs());
+      else if (event.previous() != null) passed.add(event.previous());
       for (EventId need : event.needs()) if (met.add(need)) open.add(need);
     }
     return new CarriedNeeds(events, more);
   }
 
-  /** A text that clients are no longer shown is handed out only if that may save a message. */
+  /** An event can cite one of any room, so each is judged by its own. */
+  private static boolean mayCarry(Replica replica, UserId user, Placed placed, boolean isAtRisk) {
+    if (placed.room().equals(EventId.VENUE)) return true;
+    Room room = replica.room(placed.room());
+    if (room == null) return false;
+    Membership membership = room.membership(user);
+    boolean isMember = membership == Membership.JOINED || membership == Membership.INVITED;
+    if (isMember && isAtRisk) return true;
+    boolean mayRead =
+        isMember || (room.joinRule() == JoinRule.PUBLIC && membership != Membership.BANNED);
+    return mayRead && !isHidden(replica.history(), placed);
+  }
+
+  /** A text that clients are no longer shown is handed only to a member, if that may save a message. */
   private static boolean isHidden(History history, Placed placed) {
     if (!placed.kind().isPost()) return false;
     if (!history.verdict(placed).isAccepted()) return true;
@@ -96,12 +122,12 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     return false;
   }
 
-  ObjectNode toJson() {
+  ObjectNode toJson(Function<EventId, String> cursorOf) {
     ObjectNode json = Json.object();
     ArrayNode needs = json.putArray("needs");
     for (Event event : events) needs.add(Secrets.text(event.bytes()));
     ArrayNode ids = json.putArray("more_needs");
-    for (EventId id : more) ids.add(Ids.event(id));
+    for (EventId id : more) ids.add(cursorOf.apply(id));
     return json;
   }
 }

@@ -72,30 +72,19 @@ final class CreationApi {
   private static CompletableFuture<JsonNode> create(Exchange exchange) {
     List<Action> steps = new CreationApi(exchange.call().body(), exchange.session().user()).steps();
     Action creation = steps.remove(0);
-    CompletableFuture<EventId> room =
-        exchange.session().keyInBrowser()
-            ? oneByOne(exchange, creation, steps)
-            : atOnce(exchange, creation, steps);
-    return room.thenApply(id -> Json.object().put("room_id", Ids.room(id)));
-  }
-
-  private static CompletableFuture<EventId> atOnce(
-      Exchange exchange, Action creation, List<Action> steps) {
     Request request = new Request(exchange.session().device(), EventId.VENUE, creation, null);
-    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
-    exchange.node().tell(replica -> replica.found(request, steps, Answer.completing(made)));
-    return made.thenApply(RoomEvent::id);
+    CompletableFuture<RoomEvent> made =
+        exchange.submitter() instanceof SigningApi.SuspendedRequest browser
+            ? browser.found(request, steps)
+            : foundHere(exchange, request, steps);
+    return made.thenApply(room -> Json.object().put("room_id", Ids.room(room.id())));
   }
 
-  /** Each event's id covers its signature, so the next cannot be drafted until it is signed. */
-  private static CompletableFuture<EventId> oneByOne(
-      Exchange exchange, Action creation, List<Action> steps) {
-    CompletableFuture<EventId> room =
-        exchange.submit(EventId.VENUE, creation).thenApply(RoomEvent::id);
-    for (Action step : steps) {
-      room = room.thenCompose(id -> exchange.submit(id, step).thenApply(event -> id));
-    }
-    return room;
+  private static CompletableFuture<RoomEvent> foundHere(
+      Exchange exchange, Request creation, List<Action> steps) {
+    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
+    exchange.node().tell(replica -> replica.found(creation, steps, Answer.completing(made)));
+    return made;
   }
 
   private void refuseWhatHarborLacks() {

@@ -2,6 +2,15 @@ package harbor.matrix.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Optional;
+import java.util.Collections;
+import java.util.function.BiPredicate;
+import harbor.node.DraftTerms;
+import harbor.node.RoomSetUp;
+import harbor.room.event.Device;
+import harbor.room.event.Kind;
+import harbor.room.identity.DeviceId;
+import harbor.room.state.Verdict;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -51,15 +60,19 @@ final class SigningApi {
 
   private static final String NOT_BEFORE = "chat.harbor.not_before";
 
+  /** As {@link #NOT_BEFORE}, for a post that is to have just that time. */
+  private static final String AT = "chat.harbor.at";
+
   /** In a request's body: the events that the user had before their eyes, and that it rests on. */
   private static final String SEEN = "chat.harbor.seen";
 
   private static final int SEEN_MAX = 256;
 
   private record Draft(
-      SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> stored) {}
+      SuspendedRequest request, RoomEvent event, CompletableFuture<RoomEvent> signed) {}
 
   private final Node node;
+  private final NeedsCursors cursors = new NeedsCursors();
   private final Map<UserId, Map<String, Draft>> drafts = new HashMap<>();
 
   SigningApi(Node node) {
@@ -69,7 +82,7 @@ final class SigningApi {
   void addTo(Api api) {
     api.addExtension("POST", "/drafts/:draft", this::sign);
     api.addExtension("POST", "/events", this::upload);
-    api.addExtension("POST", "/needs", SigningApi::needs);
+    api.addExtension("POST", "/needs", this::needs);
   }
 
   /** Runs an endpoint with a submitter that has the browser sign each event. */
@@ -87,7 +100,7 @@ final class SigningApi {
               else
                 // What the host lacks may be the very join or promotion that allows it.
                 request
-                    .requireSeen()
+                    .requireSeen(SigningApi::holdsAll)
                     .whenComplete(
                         (held, behind) -> request.respond(null, behind != null ? behind : failure));
             });
@@ -98,22 +111,22 @@ final class SigningApi {
     return Refusals.translate(failure) instanceof MatrixError error && error.status() == 403;
   }
 
-  private static CompletableFuture<JsonNode> needs(Exchange exchange) {
+  private CompletableFuture<JsonNode> needs(Exchange exchange) {
     if (!exchange.session().keyInBrowser()) throw MatrixError.forbidden("Only for a browser.");
+    DeviceId browser = exchange.session().device().id();
+    List<String> asked = exchange.call().body().texts("ids");
+    if (asked.size() > CarriedNeeds.PAGE_EVENTS) throw MatrixError.tooLarge("Ask for fewer.");
     List<EventId> ids =
-        exchange.call().body().texts("ids").stream()
-            .map(Ids::parseEvent)
-            .collect(Collectors.toList());
-    if (ids.size() > CarriedNeeds.PAGE_EVENTS) throw MatrixError.tooLarge("Ask for fewer.");
+        asked.stream().map(each -> cursors.open(browser, each)).collect(Collectors.toList());
     return exchange.read(
-        replica -> CarriedNeeds.from(replica, exchange.session().device().id(), ids),
-        CarriedNeeds::toJson);
+        replica -> CarriedNeeds.from(replica, browser, ids),
+        page -> page.toJson(id -> cursors.of(browser, id)));
   }
 
-  private static long notBeforeIn(Call call) {
-    String time = call.query(NOT_BEFORE);
+  private static long timeIn(Call call, String parameter) {
+    String time = call.query(parameter);
     if (time == null) return 0;
-    if (!time.matches("[0-9]{1,18}")) throw MatrixError.invalid(NOT_BEFORE + " must be a number.");
+    if (!time.matches("[0-9]{1,18}")) throw MatrixError.invalid(parameter + " must be a number.");
     return Long.parseLong(time);
   }
 
@@ -122,14 +135,7 @@ final class SigningApi {
     Draft draft = take(exchange.session().user(), exchange.call().path("draft"));
     RoomEvent event = (RoomEvent) draft.event().withSignature(signature);
     CompletableFuture<JsonNode> response = draft.request().nextResponse();
-    store(exchange.session(), event, "")
-        .whenComplete(
-            (outcome, failure) -> {
-              if (failure != null) draft.stored().completeExceptionally(failure);
-              else if (outcome.verdict() != null && !outcome.verdict().isAccepted())
-                draft.stored().completeExceptionally(new Refused(outcome.verdict()));
-              else draft.stored().complete(event);
-            });
+    draft.signed().complete(event);
     return response;
   }
 
@@ -139,7 +145,8 @@ final class SigningApi {
     Fields body = exchange.call().body();
     List<CompletableFuture<?>> writes = new ArrayList<>();
     for (String need : body.texts("needs")) writes.add(adopt(need));
-    List<CompletableFuture<JsonNode>> outcomes = new ArrayList<>();
+    List<RoomEvent> events = new ArrayList<>();
+    List<String> names = new ArrayList<>();
     for (Fields each : body.objects("events")) {
       Event signed =
           Event.decode(Secrets.bytes(each.text("draft")))
@@ -147,9 +154,13 @@ final class SigningApi {
       if (!(signed instanceof RoomEvent event) || !event.sender().equals(session.user())) {
         throw MatrixError.forbidden("Only your own events can be uploaded.");
       }
+      events.add(event);
+      names.add(each.text("transaction_id", ""));
+    }
+    List<CompletableFuture<JsonNode>> outcomes = new ArrayList<>();
+    for (Upload upload : store(session, events, names)) {
       outcomes.add(
-          store(session, event, each.text("transaction_id", ""))
-              .handle((outcome, failure) -> describe(event, outcome, failure)));
+          upload.outcome().handle((outcome, failure) -> describe(upload.event(), outcome, failure)));
     }
     writes.addAll(outcomes);
     return CompletableFuture.allOf(writes.toArray(new CompletableFuture<?>[0]))
@@ -199,14 +210,33 @@ final class SigningApi {
     throw new CompletionException(failure);
   }
 
-  private CompletableFuture<Upload.Outcome> store(Session session, RoomEvent event, String name) {
-    if (name.length() > Session.TRANSACTION_LENGTH_MAX) {
-      throw MatrixError.invalid("The transaction id is too long.");
+  /** In one commit, so that no crash leaves a new room without its name. */
+  private List<Upload> store(Session session, List<RoomEvent> events, List<String> names) {
+    List<Upload> uploads = new ArrayList<>();
+    for (int i = 0; i < events.size(); i++) {
+      if (names.get(i).length() > Session.TRANSACTION_LENGTH_MAX) {
+        throw MatrixError.invalid("The transaction id is too long.");
+      }
+      RoomEvent event = events.get(i);
+      String transaction = session.transaction(event.id().toString(), names.get(i));
+      uploads.add(new Upload(event, transaction, setUpOf(event, events), new CompletableFuture<>()));
     }
-    String transaction = session.transaction(event.id().toString(), name);
-    Upload upload = new Upload(event, transaction, new CompletableFuture<>());
-    node.tell(replica -> replica.upload(upload));
-    return upload.outcome();
+    node.tell(replica -> uploads.forEach(replica::upload));
+    return uploads;
+  }
+
+  /** For a creation, the settings and invitations among these events that directly follow it. */
+  private static List<RoomEvent> setUpOf(RoomEvent creation, List<RoomEvent> events) {
+    List<RoomEvent> steps = new ArrayList<>();
+    if (creation.kind() != Kind.CREATE) return steps;
+    EventId last = creation.id();
+    for (RoomEvent each : events) {
+      boolean setsUp = each.kind() == Kind.SETTING || each.kind() == Kind.INVITE;
+      if (!setsUp || !last.equals(each.previous())) continue;
+      steps.add(each);
+      last = each.id();
+    }
+    return steps;
   }
 
   private synchronized void keep(UserId user, String id, Draft draft) {
@@ -219,32 +249,38 @@ final class SigningApi {
     Map<String, Draft> open = drafts.get(user);
     Draft draft = open == null ? null : open.remove(id);
     if (draft != null) return draft;
-    throw new MatrixError(503, "CHAT.HARBOR_UNKNOWN_DRAFT", "That was interrupted. Try again.");
+    throw interrupted();
+  }
+
+  static MatrixError interrupted() {
+    return new MatrixError(503, "CHAT.HARBOR_UNKNOWN_DRAFT", "That was interrupted. Try again.");
   }
 
   /** One request of a browser, which may span several HTTP exchanges. */
-  private final class SuspendedRequest implements Exchange.Submitter {
+  final class SuspendedRequest implements Exchange.Submitter {
     private final Call call;
     private final Session session;
     private final long notBefore;
+    private final boolean isExact;
     private volatile CompletableFuture<JsonNode> response = new CompletableFuture<>();
     private CompletableFuture<?> lastEvent = completedFuture(null);
 
     SuspendedRequest(Call call, Session session) {
       this.call = call;
       this.session = session;
-      this.notBefore = notBeforeIn(call);
+      this.isExact = call.query(AT) != null;
+      this.notBefore = timeIn(call, isExact ? AT : NOT_BEFORE);
     }
 
     /** Fails unless this host has all that the user had seen. */
-    CompletableFuture<?> requireSeen() {
+    CompletableFuture<?> requireSeen(BiPredicate<History, List<EventId>> holds) {
       return completedFuture(call)
           .thenApply(SigningApi::seenIn)
           .thenCompose(
               seen ->
                   seen.isEmpty()
                       ? completedFuture(true)
-                      : node.ask(replica -> holdsAll(replica.history(), seen)))
+                      : node.ask(replica -> holds.test(replica.history(), seen)))
           .thenAccept(
               holdsAll -> {
                 if (!holdsAll) throw behind();
@@ -265,33 +301,109 @@ final class SigningApi {
     /** A response holds one draft, so the events of a request take turns. */
     @Override
     public synchronized CompletableFuture<RoomEvent> submit(Request request) {
-      CompletableFuture<RoomEvent> event = lastEvent.thenCompose(done -> askToSign(request));
+      CompletableFuture<RoomEvent> event =
+          lastEvent
+              .thenCompose(done -> askToSign(request))
+              .thenCompose(signed -> storeAll(List.of(signed)));
       lastEvent = event;
       return event;
     }
 
+    /**
+     * Makes a room. Each event's id covers its signature, so the next cannot be drafted until it is
+     * signed. None is stored until all are.
+     */
+    CompletableFuture<RoomEvent> found(Request creation, List<Action> steps) {
+      CompletableFuture<List<RoomEvent>> signed =
+          node.ask(replica -> refusalOf(creation, steps, replica.history()))
+              .thenCompose(
+                  refusal -> {
+                    if (refusal.isPresent()) throw new CompletionException(refusal.get());
+                    return askToSign(creation);
+                  })
+              .thenApply(room -> new ArrayList<>(List.of(room)));
+      for (Action step : steps)
+        signed = signed.thenCompose(before -> askToSignNext(creation.author(), before, step));
+      return signed.thenCompose(this::storeAll);
+    }
+
+    private CompletableFuture<List<RoomEvent>> askToSignNext(
+        Device author, List<RoomEvent> before, Action step) {
+      EventId room = before.get(0).id();
+      return node.ask(replica -> replica.orderTime(room))
+          .thenCompose(
+              now -> {
+                RoomEvent last = before.get(before.size() - 1);
+                long earliest = before.size() == 1 ? 1 : last.clock() + last.advance() + 1;
+                long time = Math.max(now, earliest);
+                RoomEvent draft = RoomSetUp.next(author, before, step, time);
+                return offer(room, draft, time, new CarriedNeeds(List.of(), List.of()), true);
+              })
+          .thenApply(
+              event -> {
+                before.add(event);
+                return before;
+              });
+    }
+
+    /** Completes with the first event, once all are durable. */
+    private CompletableFuture<RoomEvent> storeAll(List<RoomEvent> events) {
+      CompletableFuture<RoomEvent> first = completedFuture(events.get(0));
+      for (Upload upload : store(session, events, Collections.nCopies(events.size(), ""))) {
+        first =
+            first.thenCompose(
+                event ->
+                    upload.outcome().thenApply(
+                        outcome -> {
+                          Verdict verdict = outcome.verdict();
+                          if (verdict == null || verdict.isAccepted()) return event;
+                          throw new CompletionException(new Refused(verdict));
+                        }));
+      }
+      return first;
+    }
+
     private CompletableFuture<RoomEvent> askToSign(Request request) {
-      CompletableFuture<?> ready = cuts(request.action()) ? requireSeen() : completedFuture(null);
+      boolean cuts = cuts(request.action());
+      CompletableFuture<?> ready =
+          cuts ? requireSeen(SigningApi::mayNameAll) : completedFuture(null);
+      boolean isSuspended = request.transaction() == null;
       return ready
-          .thenCompose(done -> draft(request))
+          .thenCompose(done -> draft(request, cuts ? seenIn(call) : List.of()))
           .thenCompose(
               placed ->
                   node.ask(replica -> CarriedNeeds.ofDraft(replica, placed.roomEvent()))
-                      .thenCompose(needs -> offer(request, placed, needs)));
+                      .thenCompose(
+                          needs ->
+                              offer(
+                                  request.room(), placed.roomEvent(), placed.time(), needs, isSuspended)));
     }
 
-    private CompletableFuture<Placed> draft(Request request) {
+    private CompletableFuture<Placed> draft(Request request, List<EventId> tips) {
       CompletableFuture<Placed> drafted = new CompletableFuture<>();
-      node.tell(replica -> replica.draft(checkable(request), notBefore, drafted));
+      DraftTerms terms = new DraftTerms(notBefore, isExact, tips);
+      node.tell(replica -> replica.draft(checkable(request), terms, drafted));
       return drafted;
     }
 
-    private CompletableFuture<RoomEvent> offer(Request request, Placed placed, CarriedNeeds needs) {
+    /** Completes with the event as the browser has signed it. */
+    private CompletableFuture<RoomEvent> offer(
+        EventId room, RoomEvent event, long time, CarriedNeeds needs, boolean isSuspended) {
       String id = Secrets.drawText();
-      Draft draft = new Draft(this, placed.roomEvent(), new CompletableFuture<>());
-      if (request.transaction() == null) keep(session.user(), id, draft);
-      respond(null, signatureNeeded(id, request.room(), placed).with(needs.toJson()));
-      return draft.stored();
+      Draft draft = new Draft(this, event, new CompletableFuture<>());
+      if (isSuspended) keep(session.user(), id, draft);
+      ObjectNode page = needs.toJson(need -> cursors.of(event.device(), need));
+      respond(null, signatureNeeded(id, room, event, time).with(page));
+      return draft.signed();
+    }
+  }
+
+  private static Optional<Refused> refusalOf(Request creation, List<Action> steps, History history) {
+    try {
+      RoomSetUp.requireWhole(creation, steps, history);
+      return Optional.empty();
+    } catch (Refused refusal) {
+      return Optional.of(refusal);
     }
   }
 
@@ -323,17 +435,22 @@ final class SigningApi {
     return ids.stream().allMatch(id -> history.placed(id) != null || history.isVoid(id));
   }
 
+  /** An honest cut names nothing void. A page soon learns that such an event is withdrawn. */
+  private static boolean mayNameAll(History history, List<EventId> ids) {
+    return ids.stream().allMatch(id -> history.placed(id) != null && !history.isVoid(id));
+  }
+
   private static MatrixError behind() {
     return new MatrixError(
         409, "CHAT.HARBOR_BEHIND", "This node has not got all that you have seen in this room.");
   }
 
-  private static MatrixError signatureNeeded(String id, EventId room, Placed draft) {
+  private static MatrixError signatureNeeded(String id, EventId room, RoomEvent draft, long time) {
     return new MatrixError(428, "CHAT.HARBOR_SIGNATURE_NEEDED", "Sign this draft.")
         .with("draft_id", id)
-        .with("draft", Secrets.text(draft.event().bytes()))
-        .with("signed_content", Secrets.text(draft.event().signedContent()))
+        .with("draft", Secrets.text(draft.bytes()))
+        .with("signed_content", Secrets.text(draft.signedContent()))
         .with("room_id", Ids.room(room))
-        .with("time", Long.toString(draft.time()));
+        .with("time", Long.toString(time));
   }
 }

@@ -1,5 +1,6 @@
 package harbor.matrix.json;
 
+import harbor.room.event.EventId;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
@@ -45,6 +46,8 @@ public final class EventJson {
           .put("current_user_participated", line.thread().readerParticipated())
           .set("latest_event", of(line.thread().latest(), reader));
     }
+    EventId previous = line.placed().previous();
+    if (previous != null) unsigned.put("chat.harbor.previous", Ids.event(previous));
     // Without its content, an edit could not be told from a message.
     if (line.placed().kind() == Kind.EDIT) {
       unsigned.put("chat.harbor.edits", ContentJson.target(line.placed()));

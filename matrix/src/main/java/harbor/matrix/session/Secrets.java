@@ -17,7 +17,7 @@ public final class Secrets {
 
   private Secrets() {}
 
-  static byte[] draw(int byteCount) {
+  public static byte[] draw(int byteCount) {
     byte[] bytes = new byte[byteCount];
     RANDOM.nextBytes(bytes);
     return bytes;
@@ -28,7 +28,7 @@ public final class Secrets {
     return text(draw(9));
   }
 
-  static byte[] derive(byte[] key, byte[]... parts) {
+  public static byte[] derive(byte[] key, byte[]... parts) {
     try {
       Mac mac = Mac.getInstance(HMAC);
       mac.init(new SecretKeySpec(key, HMAC));
@@ -40,7 +40,7 @@ public final class Secrets {
   }
 
   /** Takes as long wherever they differ. */
-  static boolean same(String one, String other) {
+  public static boolean same(String one, String other) {
     return MessageDigest.isEqual(one.getBytes(UTF_8), other.getBytes(UTF_8));
   }
 

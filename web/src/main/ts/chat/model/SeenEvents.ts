@@ -1,0 +1,70 @@
+import { firstFrom, orderOf, type RoomEvent } from "./events";
+
+/** Of one sender, in one visit to a host. Each stands for those before it on its device. */
+const EVENTS_MAX = 200;
+/** As many as an attendee's cut usually has. */
+const TIPS_MAX = 125;
+
+interface Seen {
+  id: string;
+  order: string;
+  previous?: string;
+  /** Whether it is done to another user, so that a ban from the venue leaves it standing. */
+  isAction: boolean;
+}
+
+/**
+ * What the page has shown of each sender in a room, so that a ban, kick or demotion can keep it.
+ *
+ * A cut keeps its tips and the events before them in their chains. The browser cannot check a
+ * chain, and a hostile host could show a made-up event that seems to continue a true one. So only an
+ * event from the same visit to a host may stand for another.
+ */
+export class SeenEvents {
+  /** For each sender and visit, in order. */
+  private readonly bySender = new Map<string, Map<number, Seen[]>>();
+
+  note(event: RoomEvent, visit: number) {
+    const visits = this.bySender.get(event.sender) ?? new Map<number, Seen[]>();
+    const [id, order, seen] = [event.event_id, orderOf(event), visits.get(visit) ?? []];
+    const at = firstFrom(seen, order, (each) => each.order);
+    const previous = event.unsigned["chat.harbor.previous"];
+    if (seen[at]?.order !== order)
+      seen.splice(at, 0, { id, order, previous, isAction: isAction(event) });
+    // Talk goes first, since later talk stands for it. An action is needed as long as it is the last.
+    if (seen.length > EVENTS_MAX)
+      seen.splice(
+        Math.max(
+          0,
+          seen.findIndex((each) => !each.isAction),
+        ),
+        1,
+      );
+    this.bySender.set(event.sender, visits.set(visit, seen));
+  }
+
+  /** The capped events that a cut must name so as to keep all those that count. */
+  tipsOf(sender: string, counts: (id: string, isAction: boolean) => boolean): string[] {
+    const tips: { id: string; turn: number }[] = [];
+    for (const seen of this.bySender.get(sender)?.values() ?? []) {
+      const kept = new Set<string | undefined>();
+      let turn = 0;
+      for (const { id, previous, isAction } of [...seen].reverse()) {
+        if (!kept.has(id) && !counts(id, isAction)) continue;
+        if (!kept.has(id)) tips.push({ id, turn: turn++ });
+        kept.add(previous);
+      }
+    }
+    return capped(tips.sort((a, b) => a.turn - b.turn).map(({ id }) => id));
+  }
+}
+
+/** As many of these tips as a cut may be asked to name. */
+export const capped = (tips: string[]) => [...new Set(tips)].slice(0, TIPS_MAX);
+
+function isAction({ type, sender, state_key, redacts, event_id }: RoomEvent): boolean {
+  // An id ends in its author's number.
+  if (redacts) return redacts.slice(-4) !== event_id.slice(-4);
+  if (type === "m.room.member") return state_key !== sender;
+  return type === "m.room.power_levels" || type === "m.room.join_rules";
+}
