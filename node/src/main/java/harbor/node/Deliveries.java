@@ -29,6 +29,9 @@ final class Deliveries {
 
   private final Set<EventId> onlyHere = new HashSet<>();
 
+  /** At the home server: own events that another node holds, and that still wait here. */
+  private final Set<EventId> receiptedEarly = new HashSet<>();
+
   /**
    * @param atHome this is the home server, whose own events lack only a second holder
    */
@@ -44,6 +47,7 @@ final class Deliveries {
     else underway.put(own.id().high(), own.id());
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) onlyHere.add(own.id());
     else onlyHere.remove(own.id());
+    if (own.delivery() == Delivery.REACHED_HOME) receiptedEarly.remove(own.id());
   }
 
   /** The home server's own events are at home, though they may lack a second holder. */
@@ -65,9 +69,22 @@ final class Deliveries {
   }
 
   void take(Receipted receipt) {
+    EventId id = receipt.id();
+    if (atHome && archive.history().placed(id) == null) {
+      // A browser brought it without its needs. It is not at home until those are.
+      if (onlyHere.contains(id)) receiptedEarly.add(id);
+      return;
+    }
     raise(
         receipt.id(),
         atHome || receipt.byHome() ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE);
+  }
+
+  /** Call it once all of a group's events have been added. */
+  void takeEarlyReceipts() {
+    if (receiptedEarly.isEmpty()) return;
+    for (Placed placed : archive.group().placed)
+      if (receiptedEarly.contains(placed.id())) raise(placed.id(), Delivery.REACHED_HOME);
   }
 
   void takeIfHomeReceipt(Event event) {

@@ -290,6 +290,7 @@ public final class Replica {
         group.answers.add(() -> write.refuse(refusal));
       }
     }
+    deliveries.takeEarlyReceipts();
   }
 
   private void announce(Group group, long tookMillis) {

@@ -79,7 +79,7 @@ class ModerationIT extends BrowserTest {
     Map<String, ?> relation = Map.of("m.in_reply_to", Map.of("event_id", spam));
     cysPhone.call(
         "PUT",
-        "v3/rooms/!" + room + ":harbor/send/m.room.message/reply",
+        "rooms/!" + room + ":harbor/send/m.room.message/reply",
         Map.of("msgtype", "m.text", "body", "No thanks", "m.relates_to", relation));
     Chat cy = enter(cysPhone, room);
     assertThat(cy.message("No thanks")).containsText("Buy my coins");
