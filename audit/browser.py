@@ -87,7 +87,7 @@ class Browser(Client):
 
     def _sign(self, room, draft):
         signature = encode(self.key.sign("event", decode(draft["signed_content"])))
-        self.signed.append({"room": room, "time": int(draft["time"]), "has_left": False,
+        self.signed.append({"room": room, "time": int(draft["time"]), "has_left": False, "drafter": self.node, "is_confirmed": False,
                             "upload": {"draft": draft["draft"], "signature": signature, "transaction_id": draft["draft_id"]}})
         return self.signed[-1]
 
@@ -115,6 +115,7 @@ class Browser(Client):
                 return False
             for signed, outcome in zip(batch, answer["events"]):
                 signed["has_left"] |= outcome.get("delivery", "only_on_this_device") != "only_on_this_device"
+                signed["is_confirmed"] |= outcome["verdict"] == "accepted" and signed["drafter"] is not self.node
                 signed["waits"] = outcome["verdict"] == "waiting"
                 self.note("uploaded", self.life, host=self.node.name, name=signed["upload"]["transaction_id"],
                           id=outcome["event_id"], verdict=outcome["verdict"])
@@ -144,7 +145,8 @@ class Browser(Client):
         self.session = answer["access_token"]
         self.secrets.append(self.session)
         last_of_room = {each["room"]: each for each in self.signed}
-        older = [each for each in self.signed[:-RECENT] if not each["has_left"] or last_of_room[each["room"]] is each]
+        older = [each for each in self.signed[:-RECENT] if not each["has_left"] or last_of_room[each["room"]] is each
+                 or not each["is_confirmed"] and each["drafter"] is not self.node]
         return self._deliver(older + self.signed[-RECENT:])
 
     def _ask(self, verb, method, path, body, **facts):

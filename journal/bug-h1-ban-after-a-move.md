@@ -8,6 +8,6 @@
 
 **Cause.** The host made the cut from what it held, and the browser said nothing of what it had shown.
 
-**Fix.** The page remembers the last 200 events that it was given of each sender, and names them with a ban, kick or demotion. A host that lacks one drafts nothing. The dialog then offers to go on all the same, since those events may be lost for good. A deletion waits for its target (W1). The reproduction passed when it was run again.
+**Fix.** The page remembers the events that it was given of each sender, and names the last of each chain with a ban, kick or demotion. A host that lacks one drafts nothing. The dialog then offers to go on all the same, since those events may be lost for good. A deletion waits for its target (W1). The reproduction passed when it was run again.
 
-**Review.** The test in Chromium was run again and its screen looked at. Against a hostile host the list of seen events is no protection: see W6.
+**Review.** The test in Chromium was run again and its screen looked at. The cut must name those events, so a hostile host cannot leave them out either: see W6.

@@ -1,12 +1,11 @@
 # W44. A message that its writer had stopped and taken back could still be sent
 
-- **Status:** partly fixed
-- **Test:** `outbox.test.ts`: "an entry is not given up while a try is under way…"; expected to fail: "known issue: an entry is not given up while another tab's try…"
-- **Cost:** "Stop trying" takes effect only when the try that is under way has been refused
-- **Known issue:** With the app open in two tabs, a held-up message that is stopped and discarded in one may still be sent by the other, if that one reaches a host which takes it at that moment. It then shows in the room, and can be deleted.
+- **Status:** fixed
+- **Test:** `outbox.test.ts`: "an entry is not given up while a try is under way…", "…while another tab's try is under way"; `roaming.test.ts`: "what is stopped in one tab is signed in no other…"
+- **Cost:** "Stop trying" takes effect only when the tries that are under way have been refused, or a minute after the tab that made one was closed
 
-**How it showed.** "Stop trying" marked an entry as not sent, and offered to edit or discard it, while a request for it was open. During a move that request waits for seconds, and then goes to a host that may take it.
+**How it showed.** "Stop trying" marked an entry as not sent, and offered to edit or discard it, while a request for it was open, in the same tab or another. During a move that request waits for seconds, and then goes to a host that may take it.
 
 **Cause.** Giving up did not look whether a try was under way.
 
-**Fix.** It waits for that try's answer. The test failed before, and passes now. Tabs share no lock, so another tab's try is not seen. Left to try: have the signer look at the entry just before it logs the signature.
+**Fix.** Each tab notes its try in the storage that tabs share. An entry that is to be stopped gets no further try while one is open, and is called "Not sent" only once none is. That storage is not a lock, so a browser with its own key has a second guard. Before an entry is called "Not sent", for any reason, a note is put into the log of signed events under the entry's name. The log keeps the first record of each name, in one transaction, so either the note is there and no tab can sign the entry, or it is signed and goes out. "Try again" removes the note. The tests failed before, and pass now.

@@ -1,16 +1,17 @@
 # W6. Whatever answered at a listed host's address could have the browser sign anything
 
-- **Status:** partly fixed
-- **Test:** `MovingIT.aDraftOfSomethingElseIsNotSigned`, `intents.test.ts`, `DraftsIT`; expected to fail: `intents.test.ts`: "known issue: a ban whose cut keeps nothing…"
-- **Cost:** the app reads the event format, so a change to that format must be made in the app too
-- **Known issue:** A hostile host cannot have a browser sign another act or text, but it chooses what the event cites and its cut. So it can spoil a message that is written through it so that no other node shows it, and make a ban, kick or demotion withdraw more than it should. Write such a message again at another host, and moderate from a phone node.
+- **Status:** fixed
+- **Test:** `MovingIT.aDraftOfSomethingElseIsNotSigned`, `whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `intents.test.ts`, `roaming.test.ts`: "a message that its host spoilt…", "a message that its host called safe…", `BrowserKeyTest.aCutNamesWhatTheModeratorHasSeenThoughTheHostHoldsMore`, `DraftsIT`
+- **Cost:** the app reads the event format, so a change to that format must be made in the app too; each event in the client API gains `chat.harbor.previous`, 67 bytes; a page that moves uploads each of its events once more; a message that is sent again leaves "Message deleted" wherever the first copy shows
 
 **How it showed.** An organiser's "Good morning" became a ban from the venue.
 
 **Cause.** The signer signed `signed_content` unread, and any number of drafts for any request.
 
-**Fix.** `intents.ts` derives from each request the events that it may make. The browser parses each draft, compares its author, kind, room, target and body with that, and computes the signed content and the id itself. A host that gives anything else is left. The reproduction passed when it was run again.
+**Fix.** It has three parts. The reproduction passed when it was run again.
 
-What only a host can know is still the host's choice: the citations, the clock and the tips of a cut, which for a ban must not be empty. SECURITY.md says what that leaves.
+- **What the event says.** `intents.ts` derives from each request the events that it may make. The browser parses each draft, compares its author, kind, room, target and body with that, and computes the signed content and the id itself. A host that gives anything else is left. W40 to W43 are further cases.
+- **Its cut.** A tip that the host chose may be made up, and then keeps nothing. A proof by the chain of events would not help, since the made-up tip can name a true event as its previous one. So the page works out the last event that it has shown of each of the subject's chains (`SeenEvents`), and signs only a cut that names them all. An event stands for an earlier one only if the same host showed both, in one visit. For a ban from the venue these are the subject's actions on others.
+- **Its citations.** The host can cite something that does not exist, or the wrong membership, and call the event accepted and safe. So each event is offered to other hosts until one has accepted it. Later messages do not wait for it: an honest host continues the chain from the last event that it can place. One that is rejected is shown as withdrawn, with its text. For one that waits the app offers *Send again*, which signs a copy with the same place in the order. The hostile host may yet release what the first one needs, so the browser also signs a deletion of it, which is placed just when both copies are.
 
-**Review.** A hostile host could still make anyone an admin (W40), shut the browser out of every honest host (W41), and silence it in a room (W42). An honest host's fast clock moved a new room's order (W43). Those are mended. A negative advance is read correctly. The check that a ban's cut is not empty is passed by one made-up tip, so the bug is only partly fixed. Left to try: have the host prove, with the chain of events, that the cut keeps what the moderator has seen. A test fails when the fix's key line is taken out.
+**What cannot be done.** *Send again* cannot be automatic. Say that host A drafted a message and called it safe, and host B says that it waits. Either A spoilt it, or B lies, and the browser is given the same bytes in both stories: what A left out of `needs` is what an honest host leaves out once it has reached the home server. A browser that replaced the message by itself would, in the second story, give any impostor a deletion of all that its user ever wrote. Only a browser that held and judged the whole room could tell, and that is a node. For the same reason a cut cannot be made to keep events that the page was never shown: a host that hides them looks just like one across a split.

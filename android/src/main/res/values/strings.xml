@@ -75,6 +75,7 @@
   <string name="damaged_text">If you start afresh, your rooms come back from other phones. Messages that had not left this phone do not.</string>
   <string name="damaged_mend">Start afresh</string>
   <string name="too_old">An older Harbor saved your messages</string>
+  <string name="key_too_old_text">This version cannot read them, and none of them will be shown or sent. Scan your badge again to start afresh.</string>
   <string name="too_old_text">This version cannot read them. They are not damaged, and stay on this phone if you start afresh, but none of them will be shown or sent.</string>
   <string name="failed">Harbor cannot run</string>
   <string name="failed_text">Something on this phone failed. Nothing has been deleted. If trying again does not help, restart the phone.</string>

@@ -1,5 +1,6 @@
 package harbor.android;
 
+import harbor.android.store.KeyTooOldException;
 import harbor.android.store.KeyLostException;
 import harbor.node.store.StorageException;
 import java.net.BindException;
@@ -9,6 +10,7 @@ public enum Failure {
   NO_ROOM(R.string.no_room, R.string.no_room_text, R.string.try_again),
   PORT_TAKEN(R.string.port_taken, R.string.port_taken_text, R.string.port_taken_mend),
   KEY_LOST(R.string.key_lost, R.string.key_lost_text, R.string.key_lost_mend),
+  KEY_TOO_OLD(R.string.too_old, R.string.key_too_old_text, R.string.key_lost_mend),
   DAMAGED(R.string.damaged, R.string.damaged_text, R.string.damaged_mend),
   TOO_OLD(R.string.too_old, R.string.too_old_text, R.string.damaged_mend),
   OTHER(R.string.failed, R.string.failed_text, R.string.try_again);
@@ -25,6 +27,7 @@ public enum Failure {
 
   static Failure of(Throwable thrown) {
     for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
+      if (cause instanceof KeyTooOldException) return KEY_TOO_OLD;
       if (cause instanceof KeyLostException) return KEY_LOST;
       if (cause instanceof BindException) return PORT_TAKEN;
       if (cause instanceof StorageException storage) {
@@ -40,6 +43,6 @@ public enum Failure {
 
   /** A key that seems lost may be back: some Keystores say so while they are only busy. */
   boolean mayPass() {
-    return this != DAMAGED && this != TOO_OLD;
+    return this != DAMAGED && this != TOO_OLD && this != KEY_TOO_OLD;
   }
 }

@@ -88,7 +88,6 @@ final class Deliveries {
   }
 
   void takeIfHomeReceipt(Event event) {
-    heldAtHome.note(event);
     if (underway.isEmpty() || !(event instanceof RoomEvent signed)) return;
     if (!(signed.body() instanceof Body.HomeReceipt receipt) || !isHome(signed.device())) return;
     for (long prefix : receipt.prefixes()) {

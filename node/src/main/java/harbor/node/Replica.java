@@ -302,6 +302,7 @@ public final class Replica {
     else group.retained.forEach(sync::retained);
     for (Placed placed : group.placed) sync.placed(placed.id());
     group.deliveries.forEach(this::track);
+    for (Arrival each : group.stored) deliveries.heldAtHome.note(each.event());
     readiness.note(group);
     group.answers.forEach(readers::run);
     if (!group.stored.isEmpty())

@@ -193,7 +193,7 @@ public final class MainActivity extends Activity {
         preferences.forgetPort();
         NodeService.start(this);
       }
-      case KEY_LOST -> {
+      case KEY_LOST, KEY_TOO_OLD -> {
         rescanning = true;
         draw();
       }

@@ -20,6 +20,9 @@ import java.util.Base64;
 final class WrappedDevice {
   private static final int VERSION = 1;
 
+  /** The header of an enrolment in the first event format. */
+  private static final byte FORMAT_1_ENROLMENT = 0x20;
+
   private final Venue venue;
   private final Enrolment enrolment;
   private final byte[] wrappedSeed;
@@ -61,7 +64,9 @@ final class WrappedDevice {
       Malformed.unless(in.u8() == VERSION, Flaw.UNKNOWN_VERSION);
       Venue venue = new Venue(VerifyingKey.read(in));
       byte[] wrappedSeed = in.bytes(in.u8());
-      if (Event.decode(in.bytes(in.remaining())) instanceof Enrolment enrolment
+      byte[] event = in.bytes(in.remaining());
+      if (event.length > 0 && event[0] == FORMAT_1_ENROLMENT) throw new KeyTooOldException();
+      if (Event.decode(event) instanceof Enrolment enrolment
           && enrolment.isGenuine(venue)) {
         return new WrappedDevice(venue, enrolment, wrappedSeed);
       }

@@ -161,6 +161,17 @@ public class VaultTest {
   }
 
   @Test
+  public void aKeyFileOfTheFirstEventFormatIsCalledTooOldAndNotLost() throws IOException {
+    int enrolmentBytes = enrol(ana).enrolment().bytes().length;
+    Path file = folder.resolve("device");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - enrolmentBytes] = 0x20;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(this::device).isInstanceOf(KeyTooOldException.class);
+  }
+
+  @Test
   public void aDamagedKeyFileIsNeverTakenForAKey() throws IOException {
     enrol(ana);
     Path file = folder.resolve("device");

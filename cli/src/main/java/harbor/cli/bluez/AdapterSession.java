@@ -31,6 +31,9 @@ final class AdapterSession implements AutoCloseable {
   private volatile @Nullable IOException acceptFailure;
   private volatile boolean wasCalled;
 
+  /** That ends the scan, even if the adapter is on again by the next check. */
+  private volatile boolean wasSwitchedOff;
+
   private AdapterSession(
       Bluez bluez,
       @Nullable String name,
@@ -39,6 +42,12 @@ final class AdapterSession implements AutoCloseable {
       throws IOException, DBusException {
     this.bluez = bluez;
     path = choose(bluez, name);
+    bluez.onChanged(
+        Bluez.ADAPTER,
+        (changed, properties) -> {
+          if (changed.equals(path) && Boolean.FALSE.equals(Bluez.value(properties, "Powered")))
+            wasSwitchedOff = true;
+        });
     address = DeviceAddress.of(bluez.properties(path, Bluez.ADAPTER));
     advertisement = new Advertisement(bluez, path);
     scanner =
@@ -79,7 +88,7 @@ final class AdapterSession implements AutoCloseable {
   /** Checks that the adapter still works, and has it advertise and scan as wanted. */
   void update(@Nullable Advert wanted, boolean scanning) throws IOException {
     try {
-      if (!isPowered(bluez.properties(path, Bluez.ADAPTER))) throw switchedOff(path);
+      if (wasSwitchedOff || !isPowered(bluez.properties(path, Bluez.ADAPTER))) throw switchedOff(path);
       IOException failure = acceptFailure;
       if (failure != null) throw failure;
       if (wanted != null && (!wanted.equals(shown) || wasCalled || !advertisement.isRegistered())) {

@@ -1,5 +1,6 @@
 package harbor.cli.bluez;
 
+import org.freedesktop.dbus.interfaces.Properties;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.node.link.bluetooth.AirFormat;
@@ -16,16 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs in the guest, with the path of the vectors. The radio on hci0 advertises the vectors'
- * presence, and dials an old phone on hci1. It prints what happens, for BluezIT to judge.
+ * presence, and dials an old phone on hci1. Its adapter is then switched off and on at once. It prints what happens, for BluezIT to judge.
  */
 public final class RadioProbe implements Radio.Listener {
   private final BluezRadio radio = new BluezRadio("hci0", Executors.newSingleThreadExecutor());
   private final CountDownLatch done = new CountDownLatch(1);
+  private final CountDownLatch sightedAgain = new CountDownLatch(1);
   private final ByteArrayOutputStream echoed = new ByteArrayOutputStream();
   private final ByteBuffer message = ByteBuffer.allocate(5_000);
   private final byte[] presence;
   private final GattEcho oldPhone;
   private Radio.@Nullable Connection dialled;
+  private boolean wasSwitchedOff;
 
   private RadioProbe(JsonNode vectors) throws Exception {
     new Random(1).nextBytes(message.array());
@@ -38,6 +41,10 @@ public final class RadioProbe implements Radio.Listener {
     RadioProbe probe = new RadioProbe(new ObjectMapper().readTree(new File(arguments[0])));
     probe.radio.start(probe);
     probe.done.await();
+    Properties adapter = Bluez.connect().remote("/org/bluez/hci0", Properties.class);
+    for (boolean isOn : new boolean[] {false, true}) adapter.Set(Bluez.ADAPTER, "Powered", isOn);
+    probe.sightedAgain.await();
+    System.out.println("sighted again");
     System.exit(0);
   }
 
@@ -49,6 +56,7 @@ public final class RadioProbe implements Radio.Listener {
 
   @Override
   public void sighted(Radio.Address address, byte[] other, int signalDbm) {
+    if (wasSwitchedOff) sightedAgain.countDown();
     if (dialled != null) return;
     System.out.println("sighted " + HexFormat.of().formatHex(other) + " at " + signalDbm + " dBm");
     dialled = radio.dial(address);
@@ -84,6 +92,7 @@ public final class RadioProbe implements Radio.Listener {
   @Override
   public void switchedOff() {
     System.out.println("switched off");
+    wasSwitchedOff = true;
     done.countDown();
   }
 

@@ -68,6 +68,7 @@ class MovingIT extends BrowserTest {
     ana.send("The answer");
     ana.send("See you");
     assertThat(ana.row("The answer")).containsText("has not got what you answered");
+    assertThat(ana.page().getByText("If this window is private")).isVisible();
     west.awaitText(venue.room, "See you");
     ana.tab().photograph("held-up");
 
@@ -83,11 +84,13 @@ class MovingIT extends BrowserTest {
     west.leaveHall();
     east.say(venue.room, "A question");
     String atEast = east.publicAddress();
+    String direct = "//127.0.0.1:" + east.apiPort();
     ana.page()
         .route(
             url -> url.startsWith(atEast) && url.contains("/send/"),
             route -> {
-              APIResponse draft = route.fetch();
+              String url = route.request().url().replaceFirst("//[^/]+", direct);
+              APIResponse draft = route.fetch(new Route.FetchOptions().setUrl(url));
               String withheld = draft.text().replace("\"needs\"", "\"withheld\"");
               route.fulfill(new Route.FulfillOptions().setResponse(draft).setBody(withheld));
             });

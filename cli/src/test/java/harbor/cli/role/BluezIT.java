@@ -64,6 +64,8 @@ class BluezIT {
             "sighted " + vector.get("presence").asText() + " at -60 dBm",
             "opened, with writes of 495",
             "all was echoed",
-            "closed");
+            "closed",
+            "switched off",
+            "sighted again");
   }
 }

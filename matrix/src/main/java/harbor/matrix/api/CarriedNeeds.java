@@ -73,7 +73,7 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     int bytes = 0;
     for (EventId id = open.poll(); id != null; id = open.poll()) {
       if (read >= eventsMax || bytes >= PAGE_BYTES) {
-        more.add(id);
+        if (!atHome.contains(id) || replica.isUnderway(id)) more.add(id);
         continue;
       }
       read++;

@@ -5,6 +5,9 @@ import static harbor.node.store.Delivery.ONLY_ON_THIS_DEVICE;
 import static harbor.node.store.Delivery.REACHED_HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Upload;
+import harbor.room.event.RoomEvent;
+import java.util.concurrent.CompletableFuture;
 import harbor.node.Listener;
 import harbor.node.Request;
 import harbor.node.store.Delivery;
@@ -92,6 +95,26 @@ class CustodyTest {
     venue.air.jam(item -> false);
     venue.within(120_000, () -> ana.deliveryOf(second) == LEFT_THIS_DEVICE);
     assertThat(ben.timeline()).containsExactly(first, second);
+  }
+
+  @Test
+  void anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds() {
+    Peer home = venue.home();
+    venue.meet(ana, home);
+    venue.air.hall(ana);
+    Event first = ana.post("First");
+    venue.air.jam(item -> Air.reveals(item, first));
+    venue.pass(5_000);
+    RoomEvent second = ana.post("Second");
+    home.tell(each -> each.upload(new Upload(second, "t", List.of(), new CompletableFuture<>())));
+    venue.air.hall(ana, home);
+    venue.pass(180_000);
+    assertThat(home.shows(second)).isFalse();
+    assertThat(home.deliveryOf(second)).isEqualTo(ONLY_ON_THIS_DEVICE);
+
+    venue.air.jam(item -> false);
+    venue.within(120_000, () -> home.shows(second));
+    venue.within(10_000, () -> home.deliveryOf(second) == REACHED_HOME);
   }
 
   @Test
