@@ -12,6 +12,6 @@
 
 - **What the event says.** `intents.ts` derives from each request the events that it may make. The browser parses each draft, compares its author, kind, room, target and body with that, and computes the signed content and the id itself. A host that gives anything else is left. W40 to W43 are further cases.
 - **Its cut.** A tip that the host chose may be made up, and then keeps nothing. A proof by the chain of events would not help, since the made-up tip can name a true event as its previous one. So the page works out the last event that it has shown of each of the subject's chains (`SeenEvents`), and signs only a cut that names them all. An event stands for an earlier one only if the same host showed both, in one visit. For a ban from the venue these are the subject's actions on others.
-- **Its citations.** The host can cite something that does not exist, or the wrong membership, and call the event accepted and safe. So each event is offered to other hosts until one has accepted it. Later messages do not wait for it: an honest host continues the chain from the last event that it can place. One that is rejected is shown as withdrawn, with its text. For one that waits the app offers *Send again*, which signs a copy with the same place in the order. The hostile host may yet release what the first one needs, so the browser also signs a deletion of it, which is placed just when both copies are.
+- **Its citations.** The host can cite something that does not exist, or the wrong membership, and call the event accepted and safe. So each event is offered to other hosts until one has accepted it, and the end of each branch to the same address too. The outbox forgets a message only once the browser itself has signed it, whatever a host echoes. Later messages do not wait for it: an honest host continues the chain from the last event that it can place. One that is rejected is shown as withdrawn, with its text. For one that waits the app offers *Send again*, which signs a copy with the same place in the order. The hostile host may yet release what the first one needs, so the browser also signs a deletion of it, which is placed just when both copies are.
 
 **What cannot be done.** *Send again* cannot be automatic. Say that host A drafted a message and called it safe, and host B says that it waits. Either A spoilt it, or B lies, and the browser is given the same bytes in both stories: what A left out of `needs` is what an honest host leaves out once it has reached the home server. A browser that replaced the message by itself would, in the second story, give any impostor a deletion of all that its user ever wrote. Only a browser that held and judged the whole room could tell, and that is a node. For the same reason a cut cannot be made to keep events that the page was never shown: a host that hides them looks just like one across a split.

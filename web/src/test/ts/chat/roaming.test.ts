@@ -9,7 +9,7 @@ import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { Refusal } from "../../../main/ts/common/api";
-import { ANA, memoryStorage, memoryTable, settle } from "./fakes";
+import { ANA, eventAt, memoryStorage, memoryTable, settle } from "./fakes";
 import { bytesOf, DEVICE, eventIdOf, Gateway, KIND, ROOM, WEST } from "./gateway";
 
 /** Two gateways and one browser, in virtual time. */
@@ -251,6 +251,17 @@ test("a message that its host called safe and the room rejects is pointed out", 
     rejected.map(([, order]) => parseInt(order.slice(0, 16), 16)),
     [0],
   );
+});
+
+test("a host cannot have a message forgotten by saying that it has it", async (context) => {
+  const { east, west, openTab } = venue(context);
+  east.power = west.power = "off";
+  const { outbox, say } = openTab();
+  await say("one");
+  const transaction_id = outbox.entries.value[0]!.id;
+  outbox.echoed(eventAt(1, { unsigned: { "chat.harbor.order": "", transaction_id } }));
+
+  assert.equal(outbox.entries.value.length, 1);
 });
 
 /** Ana answers what her gateway lacks, and goes on talking. */

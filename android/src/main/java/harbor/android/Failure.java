@@ -1,7 +1,7 @@
 package harbor.android;
 
-import harbor.android.store.KeyTooOldException;
 import harbor.android.store.KeyLostException;
+import harbor.android.store.KeyTooOldException;
 import harbor.node.store.StorageException;
 import java.net.BindException;
 

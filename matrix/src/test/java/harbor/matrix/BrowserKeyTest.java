@@ -2,26 +2,26 @@ package harbor.matrix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Random;
-import harbor.matrix.view.Ids;
-import harbor.room.Action;
-import harbor.room.identity.Role;
-import harbor.room.event.Citations;
-import harbor.room.event.Draft;
-import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.session.Secrets;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
 import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -166,7 +166,8 @@ class BrowserKeyTest {
         List.of(
             home.enrolment(),
             home.sign(
-                new Draft(EventId.VENUE, 0, null, 1, null, Citations.INHERITED, List.of(), receipt))));
+                new Draft(
+                    EventId.VENUE, 0, null, 1, null, Citations.INHERITED, List.of(), receipt))));
     assertThat(needsOf(react(client, room, secret), client)).doesNotContain(secret);
     east.restart();
     assertThat(needsOf(react(client, room, tip), client)).contains(tip).hasSizeLessThan(70);
@@ -182,13 +183,13 @@ class BrowserKeyTest {
     String room = createRoom(client);
 
     for (String cursor : List.of(secret, secret + ".AAAAAAAAAAAAAAAA")) {
-      assertThat(client.call("POST", Client.HARBOR + "/needs", "{'ids': ['" + cursor + "']}").error())
+      assertThat(
+              client.call("POST", Client.HARBOR + "/needs", "{'ids': ['" + cursor + "']}").error())
           .isEqualTo("503 CHAT.HARBOR_UNKNOWN_DRAFT");
     }
     // Nor is citing it from another room, on a second device of the badge.
     Device other =
-        Device.enrol(
-            Badges.printed(17, Role.ATTENDEE, "Ana"), SigningKey.generate(new Random(99)));
+        Device.enrol(Badges.printed(17, Role.ATTENDEE, "Ana"), SigningKey.generate(new Random(99)));
     EventId roomId = Ids.parseRoom(room);
     Citations cited = new Citations(null, roomId, List.of(Ids.parseEvent(secret)));
     RoomEvent bait =

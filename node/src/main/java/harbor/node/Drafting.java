@@ -1,22 +1,22 @@
 package harbor.node;
 
+import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Draft;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import harbor.room.Refused;
-import harbor.room.event.RoomEvent;
-import harbor.room.graph.Placed;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Composes an event for a device whose key is in a browser, and stores nothing. The event's
@@ -40,7 +40,8 @@ record Drafting(
     readiness.check(request, archive.history());
     try {
       long time =
-          Math.max(terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
+          Math.max(
+              terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
       RoomEvent event =
           archive
               .history()
@@ -53,7 +54,9 @@ record Drafting(
                   null);
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
-          terms.isExact() && usual.kind().isPost() ? archive.history().placeOf(putBack(usual)) : usual;
+          terms.isExact() && usual.kind().isPost()
+              ? archive.history().placeOf(putBack(usual))
+              : usual;
       return () -> draft.complete(placed);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
@@ -118,7 +121,8 @@ record Drafting(
                 event.clock(),
                 time - event.clock(),
                 event.target(),
-                new Citations(usual.power(), usual.membership(), stateAmong(event.citations().after())),
+                new Citations(
+                    usual.power(), usual.membership(), stateAmong(event.citations().after())),
                 List.of(),
                 event.body()));
   }

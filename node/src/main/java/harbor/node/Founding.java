@@ -6,9 +6,9 @@ import harbor.room.event.RoomEvent;
 import java.util.List;
 
 /**
- * A room's creation and its first settings, in one commit, so that no crash, full disk or spent allowance leaves the
- * room without them. Nothing can be missing from a new room, so only the creation waits for
- * catch-up.
+ * A room's creation and its first settings, in one commit, so that no crash, full disk or spent
+ * allowance leaves the room without them. Nothing can be missing from a new room, so only the
+ * creation waits for catch-up.
  */
 record Founding(Submission creation, List<Action> steps) implements Write {
   @Override

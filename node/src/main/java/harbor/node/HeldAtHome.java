@@ -1,13 +1,13 @@
 package harbor.node;
 
 import harbor.room.event.Body;
-import harbor.room.identity.DeviceId;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

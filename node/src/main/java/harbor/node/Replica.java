@@ -181,8 +181,7 @@ public final class Replica {
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
   public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
-    if (canStore())
-      requests.add(new Drafting(request, terms, draft, archive, readiness, clock));
+    if (canStore()) requests.add(new Drafting(request, terms, draft, archive, readiness, clock));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));

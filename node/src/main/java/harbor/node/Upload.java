@@ -1,7 +1,5 @@
 package harbor.node;
 
-import java.util.List;
-import java.util.ArrayList;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Admission;
@@ -10,6 +8,8 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import harbor.sync.lane.Arrival;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param outcome completes once the event is durable, or fails with {@link Refused}
  */
 public record Upload(
-    RoomEvent event, String transaction, List<RoomEvent> setUp, CompletableFuture<Upload.Outcome> outcome) {
+    RoomEvent event,
+    String transaction,
+    List<RoomEvent> setUp,
+    CompletableFuture<Upload.Outcome> outcome) {
   /**
    * @param verdict null while the event waits for something that it needs
    */

@@ -71,6 +71,7 @@ interface Try {
 
 /** Whatever signs entries in this browser: see `Signer`. */
 export interface EntrySigner {
+  nameOf(eventId: string): string | undefined;
   keepPlace(id: string, room: string, after?: number): Promise<void>;
   bar(id: string): Promise<boolean>;
   unbar(id: string): Promise<void>;
@@ -80,8 +81,6 @@ interface Options {
   signer?: EntrySigner;
   /** The shelf is what tabs share and work from, but only this is sure to be on the disk. */
   durable?: Table<Kept>;
-  /** The entry that an event came from, for when the node cannot say. */
-  entryOf?: (eventId: string) => string | undefined;
   /** Whether another node may take what this one has no room for. */
   roams?: boolean;
 }
@@ -175,7 +174,9 @@ export class Outbox {
 
   /** The event is in the history, so its entry is done with, even if the node's answer was lost. */
   echoed(event: RoomEvent) {
-    const id = this.options.entryOf?.(event.event_id) ?? event.unsigned.transaction_id;
+    const { signer } = this.options;
+    // A hostile host could name an entry that was never signed, and so have it forgotten.
+    const id = signer ? signer.nameOf(event.event_id) : event.unsigned.transaction_id;
     if (!id || !this.entries.value.some((entry) => entry.id === id)) return;
     this.taken.delete(id);
     this.remove(id);

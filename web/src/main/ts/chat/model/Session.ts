@@ -58,7 +58,6 @@ export class Session {
     this.blocked = new BlockList(user, request, this.shelf);
     this.outbox = new Outbox(this.shelf.within("outbox"), request, {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
-      entryOf: (id) => hosts?.signer.nameOf(id),
       signer: hosts?.signer,
       roams: hosts !== undefined,
     });

@@ -97,7 +97,7 @@ export class Signer {
       upload &&
       parse(fromBase64(upload.draft)).kind === "message" &&
       (this.deliveries.of(eventId!) ?? "only_on_this_device") === "only_on_this_device";
-    return (await this.readLog()).filter(isAtRisk).length;
+    return (await this.readLog()).filter(isInOrder).filter(isAtRisk).length;
   }
 
   /** The ids and order keys of the user's events that a room was found to reject. */
@@ -154,11 +154,13 @@ export class Signer {
     const events = await this.readLog().catch(() => []);
     // A room's last event is shown only if all before it are held, back to the user's join.
     const lastOfRoom = new Map(events.filter(isInOrder).map((event) => [event.room, event]));
+    // So is the end of each branch. Another machine may answer at its drafter's address by now.
+    const continued = new Set(events.map((each) => each.upload && draftOf(each).previous));
     const offered = events.filter(
       (each) =>
         !each.delivery ||
         lastOfRoom.get(each.room) === each ||
-        (!each.isConfirmed && each.host !== host),
+        (!each.isConfirmed && (each.host !== host || !continued.has(hexOf(each.eventId!)))),
     );
     const ids = new Set(offered.map((each) => each.eventId));
     this.waiting.value = new Set([...this.waiting.value].filter((id) => ids.has(id)));
@@ -371,10 +373,10 @@ export class Signer {
       });
     } else if (!isDeleted) {
       const copy = await this.copy(send, event, latestCopy(draft.target, log), place);
-      if (copy && draft.kind === "message") {
-        // If the original shows after all, so does this, and the text is not there twice.
-        const bytes = deletionOf(draft, hexOf(event.eventId!), hexOf(copy.eventId!));
-        givenUp.push(this.signed(parse(bytes), toBase64(bytes), room, event.time + 1));
+      // If an earlier version shows after all, so does its deletion, and the text is there once.
+      for (const old of copy && draft.kind === "message" ? versionsOf(event, log) : []) {
+        const bytes = deletionOf(draftOf(old), hexOf(old.eventId!), hexOf(copy!.eventId!));
+        givenUp.push(this.signed(parse(bytes), toBase64(bytes), room, old.time + 1));
       }
     }
     const marked = givenUp.map((each) => ({ ...each, isGivenUp: true }));
@@ -500,6 +502,12 @@ const placeAt = ({ room, time }: Signed, events: Signed[]): Place => ({
 });
 
 const copyName = (id: string) => `again-${hexOf(id)}`;
+
+/** An event, and those of which it is a copy. */
+function versionsOf(event: Signed, log: Signed[]): Signed[] {
+  const original = log.find(({ eventId }) => copyName(eventId!) === event.name);
+  return [event, ...(original ? versionsOf(original, log) : [])];
+}
 
 /** @param target in hex */
 function latestCopy(target: string | undefined, log: Signed[]): string | undefined {

@@ -64,11 +64,7 @@ export function Reach({ session }: { session: Session }) {
         )}
         {/* No page can tell whether its window is a private one. */}
         {isHeldUp && session.hosted.value && !keepsNothing && (
-          <Note
-            icon="warning"
-            text="If this window is private, closing it loses what is not sent"
-            calm
-          />
+          <Note icon="warning" text="Closing a private window loses unsent messages" calm />
         )}
         {/* With company, each message is unsent for a moment, and this would flicker. */}
         {unsent > 0 && cutOff && (

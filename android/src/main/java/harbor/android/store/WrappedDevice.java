@@ -66,8 +66,7 @@ final class WrappedDevice {
       byte[] wrappedSeed = in.bytes(in.u8());
       byte[] event = in.bytes(in.remaining());
       if (event.length > 0 && event[0] == FORMAT_1_ENROLMENT) throw new KeyTooOldException();
-      if (Event.decode(event) instanceof Enrolment enrolment
-          && enrolment.isGenuine(venue)) {
+      if (Event.decode(event) instanceof Enrolment enrolment && enrolment.isGenuine(venue)) {
         return new WrappedDevice(venue, enrolment, wrappedSeed);
       }
       throw new Malformed(Flaw.BAD_KEY);

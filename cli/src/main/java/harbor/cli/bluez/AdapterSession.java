@@ -88,7 +88,8 @@ final class AdapterSession implements AutoCloseable {
   /** Checks that the adapter still works, and has it advertise and scan as wanted. */
   void update(@Nullable Advert wanted, boolean scanning) throws IOException {
     try {
-      if (wasSwitchedOff || !isPowered(bluez.properties(path, Bluez.ADAPTER))) throw switchedOff(path);
+      if (wasSwitchedOff || !isPowered(bluez.properties(path, Bluez.ADAPTER)))
+        throw switchedOff(path);
       IOException failure = acceptFailure;
       if (failure != null) throw failure;
       if (wanted != null && (!wanted.equals(shown) || wasCalled || !advertisement.isRegistered())) {

@@ -1,6 +1,5 @@
 package harbor.cli.bluez;
 
-import org.freedesktop.dbus.interfaces.Properties;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.node.link.bluetooth.AirFormat;
@@ -13,11 +12,13 @@ import java.util.HexFormat;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import org.freedesktop.dbus.interfaces.Properties;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs in the guest, with the path of the vectors. The radio on hci0 advertises the vectors'
- * presence, and dials an old phone on hci1. Its adapter is then switched off and on at once. It prints what happens, for BluezIT to judge.
+ * presence, and dials an old phone on hci1. Its adapter is then switched off and on at once. It
+ * prints what happens, for BluezIT to judge.
  */
 public final class RadioProbe implements Radio.Listener {
   private final BluezRadio radio = new BluezRadio("hci0", Executors.newSingleThreadExecutor());

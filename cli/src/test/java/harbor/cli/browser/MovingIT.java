@@ -68,7 +68,7 @@ class MovingIT extends BrowserTest {
     ana.send("The answer");
     ana.send("See you");
     assertThat(ana.row("The answer")).containsText("has not got what you answered");
-    assertThat(ana.page().getByText("If this window is private")).isVisible();
+    assertThat(ana.page().getByText("Closing a private window")).isVisible();
     west.awaitText(venue.room, "See you");
     ana.tab().photograph("held-up");
 

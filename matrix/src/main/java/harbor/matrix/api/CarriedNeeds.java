@@ -1,28 +1,28 @@
 package harbor.matrix.api;
 
-import java.util.function.Function;
-import harbor.room.Room;
-import harbor.room.event.JoinRule;
-import harbor.room.state.Membership;
-import harbor.room.identity.UserId;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.session.Secrets;
 import harbor.node.Replica;
 import harbor.room.History;
+import harbor.room.Room;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -109,7 +109,9 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     return mayRead && !isHidden(replica.history(), placed);
   }
 
-  /** A text that clients are no longer shown is handed only to a member, if that may save a message. */
+  /**
+   * A text that clients are no longer shown is handed only to a member, if that may save a message.
+   */
   private static boolean isHidden(History history, Placed placed) {
     if (!placed.kind().isPost()) return false;
     if (!history.verdict(placed).isAccepted()) return true;

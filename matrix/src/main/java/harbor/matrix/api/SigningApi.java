@@ -2,15 +2,6 @@ package harbor.matrix.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Optional;
-import java.util.Collections;
-import java.util.function.BiPredicate;
-import harbor.node.DraftTerms;
-import harbor.node.RoomSetUp;
-import harbor.room.event.Device;
-import harbor.room.event.Kind;
-import harbor.room.identity.DeviceId;
-import harbor.room.state.Verdict;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,26 +12,35 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
+import harbor.node.DraftTerms;
 import harbor.node.Node;
 import harbor.node.Request;
+import harbor.node.RoomSetUp;
 import harbor.node.Upload;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.state.Verdict;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -160,7 +160,9 @@ final class SigningApi {
     List<CompletableFuture<JsonNode>> outcomes = new ArrayList<>();
     for (Upload upload : store(session, events, names)) {
       outcomes.add(
-          upload.outcome().handle((outcome, failure) -> describe(upload.event(), outcome, failure)));
+          upload
+              .outcome()
+              .handle((outcome, failure) -> describe(upload.event(), outcome, failure)));
     }
     writes.addAll(outcomes);
     return CompletableFuture.allOf(writes.toArray(new CompletableFuture<?>[0]))
@@ -219,7 +221,8 @@ final class SigningApi {
       }
       RoomEvent event = events.get(i);
       String transaction = session.transaction(event.id().toString(), names.get(i));
-      uploads.add(new Upload(event, transaction, setUpOf(event, events), new CompletableFuture<>()));
+      uploads.add(
+          new Upload(event, transaction, setUpOf(event, events), new CompletableFuture<>()));
     }
     node.tell(replica -> uploads.forEach(replica::upload));
     return uploads;
@@ -353,12 +356,14 @@ final class SigningApi {
         first =
             first.thenCompose(
                 event ->
-                    upload.outcome().thenApply(
-                        outcome -> {
-                          Verdict verdict = outcome.verdict();
-                          if (verdict == null || verdict.isAccepted()) return event;
-                          throw new CompletionException(new Refused(verdict));
-                        }));
+                    upload
+                        .outcome()
+                        .thenApply(
+                            outcome -> {
+                              Verdict verdict = outcome.verdict();
+                              if (verdict == null || verdict.isAccepted()) return event;
+                              throw new CompletionException(new Refused(verdict));
+                            }));
       }
       return first;
     }
@@ -376,7 +381,11 @@ final class SigningApi {
                       .thenCompose(
                           needs ->
                               offer(
-                                  request.room(), placed.roomEvent(), placed.time(), needs, isSuspended)));
+                                  request.room(),
+                                  placed.roomEvent(),
+                                  placed.time(),
+                                  needs,
+                                  isSuspended)));
     }
 
     private CompletableFuture<Placed> draft(Request request, List<EventId> tips) {
@@ -398,7 +407,8 @@ final class SigningApi {
     }
   }
 
-  private static Optional<Refused> refusalOf(Request creation, List<Action> steps, History history) {
+  private static Optional<Refused> refusalOf(
+      Request creation, List<Action> steps, History history) {
     try {
       RoomSetUp.requireWhole(creation, steps, history);
       return Optional.empty();

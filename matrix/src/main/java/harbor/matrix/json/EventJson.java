@@ -1,6 +1,5 @@
 package harbor.matrix.json;
 
-import harbor.room.event.EventId;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
@@ -14,6 +13,7 @@ import harbor.matrix.view.StateKey;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.event.Body;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import java.util.List;

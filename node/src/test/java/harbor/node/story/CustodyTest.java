@@ -5,18 +5,18 @@ import static harbor.node.store.Delivery.ONLY_ON_THIS_DEVICE;
 import static harbor.node.store.Delivery.REACHED_HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.node.Upload;
-import harbor.room.event.RoomEvent;
-import java.util.concurrent.CompletableFuture;
 import harbor.node.Listener;
 import harbor.node.Request;
+import harbor.node.Upload;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CustodyTest {
