@@ -64,6 +64,7 @@ final class RoomRounds {
     return station.lane.isBroadcast()
         || station.lane.isToChild()
         || mesh.isOnNetwork()
+        || sketch.room() == HeldRooms.VENUE
         || mesh.wantedRooms().contains(sketch.room());
   }
 

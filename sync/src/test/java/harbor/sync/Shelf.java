@@ -32,6 +32,9 @@ public final class Shelf implements Holdings {
   public final Set<DeviceId> revoked = new HashSet<>();
   public final List<EventId> rooms = new ArrayList<>();
 
+  /** Held events of an overdrawn badge, all void. */
+  public final List<EventId> overdrawn = new ArrayList<>();
+
   /** Each counts as a read of all events. */
   public int highlightings;
 
@@ -57,15 +60,20 @@ public final class Shelf implements Holdings {
 
   @Override
   public void forEach(EventStore.Visitor visitor) {
-    events.forEach((id, event) -> visitor.visit(event.clock(), id));
+    events.forEach(
+        (id, event) -> {
+          if (!isVoid(id)) visitor.visit(event.clock(), id);
+        });
   }
 
   @Override
-  public void forEachOverdrawn(Consumer<EventId> action) {}
+  public void forEachOverdrawn(Consumer<EventId> action) {
+    overdrawn.forEach(action);
+  }
 
   @Override
   public boolean isVoid(EventId id) {
-    return false;
+    return overdrawn.contains(id);
   }
 
   @Override

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few seeds of each kind of venue that {@link FuzzTest} does not simulate. */
 class ExtrasTest {
@@ -20,16 +19,9 @@ class ExtrasTest {
 
   /** These seeds once failed. */
   @ParameterizedTest
-  @ValueSource(longs = {12, 15})
+  @ValueSource(longs = {12, 15, 20})
   void messagesAreShownWhileTheTalkGoesOn(long seed) {
     Campaign.runEndless(seed, seed, THREADS, this::note);
-    assertThat(failures).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("The last two of a row of Android phones are over three minutes behind")
-  void theEndOfARowOfPhonesKeepsUp() {
-    Campaign.runEndless(20, 20, THREADS, this::note);
     assertThat(failures).isEmpty();
   }
 

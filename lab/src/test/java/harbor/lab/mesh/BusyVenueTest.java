@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -53,7 +52,6 @@ class BusyVenueTest {
   }
 
   @Test
-  @ExpectedToFail("What it has carried arrives after 92 s")
   void aPhoneThatIsNoMemberHandsOverWhatItHasCarried() {
     begin(260);
     List<String> seated = plan.nodes("a", "phone", 2, 5, 3);
@@ -93,6 +91,20 @@ class BusyVenueTest {
       assertThat(plan.airBytes("floor", at, at + 10) / 10)
           .as("at %d s", at)
           .isLessThan(channelBytesPerSecond / 2);
+  }
+
+  @Test
+  void aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries() {
+    begin(200);
+    List<String> phones = plan.nodes("p", "phone", 18, 5, 10);
+    plan.cell("floor", Plan.ANDROID, all(gateway, phones));
+    plan.befall(1, "pocket", phones);
+    plan.otherRooms(online, 5, 125, 5);
+    plan.step(160, "'do': 'exit', 'cell': 'floor', 'nodes': " + phones);
+    for (int i = 0; i < 10; i++) plan.join(161, phones.subList(i, i + 1), "other" + i);
+    plan.step(165, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
+    plan.expectCaughtUp(162, 1);
+    plan.assertHolds();
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only rooms whose creation is held are indexed, so a stranger cannot make the index grow.
  */
 public final class HeldRooms {
-  /** Stands for enrolments, revocations, new rooms and the like, which everyone wants. */
+  /** Stands for what everyone wants: revocations, new rooms, the markers of proofs and so on. */
   public static final int VENUE = EventId.VENUE.hint();
 
   /** Stands for the home server's receipts, which weigh as much as a busy room's talk. */
@@ -48,13 +48,15 @@ public final class HeldRooms {
   }
 
   private final Holdings holdings;
+  private final Proofs proofs;
   private final Timers.Alarm read;
   private final Map<Integer, RoomHints> ready = new HashMap<>();
   private final Map<Integer, Reading> readings = new LinkedHashMap<>();
   private @Nullable Map<Integer, List<EventId>> idsByRoom;
 
-  HeldRooms(Holdings holdings, Timers timers) {
+  HeldRooms(Holdings holdings, Proofs proofs, Timers timers) {
     this.holdings = holdings;
+    this.proofs = proofs;
     this.read = timers.alarm(this::readPage);
   }
 
@@ -122,6 +124,7 @@ public final class HeldRooms {
     if (reading.after == null) reading.sources.remove();
     if (reading.sources.isEmpty()) {
       for (EventId id : reading.unpaged) reading.hints.add(id.hint());
+      if (room == VENUE) proofs.markers().forEach(reading.hints::add);
       readings.remove(room);
       ready.put(room, reading.hints);
     }

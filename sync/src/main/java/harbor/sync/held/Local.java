@@ -39,10 +39,10 @@ public final class Local {
     this.venueTag = Frame.tagOf(device.venue());
     this.holdings = holdings;
     this.held = new HeldSet(holdings, timers);
-    this.rooms = new HeldRooms(holdings, timers);
     this.inDemand = new InDemand(holdings, held);
     this.spurned = new Spurned(timers);
     this.proofs = new Proofs(holdings, held, spurned);
+    this.rooms = new HeldRooms(holdings, proofs, timers);
     this.rates = new Rates(timers);
     this.timers = timers;
     this.random = random;

@@ -10,8 +10,14 @@ import harbor.sync.time.Timers;
  * edge see no queue, while those in its middle hear them all.
  */
 final class AirShare {
-  /** For rooms that nobody there wants: under a tenth of a Bluetooth channel. */
-  private static final double UNWANTED = 6_000;
+  /** For rooms that nobody there wants: a quarter of a Bluetooth channel, less what talk takes. */
+  private static final double UNWANTED_MAX = 30_000;
+
+  /** Each radio in range may need a copy of a busy room's talk. */
+  private static final double TALK_PER_RADIO = 250;
+
+  /** In the largest crowd those rooms still come, at a twentieth of a channel. */
+  private static final double UNWANTED_MIN = 6_000;
 
   /** Senders are waiting to be shown their receipts. */
   private static final double RECEIPTS = 10_000;
@@ -62,8 +68,11 @@ final class AirShare {
       setAt = timers.now();
       usedAt = timers.now();
     }
+    double spare = Math.max(UNWANTED_MIN, UNWANTED_MAX - TALK_PER_RADIO * radiosInRange);
     double rate =
-        rank == Arrears.UNWANTED ? UNWANTED : rank == Arrears.RECEIPTS ? RECEIPTS : wanted();
+        rank == Arrears.UNWANTED
+            ? spare
+            : rank == Arrears.RECEIPTS ? Math.max(RECEIPTS, spare) : wanted();
     return (long) (1_000.0 * bytes * radiosInRange / rate);
   }
 

@@ -242,7 +242,8 @@ final class Basin {
       topics.weigh(arrival, link.radiosInRange());
     // A node that has no peer must look for one.
     if (link.isLossless() && topics.isSwamped()) review.within(REVIEW_MILLIS);
-    if (!wanted().contains(Topics.roomOf(arrival.event())))
+    // A child's rooms count too: they are compared only for as long as the child stays.
+    if (!topics.own().contains(Topics.roomOf(arrival.event())))
       unreported.add(arrival.event().id().hint(), feeder != null || isOnNetwork());
   }
 
@@ -415,13 +416,22 @@ final class Basin {
             Item.Stand.ROOMS_MAX, Item.Stand.roomsIn(partner.lane.room() - Dispatch.SERIAL_BYTES));
     return new Item.Stand(
         name,
-        depth,
+        depthFor(partner),
         feeds ? Item.Role.FEEDER : Item.Role.NONE,
         feeds && (wantsAll || named.size() > fits),
         !feeds && (depth == 0 || !hasTrees())
             ? List.of()
             : List.copyOf(named.subList(0, Math.min(fits, named.size()))),
         link.isLossless() && isSwamped());
+  }
+
+  /**
+   * To a peer that finds the broadcasts swamped, a node that only listens to them is no better
+   * source. That peer may be its only relay, and would cut them both off by turning to it.
+   */
+  private int depthFor(Partner partner) {
+    boolean onlyListens = feeder == null && link.isLossless() && !isOnNetwork();
+    return onlyListens && partner.tie.heard().flooded() ? SWAMPED_DEPTH : depth;
   }
 
   /**

@@ -178,6 +178,9 @@ public final class RoomReconciler {
     for (int hint : hints) {
       if (news.contains(hint) || lane.ledger.wasAiredWithin(flightMillis, hint)) continue;
       if (left-- == 0) return;
+      // A marker is no event. The neighbour asks for it by name, and is then told of the proof.
+      if (local.proofs.markers().contains(hint) && affords(1))
+        lane.mentionWithin(0, Item.Tone.BULK, hint);
       for (Event event : local.withHint(hint)) {
         lane.budget.allowFor(event);
         if (!lane.budget.affordsEvents(1, event.bytes().length)) return;
