@@ -5,6 +5,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
+import harbor.room.event.RoomEvent;
 import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sync {
   private static final int BACKLOG_FROM = 8;
+
+  /** Talk is promised sooner than this, even across the internet and Bluetooth. */
+  private static final long NEWS_MILLIS = 15_000;
 
   private final Local local;
   private final Ports ports;
@@ -388,7 +392,8 @@ public final class Sync {
   public void stored(List<Arrival> asTheyCame) {
     List<Arrival> arrivals = new ArrayList<>();
     for (Arrival each : asTheyCame) {
-      arrivals.add(!each.bulk() && local.rates.exceededBy(each.event()) ? each.asBulk() : each);
+      boolean isNoNews = !each.bulk() && (isStale(each) || local.rates.exceededBy(each.event()));
+      arrivals.add(isNoNews ? each.asBulk() : each);
     }
     for (Arrival arrival : arrivals) {
       if (local.holdings.isVoid(arrival.event().id())) local.proofs.add(arrival.event().id());
@@ -416,6 +421,21 @@ public final class Sync {
           gatherer.followReferences(arrival, station);
       }
     }
+  }
+
+  /**
+   * Old events often come as talk: in a repair, or because talk cites them. Passed on as talk, they
+   * would keep to no pace, count as a rush, and set others asking for more. A dense crowd has no
+   * air for that.
+   */
+  private boolean isStale(Arrival arrival) {
+    Neighbour from = arrival.from();
+    if (from == null || timeExchange == null || !(arrival.event() instanceof RoomEvent))
+      return false;
+    Port connections = ports.connectionsOn(from.lane.link.medium());
+    return connections != null
+        && connections.mesh.isDense()
+        && timeExchange.isPast(arrival.event().clock() + NEWS_MILLIS);
   }
 
   /** All that this event needs is now durable too. */

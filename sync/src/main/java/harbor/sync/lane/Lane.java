@@ -44,6 +44,10 @@ public final class Lane {
   private static final long COMPANY_MILLIS = 20_000;
   private static final long LISTENERS_MILLIS = 240_000;
   private static final int BULK_ROUND_TRIP_MIN_MILLIS = 600;
+
+  /** A peer that has the least share of a crowd's air takes its turns at about this gap. */
+  private static final long PACED_GAP_MILLIS = 10_000;
+
   private static final long AFTERMATH_MILLIS = 15_000;
 
   /** A peer may have forgotten this node's name, or been told a false one. */
@@ -93,6 +97,7 @@ public final class Lane {
   private double secondHandShare = missShare;
   private long sentAt = Timers.LONG_AGO;
   private long heardAt;
+  private long gainedCatchUpAt = Timers.LONG_AGO;
   private long congestedAt = Timers.LONG_AGO;
   private long busyAt = Timers.LONG_AGO;
   private long gaveCatchUpAt = Timers.LONG_AGO;
@@ -275,8 +280,16 @@ public final class Lane {
     doubt.noteGain();
     if (isCongested()) congestedAt = local.timers.now();
     if (!arrival.bulk()) restraint.noteTalk(arrival.event());
+    if (arrival.bulk()) gainedCatchUpAt = local.timers.now();
     if (arrival.bulk()) catchUp.boreFruit();
     else if (arrival.from() != null) arrival.from().brought(arrival.event());
+  }
+
+  /** Whether catch-up is coming over a connection that loses nothing, however slowly. */
+  public boolean isBringingCatchUp() {
+    return link.isLossless()
+        && !isStream()
+        && local.timers.since(gainedCatchUpAt) < PACED_GAP_MILLIS;
   }
 
   public void servedAnother() {
