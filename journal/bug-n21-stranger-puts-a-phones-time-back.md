@@ -1,14 +1,19 @@
-# N21. One forged frame put a phone's venue time back until its next start
+# N21. A false answer about the time could stay with a phone, and undo a gateway's correction
 
-- **Status:** partly fixed
-- **Test:** `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk`
-- **Cost:** one more question about the time, after each lie
-- **Known issue:** By reading, a member with a modified client can make a cut-off gateway whose clock is fast forget the home server's correction, and two phones that were told the same false time can confirm each other. Messages can then be ordered out of real time, and none is lost.
+- **Status:** fixed
+- **Test:** `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk`, `aMemberCannotMakeAGatewayForgetTheHomeServersCorrection`, `twoPhonesThatWereToldTheSameLieDoNotConfirmEachOther`, `aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead`, `norCanHeAnswerAGatewaysPollInTheNamesOfOthers`
+- **Cost:** a node whose clock was corrected by a neighbour asks again when it hears a like clock, after 10 s at first and in the end every ten minutes
 
-**How it showed.** In the review of [P4's fix](bug-p4-order-across-hosts.md). A phone that had just started overheard a false answer about the time. From then on its events in quiet rooms were ordered an hour early.
+**How it showed.** In the review of [P4's fix](bug-p4-order-across-hosts.md). A phone that had just started overheard a false answer about the time, and its events in quiet rooms were ordered an hour early until its next start. The first fix had a node ask again when others' events went by its own wall clock. But a member could then make a cut-off gateway with a fast clock forget the home server's correction, and two phones that were told the same lie confirmed each other.
 
-**Cause.** The answer confirmed the time, and a confirmed time was never doubted again. The test of such lies addressed them to a node that had not asked, which drops them, so it showed nothing.
+**Cause.** A node knew only whether its time was confirmed, and not by what. An event's time in the order counted as evidence, although it may come from the same lie.
 
-**Fix.** A node that was put back asks again when it sees others' events ordered by its own wall clock. Both tests now send the lie so that it is overheard. While a stranger goes on lying he can still do this, as he can delay messages.
+**Fix.**
 
-**Review.** By reading, the new doubt also applies to a gateway that the home server has corrected, which opens the attack above. Neither case has been run, and neither has a test. Left to try: never doubt a time that the home server gave.
+- No neighbour or event puts in doubt a time that the home server gave, in that run or after a restart of the process.
+- A gateway takes no unsealed answer at all. It [polls its neighbours](bug-p4-order-across-hosts.md) instead.
+- Only an event's wall clock is evidence. One that agrees with a corrected phone's own wall clock makes it ask again, and it asks a gateway first if it hears one.
+
+While a stranger goes on lying he can still put a phone behind, as he can delay its messages. Its events then still follow all that it has seen.
+
+The test of a stranger's lie to a gateway showed nothing: that lie was early, and so could not have moved it under any rule but the one for phones. It now lies in both directions, and fails if a gateway takes a neighbour's word.

@@ -1,27 +1,37 @@
 # P4. A guest who changed hosts had two messages reversed if any clock in the first hall was fast
 
-- **Status:** partly fixed
-- **Test:** `RoamingOrderTest`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`
-- **Cost:** format and protocol: an event's advance may be negative, and sync has two new items, so all nodes must be upgraded together; a question and an answer of about 25 bytes together after each start and on each new stream
-- **Known issue:** If someone with a stock client speaks at two hosts that are cut off from each other, the two messages can be reversed where a fast clock that had nobody to ask has spoken at the first. The app is not affected.
+- **Status:** no fix exists
+- **Test:** `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`
+- **Cost:** format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future
+- **Known issue:** If someone with a stock client speaks at two hosts that are cut off from each other, the two messages can be reversed where a wrong clock has had nobody to ask since it went wrong, and has signed on one side of that split. The app is not affected.
+
+Every case is fixed but that one, for which the proof is below.
 
 **How it showed.** A guest said "first" at a gateway that was cut off, and "second" at the home server. If the gateway's clock was fast, or that of any phone that had spoken in its hall, every node showed "second, first".
 
 **Cause.** An event could not be ordered earlier than its sender's wall clock, and everyone who saw it had to come after it. So any fast clock put its whole side of a split ahead.
 
-**Fix.** No host can know of a message that it has not got, so the hosts' order clocks must agree, and no wall clock may move them.
+**Fix.** No host can know of a message that it has not got, so the hosts' order clocks must agree, and no one wall clock may move them.
 
 - The advance may be negative. A message still shows its sender's wall clock, but need not be ordered by it.
-- Order clocks start from a **venue time** (`VenueClock`). It runs on through a jump of the wall clock, and the correction is kept beside the keys.
-- A node takes that time from the home server, or from a neighbour whose own is confirmed (`TimeExchange`). Radio frames are not signed, so a neighbour's word cannot move a gateway, nor put a phone ahead.
-- A host now notes an event from the future even in a room that nobody has opened there, and judges it when somebody first signs in that room.
+- Order clocks start from a **venue time** (`VenueClock`). It runs on through a jump of the wall clock, a sleep and a restart of the process. The correction is kept beside the keys, and [in a backup](bug-p22-restored-host-forgets-its-correction.md).
+- A node takes that time from the home server (`TimeExchange`). A home server that has rebooted, or a standby, first gets it back from a gateway.
+- **A gateway with no home server** polls its neighbours, whose answers are sealed (`TimePoll`). It takes the time on which two users agree. Two gateways with nobody else to ask settle on the earlier of theirs.
+- A phone asks a neighbour whose time is confirmed, or any gateway. That answer is not sealed, so it cannot put the phone ahead.
+- **A room that is made under a fast clock** is not ahead. A creation has the time 0, a node sets the room up by its venue time, and `venue make` now does so by no clock at all.
+- **An event from the future** sets a room's clock when it arrives, so hosts that got it at different times differed until somebody next spoke there. Hosts now tell one another of the rooms that are ahead (`RoomTimeExchange`), and keep that through a restart even for a room that nobody has opened.
 
 The reproduction passed. When every phone asked for itself, *keynote* used 3.9 times its message bytes. So a question that is overheard counts for all, and a phone that has signed before asks only near a gateway or after a jump.
 
-We also considered ignoring events that are far ahead, but a reply to one would then come before it.
+**Where no fix can exist.** A stock client carries nothing from one host to the next, and a node that is cut off signs the same bytes whatever is said elsewhere. Nodes that hold the same events show one order, and two messages never swap, so the order of two events depends only on them and on what they need.
 
-**Where no fix can exist.** A stock client carries nothing from one host to the next. The second host, which is cut off from the first, signs the same bytes whether or not "first" was said. So if the first host has accepted an event from beyond the second's time, "first" must follow that event, which its sender saw, and "second" cannot. It takes a member who does that on purpose, or a wrong clock that has had nobody to ask since it went wrong. The app is not exposed, since it carries its last time from host to host.
+*A fast phone that had nobody to ask.* Let it sign X while alone, with its clock at 11:00. Let the home server sign the guest's "second" at 10:01.
 
-**Left to try.** One run of the outside check, on an overloaded machine, had one guest reversed in 37 cases, at a cut-off gateway with a wrong clock that had been wiped shortly before. Its record does not show the order's times. Two likely causes were mended afterwards: a room's lead is now kept beside the keys too, and a corrected clock asks the home server again every 15 s. That has not been checked with real processes. A room's creation has no advance, so a room that is made under a fast clock starts ahead, though only until each host has seen one event in it. A gateway with no home server keeps the time that it first started with.
+1. In one run the phone's clock is right. At 10:02 its owner, in a browser, replied to "second", and at 11:00 wrote X. A reply follows its target, and a sender's messages keep their order, so "second" is before X.
+2. In the other the clock is an hour fast, and X was written at 10:00. It reached a cut-off gateway, where the guest replied to it with "first". By the same two rules X is before "second".
 
-**Review.** Two attacks worked, and both are mended: a slow host that is corrected after a restart ([N20](bug-n20-corrected-clock-pushes-rooms-ahead.md)), and a forged answer ([N21](bug-n21-stranger-puts-a-phones-time-back.md)).
+X and "second" are the same bytes in both runs, so one run breaks a rule. If "first" is no reply, the same follows from the promise that an event comes after all that its author saw. A member who signs such an event on purpose is the same case.
+
+*A host whose own clock is wrong, and that has had nobody to ask.* Take one that first starts alone, or whose clock changed during a reboot. If it reads 11:00 when it is 10:00, its disk, its clocks and all that it hears are those of a right host that was started an hour later. The same two runs apply, with "first" as X. One neighbour that disagrees does not settle it either, since either clock may be the wrong one.
+
+**Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md).

@@ -75,7 +75,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N15](bug-n15-large-multicast-is-lost.md) | Where small multicast passes and large does not, nodes hardly catch up, although unicast works | fixed | `NeighbourhoodTest.whereOnlySmallMulticastPassesPhonesTurnToUnicast` | Protocol: a beacon may carry a size; one for each 4,000 bytes of large frames, or in 10 s if there are fewer |
 | [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) | A slow host that was told the time after a restart put its rooms ahead by its whole error | **partly fixed** | `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead`; expected to fail: `aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead` | A node looks through its list of rooms each time that its venue time is put forward |
 | [N21](bug-n21-stranger-puts-a-phones-time-back.md) | One forged frame put a phone's venue time back until its next start | **partly fixed** | `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk` | One more question about the time, after each lie |
-| [N22](bug-n22-refusal-after-a-freeze.md) | A recovering node that had spoken again refused its user once more after a freeze | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze` | None measured |
+| [N22](bug-n22-p23-refusal-after-a-freeze.md) | A recovering node that had spoken again refused its user once more after a freeze | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze` | None measured |
 | [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **partly fixed** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
 | [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **partly fixed** | `RoamingOrderTest`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has two new items, so all nodes must be upgraded together; a question and an answer of about 25 bytes together after each start and on each new stream |
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |

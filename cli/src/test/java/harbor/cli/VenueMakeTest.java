@@ -133,7 +133,7 @@ class VenueMakeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Ben Okafor, 1", "Eva Souza, 1", "Anna Souza, 0", "Ána Souza, 0", "Dr Ana Souza, 0"})
+  @CsvSource({"Ben Okafor, 1", "Eva Souza, 1", "Jana Souza, 1", "Ana Souza Jr, 1", "Ána Souza, 0", "ana-souza, 0"})
   void anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection(String name, int fresh)
       throws Exception {
     Files.writeString(conf, "name = Fest");
@@ -182,6 +182,16 @@ class VenueMakeTest {
     assertThat(room(node, "Keynotes").levels().of(ben.user())).isEqualTo(50);
     assertThat(room(node, "Lobby").levels().of(ben.user())).isZero();
     assertThat(room(node, "Lunch").setting("topic")).isEqualTo("Who is eating where");
+  }
+
+  @Test
+  void theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt() throws Exception {
+    make(0);
+    History node = node();
+
+    assertThat(room(node, "Lunch").pageAfter(null, 100))
+        .hasSizeGreaterThan(2)
+        .allMatch(entry -> entry.placed().time() < 100);
   }
 
   @Test

@@ -11,6 +11,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Notary;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ final class Archive implements History.Observer {
   final OrderClock orderClock;
   private final Venue venue;
   private final DeviceId self;
+  private final boolean isHost;
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
   private final RefusedEvents refused = new RefusedEvents();
@@ -34,8 +36,11 @@ final class Archive implements History.Observer {
 
   Archive(Device device, Store store, OrderMarks marks, Notary notary, Clock clock) {
     this.store = store;
-    this.venueClock = new VenueClock(device.enrolment().badge().role(), marks, clock);
-    this.orderClock = new OrderClock(store, marks, venueClock, clock);
+    Role role = device.enrolment().badge().role();
+    this.isHost = role == Role.GATEWAY || role == Role.HOME;
+    TimeNote timeNote = new TimeNote(store, marks);
+    this.venueClock = new VenueClock(role, marks, timeNote.restore(), clock);
+    this.orderClock = new OrderClock(role, store, marks, timeNote, venueClock, clock);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;
@@ -89,18 +94,18 @@ final class Archive implements History.Observer {
       for (Arrival each : group.stored) group.retained.remove(each.event().id());
     group.stored.forEach(venueClock::note);
     group.placed.forEach(this::moveOrderClock);
-    orderClock.save();
+    orderClock.save(group);
     store.commit();
     Group committed = group;
     group = new Group();
     return committed;
   }
 
-  /** Other rooms are only carried, and are not judged just for this. */
+  /** A phone only carries other rooms, and does not judge them just for this. */
   private void moveOrderClock(Placed placed) {
     EventId room = placed.room();
     if (placed.time() <= orderClock.nowMillis(room)) return;
-    if (!opened.contains(room) && store.events().latestOf(room, self) == null)
+    if (!isHost && !opened.contains(room) && store.events().latestOf(room, self) == null)
       orderClock.followLater(placed);
     else if (history.verdict(placed).isAccepted()) orderClock.follow(placed);
   }
@@ -108,7 +113,6 @@ final class Archive implements History.Observer {
   /** Forgets the group. The history is derived, so it is simply made anew. */
   void abandon() {
     store.rollback();
-    orderClock.reload();
     group = new Group();
     history = new History(venue, store.events(), notary, this);
     for (EventId id : opened) history.room(id);

@@ -57,7 +57,10 @@ record Drafting(
           terms.isExact() && usual.kind().isPost()
               ? archive.history().placeOf(putBack(usual))
               : usual;
-      return () -> draft.complete(placed);
+      return () -> {
+        readiness.signed(request.author().id(), request.room());
+        draft.complete(placed);
+      };
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }

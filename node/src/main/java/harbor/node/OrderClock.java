@@ -5,12 +5,15 @@ import harbor.node.store.Store;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.graph.OrderKey;
+import harbor.room.identity.Role;
+import harbor.sync.RoomTimeExchange;
 import harbor.sync.time.Latest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The clock by which this node's events are ordered, one for each room. It is the {@link
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It never falls behind what this node has signed, whatever becomes of the store or the wall
  * clock: an event is committed only once its room's {@linkplain OrderMarks mark} is beyond it.
  */
-final class OrderClock {
+final class OrderClock implements RoomTimeExchange.Source {
   /** A smaller change is not worth a write: a restart takes longer. */
   private static final long SAVED_WITHIN_MILLIS = 1_000;
 
@@ -44,13 +47,12 @@ final class OrderClock {
   private final Store store;
   private final VenueClock venueClock;
   private final OrderMarks marks;
+  private final RoomLeads leads;
+  private final TimeNote timeNote;
   private final Clock clock;
 
   /** For the rooms that an event has set in this run. They are against the steady clock. */
   private final Map<EventId, Long> offsets = new HashMap<>();
-
-  /** How far each room's clock was ahead of the venue's, as the store has it. */
-  private final Map<EventId, Long> savedLeads = new HashMap<>();
 
   /** The marks as earlier runs left them, for the rooms in which this run has signed. */
   private final Map<EventId, Long> floors = new HashMap<>();
@@ -58,16 +60,41 @@ final class OrderClock {
   private final Map<EventId, Unjudged> unjudged = new Latest<>(UNJUDGED_ROOMS_MAX);
 
   /** The venue's clock less the steady one, when it was last read. */
-  private @Nullable Long venueOffset;
+  private long venueOffset;
 
+  /** Every lead dates from a confirmed time, so a correction now mends only what a reboot did. */
+  private boolean leadsOutlastCorrection;
+
+  private int leaps;
   private boolean signedSinceSync;
   private boolean changedSinceSync;
 
-  OrderClock(Store store, OrderMarks marks, VenueClock venueClock, Clock clock) {
+  OrderClock(Role role, Store store, OrderMarks marks, TimeNote timeNote, VenueClock venueClock, Clock clock) {
+    this.timeNote = timeNote;
     this.venueClock = venueClock;
     this.store = store;
     this.marks = marks;
+    this.leads = new RoomLeads(store, marks, role == Role.HOME);
     this.clock = clock;
+    venueOffset = venueClock.nowMillis() - steadyMillis();
+    leadsOutlastCorrection =
+        !venueClock.ranOn() && marks.has(OrderMarks.TIME_BASIS) && !hasUnconfirmedLeads();
+    // Such a lead may only have made up for a slow clock, which was set right during the stop.
+    long stop = venueClock.untimedStopMillis();
+    if (hasUnconfirmedLeads() && stop > 0) changeLeads(lead -> lead <= stop ? 0 : lead);
+  }
+
+  private long steadyMillis() {
+    return venueClock.elapsedMillis();
+  }
+
+  private boolean hasUnconfirmedLeads() {
+    return marks.get(OrderMarks.LEADS_UNCONFIRMED) != 0;
+  }
+
+  private void changeLeads(LongUnaryOperator change) {
+    leads.changeAll(change);
+    changedSinceSync = true;
   }
 
   /** The earliest time for an event that is signed now. */
@@ -75,7 +102,7 @@ final class OrderClock {
     Unjudged early = unjudged.remove(room);
     Placed placed = early == null ? null : history.placed(early.event());
     if (early != null && placed != null && history.verdict(placed).isAccepted())
-      moveTo(room, clock.steadyMillis() + early.offset());
+      moveTo(room, steadyMillis() + early.offset());
     return Math.max(nowMillis(room), floorOf(room));
   }
 
@@ -89,12 +116,18 @@ final class OrderClock {
   }
 
   /** Call it before the commit. Others' events are stored even if the marks cannot be. */
-  void save() {
+  void save(Group group) {
     venueMillis();
-    if (venueClock.save()) {
-      offsets.keySet().forEach(this::saveLead);
-      changedSinceSync = true;
-    }
+    if (venueClock.agreesWithOthers() && hasUnconfirmedLeads())
+      marks.put(OrderMarks.LEADS_UNCONFIRMED, 0);
+    changedSinceSync |= venueClock.save(hasUnconfirmedLeads());
+    if (changedSinceSync) timeNote.markStale();
+    syncMarks();
+    leads.copyToStore(group);
+    timeNote.copyToStore(group);
+  }
+
+  private void syncMarks() {
     boolean signed = signedSinceSync;
     if (!signed && !changedSinceSync) return;
     signedSinceSync = false;
@@ -110,56 +143,74 @@ final class OrderClock {
     return floors.getOrDefault(room, marks.get(room));
   }
 
-  long nowMillis(EventId room) {
+  @Override
+  public long nowMillis(EventId room) {
     long venueTime = venueMillis();
     Long offset = offsets.get(room);
-    if (offset != null) return Math.max(venueTime, clock.steadyMillis() + offset);
-    // A request may name any id for its room, and must leave nothing behind if it is refused.
-    boolean known =
-        savedLeads.containsKey(room) || room.equals(EventId.VENUE) || store.events().holds(room);
-    return known ? venueTime + savedLead(room) : venueTime;
+    return offset == null
+        ? venueTime + leads.of(room)
+        : Math.max(venueTime, steadyMillis() + offset);
   }
 
   /**
-   * A saved lead may only make up for a slow venue clock. So when that clock is put forward, the
-   * rooms that have one run on as they were, and do not jump with it.
+   * A lead may only make up for a slow venue clock. So when that clock is put forward, the rooms
+   * that have one run on as they were, and do not jump with it.
    */
   private long venueMillis() {
     long now = venueClock.nowMillis();
-    long offset = now - clock.steadyMillis();
-    if (venueOffset != null && offset - venueOffset > SAVED_WITHIN_MILLIS) {
-      List<EventId> rooms = new ArrayList<>(List.of(EventId.VENUE));
-      for (Placed creation : store.events().creations()) rooms.add(creation.id());
-      for (EventId room : rooms)
-        if (savedLead(room) > 0) offsets.putIfAbsent(room, venueOffset + savedLead(room));
-    }
-    venueOffset = offset;
+    long shift = now - steadyMillis() - venueOffset;
+    venueOffset += shift;
+    if (shift > SAVED_WITHIN_MILLIS && !leadsOutlastCorrection)
+      changeLeads(lead -> Math.max(0, lead - shift));
+    if (Math.abs(shift) > SAVED_WITHIN_MILLIS) offsets.keySet().forEach(this::saveLead);
+    if (venueClock.agreesWithOthers()) leadsOutlastCorrection = false;
     return now;
   }
 
-  /** Takes in an accepted event. It may write to the store, so call it before the commit. */
+  @Override
+  public int leaps() {
+    return leaps;
+  }
+
+  @Override
+  public List<EventId> roomsAhead() {
+    List<EventId> rooms = leads.rooms();
+    rooms.removeIf(room -> room.equals(EventId.VENUE) || leads.of(room) == 0);
+    return rooms;
+  }
+
+  /** Beyond the first stage an event must name what it follows, so only events lead there. */
+  @Override
+  public void reached(EventId room, long millis) {
+    if (millis > nowMillis(room) && millis < OrderKey.reachFrom(0, 0) / 2) moveTo(room, millis);
+  }
+
+  /** Takes in an accepted event. Call it before the commit. */
   void follow(Placed placed) {
     moveTo(placed.room(), placed.time());
   }
 
   /** As {@link #follow}, once somebody first signs in the room, if the event is accepted then. */
   void followLater(Placed placed) {
-    Unjudged early = new Unjudged(placed.id(), placed.time() - clock.steadyMillis());
+    Unjudged early = new Unjudged(placed.id(), placed.time() - steadyMillis());
     unjudged.merge(
         placed.room(), early, (one, other) -> one.offset() > other.offset() ? one : other);
   }
 
   private void moveTo(EventId room, long time) {
-    offsets.put(room, Math.max(nowMillis(room), time) - clock.steadyMillis());
+    offsets.put(room, Math.max(nowMillis(room), time) - steadyMillis());
     saveLead(room);
   }
 
   private void saveLead(EventId room) {
-    long lead = Math.max(0, nowMillis(room) - venueClock.nowMillis());
-    if (Math.abs(lead - savedLead(room)) <= SAVED_WITHIN_MILLIS) return;
-    store.putNote(noteOf(room), Long.toString(lead));
-    savedLeads.put(room, lead);
-    marks.put(leadKeyOf(room), lead);
+    long lead = Math.max(0, offsets.getOrDefault(room, venueOffset) - venueOffset);
+    if (Math.abs(lead - leads.of(room)) <= SAVED_WITHIN_MILLIS) return;
+    if (lead > leads.of(room)) {
+      leaps++;
+      leadsOutlastCorrection = false;
+      if (!venueClock.agreesWithOthers()) marks.put(OrderMarks.LEADS_UNCONFIRMED, 1);
+    }
+    leads.set(room, lead);
     changedSinceSync = true;
   }
 
@@ -181,28 +232,5 @@ final class OrderClock {
         now = Math.max(now, each.time() + age);
     }
     return now;
-  }
-
-  /** After a rollback. */
-  void reload() {
-    savedLeads.clear();
-  }
-
-  private long savedLead(EventId room) {
-    return savedLeads.computeIfAbsent(
-        room,
-        id -> {
-          String note = store.note(noteOf(id));
-          return Math.max(marks.get(leadKeyOf(id)), note == null ? 0 : Long.parseLong(note));
-        });
-  }
-
-  /** The lead is in the store for a standby or a backup, and among the marks for a lost store. */
-  private static EventId leadKeyOf(EventId room) {
-    return new EventId(~room.high(), room.middle(), room.low());
-  }
-
-  private static String noteOf(EventId room) {
-    return "lead." + room;
   }
 }

@@ -1,7 +1,9 @@
 package harbor.node;
 
 import harbor.room.event.EventId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,11 +12,34 @@ import java.util.Map;
  * for simulations; {@link harbor.node.folder.OrderFile} keeps it on a disk.
  */
 public class OrderMarks {
+  // Other things that must outlive the store, under keys that are no room's id.
+  static final EventId CORRECTION = key(1);
+  static final EventId STEADY_EPOCH = key(2);
+  static final EventId STEADY_OFFSET = key(3);
+  static final EventId TIME_BASIS = key(4);
+  static final EventId LAST_VENUE_TIME = key(5);
+  static final EventId LEADS_UNCONFIRMED = key(6);
+  protected static final EventId HELD_COUNT = key(7);
+  protected static final EventId FILE_IDENTITY = key(8);
+  protected static final EventId WRITTEN_AT = key(9);
+
   private final Map<EventId, Long> marks = new HashMap<>();
+
+  private static EventId key(int number) {
+    return new EventId(0, 0, number);
+  }
 
   /** Zero if nothing was ever put there. */
   public final long get(EventId key) {
     return marks.getOrDefault(key, 0L);
+  }
+
+  protected final boolean has(EventId key) {
+    return marks.containsKey(key);
+  }
+
+  final List<EventId> keys() {
+    return new ArrayList<>(marks.keySet());
   }
 
   public void put(EventId key, long value) {
@@ -27,4 +52,12 @@ public class OrderMarks {
    * @throws harbor.node.store.StorageException if the disk refuses. The next call tries again
    */
   public void sync() {}
+
+  /** As {@link #sync}, but only so that all would survive the end of the process. */
+  public void flush() {}
+
+  /** How long after their last write something else changed the marks, such as by copying them. */
+  public long changedLaterByMillis() {
+    return 0;
+  }
 }

@@ -1,11 +1,15 @@
 package harbor.node;
 
+import static java.util.stream.Collectors.joining;
+
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Latest;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   private static final String NOTE = "recovering";
   private static final String RESTORED_NOTE = "restored";
+  private static final String SIGNED_NOTE = "recovering.signed";
+  private static final int SIGNED_ROOMS_NOTED_MAX = 256;
 
   /** The first neighbours to answer may lack something too. The others get this long to say so. */
   private static final long PROBATION_MILLIS = 20_000;
@@ -51,6 +57,10 @@ final class Recovery {
   /** An event that cannot be shown yet proves a gap, whatever neighbours have said. */
   private final Map<EventId, Long> waitingSince = new Latest<>(4_096);
 
+  /** Where the device has signed in this run, or in an earlier run of the same recovery. */
+  private final Set<EventId> signedRooms = new LinkedHashSet<>();
+
+  private int signedRoomsNoted;
   private Stage stage;
   private Stage noted;
   private boolean restored;
@@ -68,10 +78,14 @@ final class Recovery {
     this.restored = restoreNoted;
     this.unprovedAt = clock.steadyMillis();
     this.fedAt = clock.steadyMillis();
+    String rooms = isUnderway() ? store.note(SIGNED_NOTE) : null;
+    if (rooms != null) for (String room : rooms.split(" ", -1)) signedRooms.add(EventId.parse(room));
+    this.signedRoomsNoted = signedRooms.size();
   }
 
   static void noteRestore(Store store) {
     store.putNote(RESTORED_NOTE, "yes");
+    store.putNote(SIGNED_NOTE, null);
     store.commit();
   }
 
@@ -82,6 +96,14 @@ final class Recovery {
 
   void forgetRestore() {
     restored = false;
+  }
+
+  void signedIn(EventId room) {
+    signedRooms.add(room);
+  }
+
+  boolean hasSignedIn(EventId room) {
+    return signedRooms.contains(room);
   }
 
   void begin() {
@@ -122,9 +144,18 @@ final class Recovery {
       archive.store.putNote(RESTORED_NOTE, null);
       archive.group().answers.add(() -> restoreNoted = false);
     }
+    writeSignedRooms(archive);
     Stage written = stage;
     if (written == noted) return;
     archive.store.putNote(NOTE, written.note);
     archive.group().answers.add(() -> noted = written);
+  }
+
+  private void writeSignedRooms(Archive archive) {
+    int count = isUnderway() ? Math.min(signedRooms.size(), SIGNED_ROOMS_NOTED_MAX) : 0;
+    if (count == signedRoomsNoted) return;
+    String rooms = signedRooms.stream().limit(count).map(EventId::toString).collect(joining(" "));
+    archive.store.putNote(SIGNED_NOTE, count == 0 ? null : rooms);
+    archive.group().answers.add(() -> signedRoomsNoted = count);
   }
 }

@@ -1,57 +1,134 @@
 package harbor.node;
 
-import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.TimeExchange;
 import harbor.sync.lane.Arrival;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.Map;
 
 /**
  * The time on which a venue's nodes agree, as far as this one knows: each room's {@link OrderClock}
  * starts from it. It is the wall clock plus a correction, which takes up any jump of the wall clock
  * and whatever others say of its error. It orders events, and is never shown.
  *
- * <p>The home server is believed. Anyone in range can pose as another neighbour, so such a word
- * never takes the time beyond the wall clock, and a server uses it only to judge a jump.
+ * <p>The home server is believed. After a reboot or a takeover it first gets the time back from a
+ * gateway. A gateway that it has not told goes by any two users whose sealed
+ * answers agree, so that no one clock decides. A phone takes any neighbour's word, which anyone in
+ * range can forge, and so never goes beyond its wall clock for it.
  */
 final class VenueClock implements TimeExchange.Source {
-  /** The key of the correction among the order marks. It is no room's id. */
-  private static final EventId CORRECTION = new EventId(0, 0, 1);
-
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
   private static final long TOLERANCE_MILLIS = 1_000;
 
   /** An event that seems to have taken no longer to come shows that two clocks agree. */
   private static final long DELIVERY_MILLIS = 3_000;
 
+  /** A clock that was slower than this, and has leapt as far, is taken to have been set right. */
+  private static final long DRIFT_MILLIS_MAX = 600_000;
+
+  private static final long SAVED_EVERY_MILLIS = 60_000;
+  private static final long DOUBT_GAP_MILLIS_MIN = 10_000;
+  private static final long DOUBT_GAP_MILLIS_MAX = 600_000;
+  private static final int VOTES_MAX = 16;
+
+  /** What the time rests on. The order marks keep the ordinal. */
+  private enum Basis {
+    NOTHING,
+    NEIGHBOURS,
+    HOME
+  }
+
+  /** The bounds of another's time, less {@link #elapsedMillis}. */
+  private record Vote(long from, long to) {
+    boolean agreesWith(Vote other) {
+      return from <= other.to + TOLERANCE_MILLIS && other.from <= to + TOLERANCE_MILLIS;
+    }
+  }
+
   private final Role role;
   private final OrderMarks marks;
   private final Clock clock;
+  private final Map<UserId, Vote> votes = new Latest<>(VOTES_MAX);
+  private final boolean ranOn;
+  private final long stoppedMillis;
+
+  /** It is a home server whose wall clock may not be the one that the venue has gone by. */
+  private final boolean succeeds;
+
   private long correction;
 
   /** This clock less the steady one, when it was last read. */
   private long offset;
 
-  private boolean running;
-  private boolean confirmed;
+  private long epoch;
+  private long sleptMillis;
+  private Basis basis = Basis.NOTHING;
+  private long doubtedAt = Timers.LONG_AGO;
+  private long doubtGapMillis = DOUBT_GAP_MILLIS_MIN;
 
-  VenueClock(Role role, OrderMarks marks, Clock clock) {
+  /** @param fromBackup the marks were filled in from the store, and may be another machine's */
+  VenueClock(Role role, OrderMarks marks, boolean fromBackup, Clock clock) {
     this.role = role;
     this.marks = marks;
     this.clock = clock;
-    correction = marks.get(CORRECTION);
+    epoch = clock.steadyEpoch();
+    ranOn = epoch != Clock.UNKNOWN_EPOCH && epoch == marks.get(OrderMarks.STEADY_EPOCH);
+    correction = marks.get(OrderMarks.CORRECTION);
+    long wall = clock.wallMillis();
+    long last = marks.get(OrderMarks.LAST_VENUE_TIME);
+    if (ranOn) {
+      // The steady clock has timed the stop, so a change of the wall clock is an ordinary jump.
+      offset = marks.get(OrderMarks.STEADY_OFFSET);
+      basis = Basis.values()[(int) marks.get(OrderMarks.TIME_BASIS)];
+    } else {
+      long driftMax = fromBackup ? 0 : DRIFT_MILLIS_MAX;
+      if (last != 0 && seemsSetRight(wall, last, driftMax)) correction = 0;
+      offset = wall + correction - clock.steadyMillis();
+    }
+    stoppedMillis = ranOn ? 0 : wall + correction - last;
+    succeeds = role == Role.HOME && !ranOn && last != 0;
+  }
+
+  /**
+   * Nothing has timed the stop. A fast clock that was set right shows, since the time would have
+   * gone back. A slow one looks like a longer stop, and the earlier reading is the safer: a late
+   * clock is mended by the next event, and an early one moves everybody's.
+   */
+  private boolean seemsSetRight(long wall, long last, long driftMax) {
+    return wall >= last && (wall + correction < last || correction > driftMax);
+  }
+
+  /** Whether the steady clock has run on from the last run, and so the machine has. */
+  boolean ranOn() {
+    return ranOn;
+  }
+
+  /** How long the last stop seems to have been, if only the wall clock has timed it. */
+  long untimedStopMillis() {
+    return stoppedMillis;
+  }
+
+  /** The steady clock, plus the time for which it stood still while the machine slept. */
+  long elapsedMillis() {
+    return clock.steadyMillis() + sleptMillis;
   }
 
   @Override
   public long nowMillis() {
     long steady = clock.steadyMillis();
     long wall = clock.wallMillis();
-    if (running && Math.abs(wall + correction - (steady + offset)) > TOLERANCE_MILLIS) {
-      // The jump may have set the wall clock right, or the machine has slept. Others will know.
-      confirmed = false;
-      correctTo(steady + offset, wall);
+    long jump = wall + correction - (steady + offset);
+    if (Math.abs(jump) > TOLERANCE_MILLIS) {
+      long epochBefore = epoch;
+      epoch = clock.steadyEpoch();
+      if (epoch != epochBefore && jump > 0) sleptMillis += jump;
+      else correctTo(steady + offset, wall);
+      // The jump may have set the wall clock right, or the steady one was paused. Others will know.
+      doubt();
     }
-    running = true;
     offset = wall + correction - steady;
     return wall + correction;
   }
@@ -61,9 +138,19 @@ final class VenueClock implements TimeExchange.Source {
     offset = wall + correction - clock.steadyMillis();
   }
 
+  private void doubt() {
+    basis = Basis.NOTHING;
+    votes.clear();
+  }
+
   @Override
   public boolean isConfirmed() {
-    return confirmed || role == Role.HOME;
+    return agreesWithOthers() || role == Role.HOME;
+  }
+
+  /** The home server's time is the venue's even before this holds, but its clock may be wrong. */
+  boolean agreesWithOthers() {
+    return basis != Basis.NOTHING;
   }
 
   @Override
@@ -75,34 +162,108 @@ final class VenueClock implements TimeExchange.Source {
   public void told(long millis, long roundTripMillis, boolean byHome) {
     long now = nowMillis();
     long wall = now - correction;
-    long from = millis - TOLERANCE_MILLIS;
-    long to = millis + roundTripMillis + TOLERANCE_MILLIS;
-    long chosen = from <= wall && wall <= to ? wall : now <= to ? Math.max(now, millis) : millis;
+    long chosen = choose(millis, roundTripMillis, now);
     if (!byHome) chosen = Math.min(chosen, Math.max(now, wall));
-    if (!byHome && role == Role.GATEWAY) chosen = Math.max(chosen, Math.min(now, wall));
     correctTo(chosen, wall);
-    confirmed = from <= chosen && chosen <= to;
+    if (!isWithin(chosen, millis, roundTripMillis)) basis = Basis.NOTHING;
+    else basis = byHome ? Basis.HOME : Basis.NEIGHBOURS;
   }
 
+  /** Of the times that an answer allows, the wall clock's, or else the nearest to this clock's. */
+  private long choose(long millis, long roundTripMillis, long now) {
+    long wall = now - correction;
+    if (isWithin(wall, millis, roundTripMillis)) return wall;
+    return isWithin(now, millis, roundTripMillis) ? Math.max(now, millis) : millis;
+  }
+
+  private static boolean isWithin(long time, long millis, long roundTripMillis) {
+    return millis - TOLERANCE_MILLIS <= time && time <= millis + roundTripMillis + TOLERANCE_MILLIS;
+  }
+
+  /** Only a gateway answers with a time that it took from others: a phone's may be a stranger's. */
+  @Override
+  public long voteMillis() {
+    long now = nowMillis();
+    return role == Role.GATEWAY && isConfirmed() ? now : now - correction;
+  }
+
+  @Override
+  public boolean needsVotes() {
+    return !agreesWithOthers() && (role == Role.GATEWAY || succeeds);
+  }
+
+  @Override
+  public boolean hasVoteOf(UserId user) {
+    return votes.containsKey(user);
+  }
+
+  @Override
+  public void voted(UserId user, long millis, long roundTripMillis, Weight weight) {
+    long now = nowMillis();
+    long wall = now - correction;
+    Vote vote = new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis());
+    votes.remove(user);
+    boolean decides =
+        weight == Weight.CONFIRMED_GATEWAY || votes.values().stream().anyMatch(vote::agreesWith);
+    votes.put(user, vote);
+    if (role == Role.HOME && weight != Weight.CONFIRMED_GATEWAY) return;
+    long chosen = choose(millis, roundTripMillis, now);
+    // Two gateways that disagree, and have nobody else to ask, must at least settle on one time.
+    boolean yields = weight == Weight.GATEWAY && correction == 0 && chosen < now;
+    if (decides || yields || chosen == wall) correctTo(chosen, wall);
+    if (decides) basis = Basis.NEIGHBOURS;
+  }
+
+  /**
+   * Goes by the sender's wall clock. The event's time in the order proves nothing, since it may
+   * have come from this very node, or from the same lie.
+   */
   void note(Arrival arrival) {
     if (arrival.from() == null || arrival.bulk()) return;
     if (!(arrival.event() instanceof RoomEvent event)) return;
     long now = nowMillis();
-    long time = event.clock() + event.advance();
-    if (isRecent(now - event.clock()) || isRecent(now - time)) confirmed = true;
-    // It was put back, but others go by its wall clock. That may have been a lie, so it asks again.
-    else if (correction < 0 && isRecent(now - correction - time)) confirmed = false;
+    if (basis == Basis.HOME) return;
+    long wall = now - correction;
+    if (isRecent(now - event.clock())) {
+      if (role != Role.GATEWAY) basis = Basis.NEIGHBOURS;
+    } else if (basis == Basis.NEIGHBOURS && isRecent(wall - event.clock())) {
+      askAgain();
+    }
+  }
+
+  /** Another's wall clock agrees with this one. Many may share an error, so it asks ever less. */
+  private void askAgain() {
+    if (clock.steadyMillis() - doubtGapMillis < doubtedAt) return;
+    if (doubtedAt != Timers.LONG_AGO)
+      doubtGapMillis = Math.min(2 * doubtGapMillis, DOUBT_GAP_MILLIS_MAX);
+    doubtedAt = clock.steadyMillis();
+    doubt();
   }
 
   private static boolean isRecent(long ageMillis) {
     return -TOLERANCE_MILLIS <= ageMillis && ageMillis <= DELIVERY_MILLIS;
   }
 
-  /** Puts the correction among the marks, for the next start. Returns whether it had changed. */
-  boolean save() {
-    nowMillis();
-    if (correction == marks.get(CORRECTION)) return false;
-    marks.put(CORRECTION, correction);
+  /**
+   * Puts among the marks what the next start needs. Returns whether that had changed.
+   *
+   * @param timesStops whether {@link #untimedStopMillis} will be needed
+   */
+  boolean save(boolean timesStops) {
+    long now = nowMillis();
+    boolean changed =
+        correction != marks.get(OrderMarks.CORRECTION)
+            || epoch != marks.get(OrderMarks.STEADY_EPOCH)
+            || basis.ordinal() != marks.get(OrderMarks.TIME_BASIS)
+            || Math.abs(offset - marks.get(OrderMarks.STEADY_OFFSET)) > TOLERANCE_MILLIS / 2
+            || ((timesStops || correction != 0)
+                && now - marks.get(OrderMarks.LAST_VENUE_TIME) > SAVED_EVERY_MILLIS);
+    if (!changed) return false;
+    marks.put(OrderMarks.CORRECTION, correction);
+    marks.put(OrderMarks.STEADY_OFFSET, offset);
+    marks.put(OrderMarks.TIME_BASIS, basis.ordinal());
+    marks.put(OrderMarks.LAST_VENUE_TIME, now);
+    marks.put(OrderMarks.STEADY_EPOCH, epoch);
     return true;
   }
 }

@@ -62,7 +62,7 @@ public final class Outlook {
     }
   }
 
-  private boolean isGateway(DeviceId device) {
+  boolean isGateway(DeviceId device) {
     return local.holdings.trustedEnrolments(device).stream()
         .anyMatch(enrolment -> enrolment.badge().role() == Role.GATEWAY);
   }

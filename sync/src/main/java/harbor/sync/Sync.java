@@ -63,6 +63,7 @@ public final class Sync {
   private final FrameAllowance allowance;
   private final QueueLimit queueLimit = new QueueLimit();
   private @Nullable TimeExchange timeExchange;
+  private @Nullable RoomTimeExchange roomTimeExchange;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
@@ -86,6 +87,12 @@ public final class Sync {
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
     timeExchange = new TimeExchange(local, outlook, time);
+  }
+
+  /** A host then keeps its rooms' order clocks level with those of other hosts. */
+  public void shareRoomTimes(RoomTimeExchange.Source times) {
+    if (RoomTimeExchange.isHost(local.device.enrolment()))
+      roomTimeExchange = new RoomTimeExchange(local, times);
   }
 
   /** Sets the time for the calls that follow. */
@@ -157,6 +164,7 @@ public final class Sync {
     }
     if (wasAlone) claimant.restart();
     if (timeExchange != null) timeExchange.heard(from);
+    if (roomTimeExchange != null) roomTimeExchange.heard(from);
     if (station.lane.isBroadcast() && station.isResponsible())
       gatherer.reconciler.compareOnce(from);
     boolean fromHub = from.isSpeaker() && from == station.hub();
@@ -344,6 +352,12 @@ public final class Sync {
       timeExchange.heard(query, from);
     } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
       timeExchange.heard(answer, from);
+    } else if (item instanceof Item.VoteQuery query && timeExchange != null) {
+      timeExchange.poll.heard(query, from);
+    } else if (item instanceof Item.Vote vote && timeExchange != null) {
+      timeExchange.heard(vote);
+    } else if (item instanceof Item.RoomTime time && roomTimeExchange != null) {
+      roomTimeExchange.heard(time, from);
     } else if (item instanceof Item.Recalled answer) {
       recall.heard(answer, from);
       for (int hint : answer.hints()) gatherer.heardOf(hint, from, false, 0);

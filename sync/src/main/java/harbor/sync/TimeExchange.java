@@ -3,25 +3,36 @@ package harbor.sync;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks others for the time by which they order events, so that one wrong wall clock does not decide
  * the order. The home server is asked on every new stream, and a neighbour for as long as nothing
- * has confirmed this node's time. Where all hear one another, a few ask for everyone.
+ * has confirmed this node's time. Where all hear one another, a few ask for everyone. A gateway
+ * asks its neighbours by a {@link TimePoll} instead.
  */
 public final class TimeExchange {
   /** The node's own idea of that time. */
   public interface Source {
+    /** Who has answered a poll. */
+    enum Weight {
+      PHONE,
+      GATEWAY,
+      CONFIRMED_GATEWAY
+    }
+
     long nowMillis();
 
-    /** Whether it is known to agree with somebody else's. Only then is it passed on. */
+    /** Whether it is known to agree with somebody else's. Only then does a phone pass it on. */
     boolean isConfirmed();
 
     boolean differsFromWallClock();
@@ -32,6 +43,16 @@ public final class TimeExchange {
      * @param byHome the answer came over TLS from the home server. Anyone may have sent any other
      */
     void told(long millis, long roundTripMillis, boolean byHome);
+
+    /** What it answers to a poll. */
+    long voteMillis();
+
+    boolean needsVotes();
+
+    boolean hasVoteOf(UserId user);
+
+    /** As {@link #told}, for an answer that this user has sealed. */
+    void voted(UserId user, long millis, long roundTripMillis, Weight weight);
   }
 
   private static final int STAMP_MASK = (1 << 8 * Item.TimeQuery.STAMP_BYTES) - 1;
@@ -40,12 +61,18 @@ public final class TimeExchange {
   private static final long GAP_MILLIS_MIN = 1_000;
   private static final long GAP_MILLIS_MAX = 600_000;
   private static final long REFINING_GAP_MILLIS = 15_000;
+  private static final long DEFERRAL_MILLIS = 3_000;
+  private static final int DEFERRED_MAX = 256;
   private static final long ROUND_TRIP_MILLIS_MAX = 60_000;
 
+  final TimePoll poll;
   private final Local local;
+  private final boolean isGateway;
   private final Outlook outlook;
   private final Source source;
   private final Timers.Alarm turn;
+  private final Timers.Alarm deferral;
+  private final Map<Neighbour, Item.TimeQuery> deferred = new Latest<>(DEFERRED_MAX);
   private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
   private int tries;
@@ -55,6 +82,9 @@ public final class TimeExchange {
     this.outlook = outlook;
     this.local = local;
     this.source = source;
+    this.isGateway = local.device.enrolment().badge().role() == Role.GATEWAY;
+    this.poll = new TimePoll(local, source);
+    this.deferral = local.timers.alarm(this::answerDeferred);
     this.turn = local.timers.alarm(this::takeTurn);
   }
 
@@ -70,6 +100,8 @@ public final class TimeExchange {
     if (lane.isStream() && (!lane.timeWasAsked || needsRefining())) {
       lane.timeWasAsked = true;
       ask(from);
+    } else if (isGateway) {
+      if (!lane.isStream()) poll.heard(from);
     } else if (source.isConfirmed()) {
       tries = 0;
     } else if (!turn.isSet() && isDue(lane)) {
@@ -104,7 +136,13 @@ public final class TimeExchange {
   private void takeTurn() {
     if (toAsk == null || source.isConfirmed()) return;
     tries++;
-    ask(toAsk);
+    // A phone that differs from its wall clock may have been lied to, and so may its neighbours.
+    ask(source.differsFromWallClock() && tries % 2 == 1 ? gatewayBeside(toAsk) : toAsk);
+  }
+
+  private Neighbour gatewayBeside(Neighbour other) {
+    for (Neighbour each : Census.nearOn(other.lane)) if (outlook.isGateway(each.device)) return each;
+    return other;
   }
 
   /** Another's question counts as this node's, unless it is an echo of the last one. */
@@ -119,7 +157,11 @@ public final class TimeExchange {
   void overheard(Item.TimeAnswer answer, Lane lane) {
     // An answer to a sleeper is repeated for seconds, and only its asker knows how old it is.
     if (answer.to() != null && lane.crowd.named(answer.to()).isAsleep()) return;
-    if (!source.isConfirmed()) source.told(answer.millis(), lane.roundTripMillis(), false);
+    if (takesNeighboursWord()) source.told(answer.millis(), lane.roundTripMillis(), false);
+  }
+
+  private boolean takesNeighboursWord() {
+    return !isGateway && !source.isConfirmed();
   }
 
   private long gapMillis(Lane lane) {
@@ -135,8 +177,29 @@ public final class TimeExchange {
 
   void heard(Item.TimeQuery query, Neighbour from) {
     if (from.lane.isBroadcast()) overheardQuery(from.lane);
+    boolean asksBack = !isGateway && source.needsVotes() && outlook.isGateway(from.device);
+    if (!asksBack || !poll.ask(from)) {
+      answer(query, from);
+      return;
+    }
+    // The gateway would believe the answer, and then only repeat it.
+    deferred.put(from, query);
+    if (!deferral.isSet()) deferral.after(DEFERRAL_MILLIS);
+  }
+
+  void heard(Item.Vote vote) {
+    poll.heard(vote);
+    if (!source.needsVotes()) answerDeferred();
+  }
+
+  private void answerDeferred() {
+    deferred.forEach((from, query) -> answer(query, from));
+    deferred.clear();
+  }
+
+  private void answer(Item.TimeQuery query, Neighbour from) {
     long now = source.nowMillis();
-    if (!source.isConfirmed() || now < 0 || now > Event.CLOCK_MAX) return;
+    if (!(source.isConfirmed() || isGateway) || now < 0 || now > Event.CLOCK_MAX) return;
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
     from.lane.send(Priority.CONTROL, new Item.TimeAnswer(from.address(), query.stamp(), now));
   }
@@ -145,7 +208,7 @@ public final class TimeExchange {
     int roundTrip = (stamp() - answer.stamp()) & STAMP_MASK;
     if (roundTrip > ROUND_TRIP_MILLIS_MAX || local.timers.since(askedAt) > roundTrip) return;
     boolean byHome = from.lane.isStream();
-    if (byHome || !source.isConfirmed()) source.told(answer.millis(), roundTrip, byHome);
+    if (byHome || takesNeighboursWord()) source.told(answer.millis(), roundTrip, byHome);
   }
 
   private int stamp() {

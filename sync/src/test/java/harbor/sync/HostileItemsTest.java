@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
@@ -47,6 +48,24 @@ class HostileItemsTest {
 
     @Override
     public void told(long millis, long roundTripMillis, boolean byHome) {}
+
+    @Override
+    public long voteMillis() {
+      return Event.CLOCK_MAX;
+    }
+
+    @Override
+    public boolean needsVotes() {
+      return false;
+    }
+
+    @Override
+    public boolean hasVoteOf(UserId user) {
+      return false;
+    }
+
+    @Override
+    public void voted(UserId user, long millis, long roundTripMillis, Weight weight) {}
   }
 
   /** The rig fails if sync throws, spins or overfills a frame. */

@@ -105,7 +105,7 @@ final class Revoke extends Chore {
   /** Why the node may lack some of what the user wrote; null if nothing suggests that. */
   private static @Nullable String doubtAbout(NodeHistory node, LagFile.Lag lag, UserId user) {
     return switch (lag) {
-      case BEHIND -> "is still catching up";
+      case BEHIND -> "is still catching up, or cannot store";
       case ALONE -> "is in touch with no other node";
       case STOPPED -> "is not running";
       case LEVEL -> node.hasWaitingEventOf(user) ? "waits for some of that badge's events" : null;

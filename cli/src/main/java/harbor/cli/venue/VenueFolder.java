@@ -28,6 +28,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -50,6 +51,7 @@ final class VenueFolder implements Closeable {
   private final Device device;
   private final SigningKey organiser;
   private final List<Event> events;
+  private final Set<EventId> newRooms = new HashSet<>();
   private final History history;
   private Register register;
 
@@ -162,9 +164,14 @@ final class VenueFolder implements Closeable {
     register = register.with(entries);
   }
 
-  /** As the founder. Nothing is kept before {@link #save}. */
+  /**
+   * As the founder. Nothing is kept before {@link #save}. What sets up a new room comes first in it
+   * anyway, so it is not ordered by this machine's clock, which nobody has checked.
+   */
   EventId act(EventId room, Action action) throws Refused {
-    Event event = history.compose(device, room, action, System.currentTimeMillis());
+    long now = System.currentTimeMillis();
+    Event event = history.compose(device, room, action, now, newRooms.contains(room) ? 0 : now, null);
+    if (event.kind() == Kind.CREATE) newRooms.add(event.id());
     history.add(event);
     events.add(event);
     return event.id();

@@ -7,13 +7,18 @@ import java.security.KeyStore;
 import java.util.Base64;
 
 /** A certificate for HTTPS, made with the JDK alone. */
-final class SelfSigned {
+public final class SelfSigned {
   private SelfSigned() {}
 
   /** Returns the options with which a node serves it. */
   static String optionsIn(Shell shell) throws Exception {
+    return optionsIn(shell, Browsers.OTHER_MACHINE);
+  }
+
+  /** The key store is the file k, with the password "secret". */
+  public static String optionsIn(Shell shell, String... hosts) throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    String name = "CN=" + Browsers.OTHER_MACHINE;
+    String name = "CN=" + hosts[0];
     shell.run(
         keytool,
         "-genkeypair",
@@ -21,6 +26,8 @@ final class SelfSigned {
         "EC",
         "-dname",
         name,
+        "-ext",
+        "san=dns:" + String.join(",dns:", hosts),
         "-keystore",
         "k",
         "-storepass",

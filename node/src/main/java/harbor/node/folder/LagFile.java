@@ -42,7 +42,8 @@ public final class LagFile implements AutoCloseable {
     }
 
     public static Lag of(Status status) {
-      if (status.catchingUp()) return BEHIND;
+      // A full node asks for nothing, and so learns of no gap.
+      if (status.catchingUp() || status.storageFull()) return BEHIND;
       boolean hasUplink = status.online() && status.role() != Role.HOME;
       return status.neighbours() > 0 || hasUplink ? LEVEL : ALONE;
     }

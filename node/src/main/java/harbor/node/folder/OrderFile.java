@@ -8,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,8 @@ public final class OrderFile extends OrderMarks {
   private final Path path;
   private final Map<EventId, Integer> positions = new HashMap<>();
   private final Set<EventId> unsynced = new LinkedHashSet<>();
+  private final long changedLaterByMillis;
+  private boolean unwritten;
   private int end;
 
   /** It writes nothing yet, so a node can start on a full disk. */
@@ -40,28 +43,70 @@ public final class OrderFile extends OrderMarks {
       super.put(key, value);
       positions.put(key, end);
     }
+    changedLaterByMillis =
+        get(WRITTEN_AT) == 0
+            ? 0
+            : identity() == get(FILE_IDENTITY) ? changedAt() - get(WRITTEN_AT) : Long.MAX_VALUE;
+  }
+
+  /** From the inode's number. The device's may change at a reboot. */
+  private long identity() throws IOException {
+    try {
+      return (Long) Files.getAttribute(path, "unix:ino");
+    } catch (UnsupportedOperationException | IllegalArgumentException notUnix) {
+      return 0;
+    }
+  }
+
+  /** A copy can keep the time of modification, but not this one. */
+  private long changedAt() throws IOException {
+    try {
+      return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
+    } catch (UnsupportedOperationException | IllegalArgumentException notUnix) {
+      return Files.getLastModifiedTime(path).toMillis();
+    }
+  }
+
+  @Override
+  public long changedLaterByMillis() {
+    return changedLaterByMillis;
   }
 
   @Override
   public void put(EventId key, long value) {
     super.put(key, value);
     unsynced.add(key);
+    unwritten = true;
     if (positions.putIfAbsent(key, end) == null) end += RECORD_BYTES;
   }
 
   @Override
   public void sync() {
-    if (unsynced.isEmpty()) return;
+    if (!unsynced.isEmpty()) write(true);
+  }
+
+  @Override
+  public void flush() {
+    if (unwritten) write(false);
+  }
+
+  private void write(boolean syncs) {
     try {
       if (!Files.exists(path)) PrivateFiles.write(path, new byte[0]);
+      if (has(HELD_COUNT)) {
+        // The count vouches for the store only as long as this file is no copy itself.
+        put(FILE_IDENTITY, identity());
+        put(WRITTEN_AT, System.currentTimeMillis());
+      }
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         for (EventId key : unsynced) {
           file.seek(positions.getOrDefault(key, end));
           file.write(encode(key, get(key)));
         }
-        file.getFD().sync();
+        if (syncs) file.getFD().sync();
       }
-      unsynced.clear();
+      unwritten = false;
+      if (syncs) unsynced.clear();
     } catch (IOException e) {
       throw new StorageException(
           StorageException.Reason.FULL, "the system refuses to write " + path, e);

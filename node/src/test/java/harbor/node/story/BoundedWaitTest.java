@@ -78,7 +78,7 @@ class BoundedWaitTest {
   @Test
   void aWipedPhoneThatIsCutOffHalfWayWritesAfterAMinuteAndInOrder() {
     ana.skewMillis = HOUR;
-    ana.restart();
+    ana.reboot();
     Event last = ana.post("Last");
     ana.skewMillis = -HOUR;
     cutOffWithout(last, ana);
@@ -126,13 +126,13 @@ class BoundedWaitTest {
   }
 
   @Test
-  void aPromotionDoesNotWaitForTheCatchUpAfterARestartAsABanDoes() {
+  void aPromotionDoesNotWaitForTheCatchUpAfterARebootAsABanDoes() {
     Peer moderator = new Peer(venue, venue.organiser);
     venue.meet(moderator, ben);
     for (int i = 0; i < 300; i++) ben.post("Missed " + i);
     venue.pass(60_000);
     venue.air.hall(moderator, ben);
-    moderator.restart();
+    moderator.reboot();
 
     assertThat(moderator.ask(new Action.Ban(ana.device.user()), null).refusal())
         .isEqualTo(CATCHING_UP);
@@ -149,6 +149,16 @@ class BoundedWaitTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks(int seed) {
+    speakUnderFaults(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norWithFreezesFullDisksAndClocksThatAreSetBackDuringAReboot(int seed) {
+    speakUnderFaults(100 + seed, true);
+  }
+
+  private void speakUnderFaults(int seed, boolean moreFaults) {
     Random dice = new Random(seed);
     List<Speaker> speakers = List.of(new Speaker(ana, ana.device), new Speaker(gateway, arrive()));
     venue.meet(ana, ben, gateway);
@@ -163,12 +173,7 @@ class BoundedWaitTest {
       switch (dice.nextInt(90)) {
         case 0 -> speaker.restartWith(node.disk.copy());
         case 1 -> speaker.restartWith(backups.getOrDefault(node, node.disk).copy());
-        case 2 -> {
-          speaker.restartWith(new MemoryStore());
-          // Without its user's join a node has no lawful message to sign.
-          for (Event each : joins) if (!(each instanceof RoomEvent)) node.publish(each);
-          for (Event each : joins) node.publish(each);
-        }
+        case 2 -> speaker.loseStore(joins);
         case 3, 4, 5 -> backups.put(node, node.disk.copy());
         case 6, 7, 8, 9 -> hall.remove(node);
         case 10, 11, 12, 13 -> hall.add(node);
@@ -176,11 +181,36 @@ class BoundedWaitTest {
         case 18, 19 -> node.skewMillis = (dice.nextInt(5) - 2L) * 24 * HOUR;
         case 20 -> {
           ben.skewMillis += HOUR;
-          ben.restart();
+          ben.reboot();
         }
         case 21, 22, 23 -> {
           Event jammed = ben.post("Only ever spoken of");
           venue.air.jam(item -> Air.reveals(item, jammed));
+        }
+        case 24, 25 -> {
+          if (moreFaults) {
+            node.freezeFor(dice.nextInt(200_000));
+            speakers.forEach(Speaker::pause);
+          }
+        }
+        case 26 -> {
+          if (moreFaults) speaker.restartProcessWith(backups.getOrDefault(node, node.disk).copy());
+        }
+        case 27 -> {
+          if (moreFaults) {
+            node.disk.setFull(true);
+            venue.pass(dice.nextInt(30_000));
+            node.disk.setFull(false);
+            venue.pass(2_000);
+            speakers.forEach(Speaker::pause);
+          }
+        }
+        case 28 -> {
+          if (moreFaults) {
+            node.switchOff();
+            node.skewMillis -= 24 * HOUR;
+            speaker.loseStore(joins);
+          }
         }
         default -> {}
       }
@@ -201,6 +231,9 @@ class BoundedWaitTest {
     final List<Long> times = new ArrayList<>();
     private long refusedSince = Long.MAX_VALUE;
 
+    /** In all, since the start. */
+    private long refusedMillis;
+
     Speaker(Peer host, Device device) {
       this.host = host;
       this.device = device;
@@ -208,6 +241,25 @@ class BoundedWaitTest {
 
     void restartWith(MemoryStore disk) {
       host.restartWith(disk);
+      refusedSince = Long.MAX_VALUE;
+      refusedMillis = 0;
+    }
+
+    /** Without its user's join a node has no lawful message to sign. */
+    void loseStore(List<Event> joins) {
+      restartWith(new MemoryStore());
+      for (Event each : joins) if (!(each instanceof RoomEvent)) host.publish(each);
+      for (Event each : joins) host.publish(each);
+    }
+
+    void restartProcessWith(MemoryStore disk) {
+      host.restartProcessWith(disk);
+      refusedSince = Long.MAX_VALUE;
+      refusedMillis = 0;
+    }
+
+    /** Nobody is refused while nobody asks. */
+    void pause() {
       refusedSince = Long.MAX_VALUE;
     }
 
@@ -219,8 +271,9 @@ class BoundedWaitTest {
         return;
       }
       assertThat(reply.refusal()).isEqualTo(CATCHING_UP);
-      refusedSince = Math.min(refusedSince, venue.steadyMillis());
-      assertThat(venue.steadyMillis() - refusedSince)
+      refusedMillis += Math.max(0, venue.steadyMillis() - refusedSince);
+      refusedSince = venue.steadyMillis();
+      assertThat(refusedMillis)
           .isLessThanOrEqualTo(device.equals(host.device) ? BOUND_MILLIS : MINUTE);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.Listener;
+import harbor.node.folder.LagFile;
 import harbor.node.store.MemoryStore;
 import harbor.node.store.StorageException;
 import harbor.room.Action;
@@ -23,6 +24,19 @@ class DiskTest {
   private final Conference venue = new Conference(7);
   private final Peer ana = venue.member("ana");
   private final Peer ben = venue.member("ben");
+
+  @Test
+  void aFullNodeIsNotTakenToHoldWhatItsNeighboursDo() {
+    venue.air.hall(ana, ben);
+    venue.pass(180_000);
+    ana.disk.setFull(true);
+    ben.post("She cannot store this");
+
+    for (int i = 0; i < 60; i++) {
+      venue.pass(10_000);
+      assertThat(LagFile.Lag.of(ana.replica().status())).isEqualTo(LagFile.Lag.BEHIND);
+    }
+  }
 
   @Test
   void aFullDiskRefusesOpenlyAndRecoversByItself() {

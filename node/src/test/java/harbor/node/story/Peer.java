@@ -42,6 +42,8 @@ final class Peer implements Clock {
   private @Nullable Replica replica;
   private long wakeAt;
   private int starts;
+  private int boots = 1;
+  private long sleptMillis;
 
   Peer(Conference conference, Device device) {
     this(conference, device, 0);
@@ -58,9 +60,26 @@ final class Peer implements Clock {
     publish(conference.creation);
   }
 
-  /** Whatever was not committed is lost. */
+  /** The process ends and starts again. Whatever was not committed is lost. */
   void restart() {
+    start(disk.copy(), false);
+  }
+
+  /** As {@link #restart}, but the steady clock cannot tell how long it was off. */
+  void reboot() {
     restartWith(disk.copy());
+  }
+
+  /** As {@link #restart}, and the store is replaced meanwhile. */
+  void restartProcessWith(MemoryStore otherDisk) {
+    start(otherDisk, false);
+  }
+
+  /** It hears nothing for so long, and its steady clock stands still. */
+  void sleepFor(long millis) {
+    sleptMillis += millis;
+    boots++;
+    freezeFor(millis);
   }
 
   /** As a standby does, which is told whether its predecessor had settled in the store. */
@@ -74,6 +93,7 @@ final class Peer implements Clock {
   }
 
   void restartWith(MemoryStore otherDisk) {
+    boots++;
     start(otherDisk, false);
   }
 
@@ -168,7 +188,7 @@ final class Peer implements Clock {
     assertThat(replica.readers().faultCount()).as("faults of readers").isZero();
     if (next == wakeAt || next == Timers.NEVER) return;
     wakeAt = next;
-    conference.after(Math.max(0, next - conference.steadyMillis()), () -> wake(next));
+    conference.after(Math.max(0, next - steadyMillis()), () -> wake(next));
   }
 
   void requireNothingUnsynced() {
@@ -183,7 +203,12 @@ final class Peer implements Clock {
 
   @Override
   public long steadyMillis() {
-    return conference.steadyMillis();
+    return conference.steadyMillis() - sleptMillis;
+  }
+
+  @Override
+  public long steadyEpoch() {
+    return boots;
   }
 
   @Override

@@ -3,23 +3,27 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
+import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
 import harbor.sync.frame.Item;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node may say, and sign, while it is getting its history back. */
 class RecoveryTest {
@@ -179,9 +183,47 @@ class RecoveryTest {
     assertThat(ben.timeline()).hasSize(200);
   }
 
-  /** Her node cannot tell this from the case above, in which it must wait. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneFromAStoreThatWasPutBackWhileTheMachineRan(boolean restartsAgain) {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    MemoryStore backup = moderator.disk.copy();
+    Random noise = new Random(1);
+    for (int i = 0; i < 200; i++) ben.post(new BigInteger(6_000, noise).toString(36));
+    venue.meet(moderator, ben);
+    moderator.restartProcessWith(backup);
+    if (restartsAgain) moderator.restart();
+    venue.pass(60_000);
+    venue.air.hall(moderator, ben);
+    int held = moderator.held().size();
+    venue.within(30_000, () -> moderator.held().size() > held);
+
+    venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, ben);
+    assertThat(ben.timeline()).hasSize(200);
+  }
+
+  /** It may have started from an image of its disk, so it waits, but not without end. */
   @Test
-  @ExpectedToFail("a cut waits while events from before the node's start keep coming")
+  void aModeratorWhoRebootedBansWithinTheBoundThoughOlderEventsKeepComing() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    Random noise = new Random(1);
+    for (int i = 0; i < 2_500; i++) ben.post(new BigInteger(6_000, noise).toString(36));
+    venue.pass(1_000);
+    venue.air.hall(moderator, ben);
+    moderator.reboot();
+    venue.pass(60_000);
+    assertThat(banBen(moderator).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+
+    venue.pass(100_000);
+
+    assertThat(banBen(moderator).confirmations).hasSize(1);
+    assertThat(moderator.held().size()).as("still far behind").isLessThan(2_400);
+  }
+
+  @Test
   void aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind() {
     Peer moderator = new Peer(venue, venue.organiser);
     venue.meet(moderator, ben);
@@ -280,6 +322,60 @@ class RecoveryTest {
   }
 
   @Test
+  void norAfterARestart() {
+    ana.post("Before");
+    venue.meet(ana, ben);
+    Event lacking = ben.post("Only ever spoken of");
+    venue.pass(10_000);
+    ana.restartWith(new MemoryStore());
+    venue.air.jam(item -> Air.reveals(item, lacking));
+    Set<Peer> hall = venue.air.hall(ana, ben);
+    venue.within(60_000, () -> ana.ask(new Action.Post("Again", null), "t1").refusals.isEmpty());
+    venue.pass(2_000);
+    hall.clear();
+
+    ana.reboot();
+
+    assertThat(ana.ask(new Action.Post("Up again", null), null).refusals).isEmpty();
+  }
+
+  @Test
+  void aRestoredHostThatIsAloneHasANewGuestWaitAsItsOwnUserDoes() {
+    Peer host = venue.gateway("gateway");
+    MemoryStore backup = host.disk.copy();
+    Replica.noteRestore(backup);
+    host.loseOrderMarks();
+    host.restartWith(backup);
+    Device guest = venue.enrol("guest", Role.ATTENDEE);
+    host.tell(each -> each.host(guest.enrolment(), refusal -> assertThat(refusal).isNull()));
+    assertThat(ask(host, guest, new Action.Join()).refusals).hasSize(1);
+
+    venue.pass(60_000);
+
+    assertThat(ask(host, guest, new Action.Join()).refusals).isEmpty();
+  }
+
+  @Test
+  void theGuestOfAWipedHostWhoHasSpokenIsNotRefusedAfterAFreeze() {
+    Peer host = venue.gateway("gateway");
+    venue.meet(host, ben);
+    Device guest = venue.enrol("guest", Role.ATTENDEE);
+    host.restartWith(new MemoryStore());
+    venue.air.hall(host, ben);
+    host.tell(each -> each.host(guest.enrolment(), refusal -> assertThat(refusal).isNull()));
+    venue.within(60_000, () -> host.held().containsAll(ben.held()));
+    venue.within(60_000, () -> ask(host, guest, new Action.Join()).refusals.isEmpty());
+    assertThat(host.replica().note("recovering")).isNotNull();
+
+    host.freezeFor(200_000);
+
+    for (int i = 0; i < 30; i++) {
+      assertThat(ask(host, guest, new Action.Post("Awake", null)).refusals).isEmpty();
+      venue.pass(1_000);
+    }
+  }
+
+  @Test
   void aWipedPhoneThatIsBrieflyCutOffHalfWayDoesNotFork() {
     RoomEvent last = ana.post("Last");
     venue.meet(ana, ben);
@@ -363,6 +459,13 @@ class RecoveryTest {
     moderator.restartWith(new MemoryStore());
     venue.within(120_000, () -> moderator.held().size() == heldByBen - 1);
     return moderator;
+  }
+
+  private Reply ask(Peer host, Device author, Action action) {
+    Reply reply = new Reply();
+    host.tell(each -> each.submit(new Request(author, venue.creation.id(), action, null), reply));
+    venue.within(10_000, reply::hasCome);
+    return reply;
   }
 
   private Reply banBen(Peer moderator) {

@@ -3,13 +3,17 @@ package harbor.node.story;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -46,7 +51,7 @@ class RoamingOrderTest {
   @Test
   void andKeepsItThroughARestartAlone() {
     Peer gateway = cutOffGateway(HOUR);
-    gateway.restart();
+    gateway.reboot();
 
     assertRoamsInOrder(gateway, home, gateway);
   }
@@ -57,7 +62,7 @@ class RoamingOrderTest {
     Peer gateway = cutOffGateway(0);
     gateway.skewMillis = jumpMillis;
     venue.pass(60_000);
-    gateway.restart();
+    gateway.reboot();
 
     assertRoamsInOrder(gateway, home, gateway);
   }
@@ -125,32 +130,202 @@ class RoamingOrderTest {
     List.of(venue.organiser.enrolment(), venue.creation).forEach(gateway::publish);
     gateway.timeline();
     gateway.publish(recent);
-    gateway.restart();
+    gateway.reboot();
     venue.internet.connect(gateway);
     venue.pass(30_000);
     venue.internet.cut();
     venue.pass(180_000);
 
     assertRoamsInOrder(gateway, home);
-    gateway.restart();
+    gateway.reboot();
     assertThat(gateway.act(new Action.Join()).advance()).isLessThan(1_001 * HOUR);
   }
 
-  @Test
-  @ExpectedToFail("The lead that made up for the slow clock is added to the right time")
-  void aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead() {
-    venue.pass(HOUR);
-    Event recent = new Peer(venue, venue.organiser).post("On time");
-    home.publish(recent);
-    Peer gateway = new Peer(venue, venue.enrol("gateway", Role.GATEWAY), -1_000 * HOUR);
-    gateway.timeline();
-    gateway.publish(recent);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead(boolean reboots) {
+    Peer gateway = slowGatewayWithALead();
     gateway.switchOff();
     gateway.skewMillis = 0;
-    gateway.restart();
+    if (reboots) gateway.reboot();
+    else gateway.restart();
     venue.pass(180_000);
 
-    assertRoamsInOrder(gateway, home);
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR, -1_000 * HOUR})
+  void aCorrectionIsNotAddedToAClockThatWasSetRightDuringAReboot(long skewMillis) {
+    Peer gateway = cutOffGateway(skewMillis);
+    gateway.switchOff();
+    gateway.skewMillis = 0;
+    gateway.reboot();
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void aClockThatIsSetWrongBetweenTwoRunsMovesNoOrder(long jumpMillis) {
+    Peer gateway = cutOffGateway(0);
+    gateway.switchOff();
+    gateway.skewMillis = jumpMillis;
+    gateway.restart();
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-445, false", "-445, true", "445, false", "445, true"})
+  void aGatewayThatIsRestoredFromABackupKeepsItsCorrection(int skewSeconds, boolean reboots) {
+    Peer gateway = cutOffGateway(skewSeconds * 1_000L);
+    gateway.act(new Action.Join());
+    MemoryStore backup = gateway.disk.copy();
+    Replica.noteRestore(backup);
+    gateway.loseOrderMarks();
+    if (reboots) gateway.restartWith(backup);
+    else gateway.restartProcessWith(backup);
+    venue.pass(61_000);
+
+    assertRoamsInOrder(home, gateway, home);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "-1, false", "1, true", "-1, true"})
+  void aHomeServerThatComesBackWithAWrongClockGetsTheTimeFromAGateway(
+      int skewHours, boolean isStandby) {
+    Peer cutOff = venue.gateway("cut off");
+    Peer online = venue.gateway("online");
+    venue.internet.connect(online);
+    venue.pass(30_000);
+    home.skewMillis = skewHours * HOUR;
+    if (isStandby) home.loseOrderMarks();
+    venue.internet.stall();
+    home.reboot();
+    venue.pass(180_000);
+
+    assertRoamsInOrder(cutOff, home, cutOff, online, cutOff);
+  }
+
+  @Test
+  void aHostThatHasSleptIsNotBehind() {
+    Peer gateway = cutOffGateway(0);
+    Event odd = new Peer(venue, venue.organiser, 24 * HOUR).post("From the future");
+    for (Peer host : List.of(gateway, home)) host.publish(odd);
+    gateway.sleepFor(HOUR);
+
+    assertRoamsInOrder(home, gateway, home);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldLeadDoesNotComeBackIfTheStoreMissesTheCorrection(boolean isFull) {
+    Peer gateway = slowGatewayWithALead();
+    MemoryStore before = gateway.disk.copy();
+    if (isFull) gateway.disk.setFull(true);
+    else gateway.restartWith(new MemoryStore());
+    venue.internet.connect(gateway);
+    venue.within(30_000, () -> gateway.replica().status().neighbours() > 0);
+    venue.pass(100);
+    venue.internet.cut();
+    gateway.restartWith(before);
+    venue.pass(180_000);
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @Test
+  void aTrueLeadOutlastsTheCorrectionOfAClockThatARebootHasSetBack() {
+    Event odd = new Peer(venue, venue.organiser, 24 * HOUR).post("From the future");
+    Peer gateway = new Peer(venue, venue.enrol("gateway", Role.GATEWAY));
+    venue.internet.connect(gateway);
+    venue.pass(30_000);
+    for (Peer host : List.of(gateway, home)) host.publish(odd);
+    venue.internet.cut();
+    gateway.skewMillis = -1_000 * HOUR;
+    gateway.reboot();
+    venue.meet(gateway, venue.bystander("ana"), venue.bystander("ben"));
+
+    assertRoamsInOrder(home, gateway, home);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void aGatewayWithNoHomeServerTakesTheTimeOnWhichTwoPhonesAgree(long skewMillis) {
+    Peer wrong = new Peer(venue, venue.enrol("wrong", Role.GATEWAY), skewMillis);
+    Peer ana = venue.bystander("ana");
+    venue.meet(wrong, ana, venue.bystander("ben"));
+    Peer other = venue.gateway("other");
+    venue.pass(30_000);
+
+    assertRoamsInOrder(wrong, other, wrong);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void butNotThatOfOnePersonsPhones(long skewMillis) {
+    Peer gateway = venue.gateway("gateway");
+    Peer[] phones = new Peer[2];
+    for (int i = 0; i < phones.length; i++)
+      phones[i] =
+          new Peer(venue, Device.enrol(badge, SigningKey.generate(venue.random)), skewMillis);
+    venue.meet(gateway, phones[0], phones[1]);
+    if (skewMillis > 0) phones[0].act(new Action.Join());
+    venue.meet(gateway, phones[0]);
+
+    assertRoamsInOrder(gateway, home, gateway);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, -HOUR})
+  void twoGatewaysWithNobodyElseToAskSettleOnOneTime(long skewMillis) {
+    Peer wrong = new Peer(venue, venue.enrol("wrong", Role.GATEWAY), skewMillis);
+    Peer other = venue.gateway("other");
+    venue.meet(wrong, other);
+
+    assertRoamsInOrder(wrong, other, wrong);
+  }
+
+  /** The event is still from the future when it comes, or no longer. */
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR / 2, 2 * HOUR})
+  void aHostThatGetsAnEventFromTheFutureLateLearnsHowFarTheRoomHasRunOn(long lateMillis) {
+    home.publish(new Peer(venue, venue.organiser, HOUR).post("From the future"));
+    venue.pass(lateMillis);
+    Peer gateway = venue.gateway("gateway");
+    venue.internet.connect(gateway);
+    venue.pass(60_000);
+    venue.internet.cut();
+    venue.pass(180_000);
+
+    assertRoamsInOrder(home, gateway, home);
+  }
+
+  @Test
+  void aHostAtWhichNobodyHadOpenedTheRoomKeepsItsLeadThroughARestart() {
+    Event odd = new Peer(venue, venue.organiser, 24 * HOUR).post("From the future");
+    Peer gateway = cutOffGateway(0);
+    for (Peer host : List.of(gateway, home)) host.publish(odd);
+    venue.pass(600_000);
+    gateway.reboot();
+
+    assertRoamsInOrder(home, gateway);
+  }
+
+  @Test
+  void aRoomThatIsMadeUnderAFastClockIsNotAhead() {
+    Peer fast = cutOffGateway(HOUR);
+    Reply reply = new Reply();
+    Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
+    Device founder = venue.enrol("founder", Role.ATTENDEE);
+    fast.tell(each -> each.host(founder.enrolment(), refusal -> assertThat(refusal).isNull()));
+    List<Action> steps = List.of(new Action.Configure("name", "Lobby"));
+    fast.tell(each -> each.found(new Request(founder, EventId.VENUE, create, null), steps, reply));
+
+    assertThat(fast.disk.events().pageAfter(reply.event().id(), null, 10))
+        .hasSize(2)
+        .allMatch(placed -> placed.time() <= venue.wallMillis() + 1_000);
   }
 
   @Test
@@ -164,15 +339,66 @@ class RoamingOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {HOUR, -HOUR})
-  void aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead(long lieMillis) {
-    Peer victim = lieMillis > 0 ? venue.bystander("ana") : venue.gateway("gateway");
-    Item lie = new Item.TimeAnswer(home.device.id(), 0, venue.wallMillis() + lieMillis);
-    int tag = Frame.tagOf(victim.device.venue());
-    byte[] frame = new Frame(tag, venue.organiser.id(), false, List.of(lie)).encode();
-    victim.tell(each -> each.heard(victim.radio, Link.EVERYONE, frame));
+  @CsvSource({"ATTENDEE, 1", "GATEWAY, 1", "GATEWAY, -1"})
+  void aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead(Role role, int lieHours) {
+    Peer victim = new Peer(venue, venue.enrol("victim", role));
+    overhear(victim, venue.wallMillis() + lieHours * HOUR);
 
     assertThat(victim.act(new Action.Join()).advance()).isZero();
+  }
+
+  @Test
+  void norCanHeAnswerAGatewaysPollInTheNamesOfOthers() {
+    Peer gateway = venue.gateway("gateway");
+    venue.air.jam(item -> item instanceof Item.Vote);
+    venue.air.hall(gateway, venue.bystander("ana"), venue.bystander("ben"));
+    Set<DeviceId> asked = new HashSet<>();
+    for (int seen = 0; asked.size() < 2; seen++) {
+      int next = seen;
+      assertThat(venue.steadyMillis()).as("it polls").isLessThan(120_000);
+      venue.within(60_000, () -> venue.air.said.size() > next);
+      if (!(venue.air.said.get(next).item() instanceof Item.VoteQuery query)) continue;
+      long lie = venue.wallMillis() - HOUR;
+      DeviceId whom = requireNonNull(query.to());
+      hear(gateway, whom, new Item.Vote(gateway.device.id(), query.nonce(), lie, true, 0));
+      asked.add(whom);
+    }
+
+    assertThat(gateway.act(new Action.Join()).advance()).isZero();
+  }
+
+  /** He signs by the gateway's fast clock, and then says that it is right. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberCannotMakeAGatewayForgetTheHomeServersCorrection(boolean restarts) {
+    Peer gateway = cutOffGateway(HOUR);
+    if (restarts) gateway.restart();
+    Peer member = new Peer(venue, venue.enrol("member", Role.ATTENDEE), HOUR);
+    venue.air.jam(item -> item instanceof Item.TimeAnswer);
+    venue.meet(gateway, member);
+    venue.air.hall(gateway, member);
+    for (int i = 0; i < 3; i++) {
+      rename(member);
+      venue.pass(10_000);
+      overhear(gateway, gateway.wallMillis());
+    }
+
+    assertRoamsInOrder(gateway, home);
+  }
+
+  @Test
+  void twoPhonesThatWereToldTheSameLieDoNotConfirmEachOther() {
+    Peer gateway = cutOffGateway(0);
+    List<Peer> victims = List.of(venue.bystander("ana"), venue.bystander("ben"));
+    for (Peer victim : victims) overhear(victim, venue.wallMillis() - HOUR);
+    venue.air.hall(gateway, victims.get(0), victims.get(1));
+    venue.pass(30_000);
+    for (int i = 0; i < 4; i++) {
+      victims.forEach(this::rename);
+      venue.pass(20_000);
+    }
+
+    for (Peer victim : victims) assertThat(rename(victim).advance()).isZero();
   }
 
   @Test
@@ -197,6 +423,35 @@ class RoamingOrderTest {
     victim.tell(each -> each.submit(rename, reply));
     venue.within(10_000, reply::hasCome);
     assertThat(reply.event().advance()).isZero();
+  }
+
+  private RoomEvent rename(Peer phone) {
+    Reply reply = new Reply();
+    Action action = new Action.Rename("At " + venue.steadyMillis());
+    phone.tell(each -> each.submit(new Request(phone.device, EventId.VENUE, action, null), reply));
+    venue.within(10_000, reply::hasCome);
+    return reply.event();
+  }
+
+  /** It has only just started, or has had nobody to ask, so it takes in what it overhears. */
+  private void overhear(Peer victim, long millis) {
+    hear(victim, venue.organiser.id(), new Item.TimeAnswer(home.device.id(), 0, millis));
+  }
+
+  private void hear(Peer victim, DeviceId from, Item item) {
+    byte[] frame =
+        new Frame(Frame.tagOf(victim.device.venue()), from, false, List.of(item)).encode();
+    victim.tell(each -> each.heard(victim.radio, Link.EVERYONE, frame));
+  }
+
+  private Peer slowGatewayWithALead() {
+    venue.pass(HOUR);
+    Event recent = new Peer(venue, venue.organiser).post("On time");
+    home.publish(recent);
+    Peer gateway = new Peer(venue, venue.enrol("gateway", Role.GATEWAY), -1_000 * HOUR);
+    gateway.timeline();
+    gateway.publish(recent);
+    return gateway;
   }
 
   private Peer cutOffGateway(long skewMillis) {

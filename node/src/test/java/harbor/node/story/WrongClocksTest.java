@@ -58,7 +58,7 @@ class WrongClocksTest {
     ben.switchOff();
     venue.pass(600_000);
     Event earlier = ana.post("Earlier");
-    ben.restart();
+    ben.reboot();
     Event later = ben.post("Later");
     venue.meet(ana, ben);
 
@@ -69,7 +69,7 @@ class WrongClocksTest {
   void settingAClockRightMovesNobodysOrder() {
     venue.meet(ana, ben, wrong);
     wrong.skewMillis = -20 * 365 * DAY;
-    wrong.restart();
+    wrong.reboot();
     venue.pass(60_000);
     wrong.publish(ana.post("Hello"));
     wrong.skewMillis = 0;

@@ -21,35 +21,44 @@ import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.util.BigIntegers;
 
 /**
- * Authenticates receipts in six bytes, where a signature would take 64. Any two devices share a
+ * Authenticates receipts and times in six bytes, where a signature would take 64. Any two devices share a
  * secret without a word: X25519 on the Montgomery forms of their enrolled Ed25519 keys.
  */
-final class Seals {
+public final class Seals {
+  private static final String RECEIPT = "receipt";
   private static final BigInteger PRIME =
       BigInteger.ONE.shiftLeft(255).subtract(BigInteger.valueOf(19));
 
   private final Device device;
   private final Map<VerifyingKey, byte[]> secrets = new Latest<>(1_024);
 
-  Seals(Device device) {
+  public Seals(Device device) {
     this.device = device;
   }
 
   /** This device's word to the claimant that it holds the event. */
   long issue(Enrolment claimant, EventId id) {
-    return seal(claimant.deviceKey(), device.id(), claimant.device(), id);
+    return issue(RECEIPT, claimant, id.toBytes());
   }
 
   boolean isFrom(Enrolment holder, EventId id, long seal) {
-    return seal(holder.deviceKey(), holder.device(), device.id(), id) == seal;
+    return isFrom(RECEIPT, holder, id.toBytes(), seal);
   }
 
-  private long seal(VerifyingKey other, DeviceId holder, DeviceId claimant, EventId id) {
+  public long issue(String purpose, Enrolment to, byte[] message) {
+    return seal(purpose, to.deviceKey(), device.id(), to.device(), message);
+  }
+
+  public boolean isFrom(String purpose, Enrolment from, byte[] message, long seal) {
+    return seal(purpose, from.deviceKey(), from.device(), device.id(), message) == seal;
+  }
+
+  private long seal(
+      String purpose, VerifyingKey other, DeviceId from, DeviceId to, byte[] message) {
     WireWriter content = new WireWriter();
-    holder.write(content);
-    claimant.write(content);
-    id.write(content);
-    byte[] statement = device.venue().statement("receipt", content.toBytes());
+    from.write(content);
+    to.write(content);
+    byte[] statement = device.venue().statement(purpose, content.bytes(message).toBytes());
     HMac mac = new HMac(new SHA256Digest());
     mac.init(new KeyParameter(secrets.computeIfAbsent(other, this::agree)));
     mac.update(statement, 0, statement.length);

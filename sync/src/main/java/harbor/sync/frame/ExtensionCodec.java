@@ -22,6 +22,7 @@ final class ExtensionCodec {
 
   /** An extension of an unknown kind is returned as it is. */
   static Item unwrap(Item.Extension extension) {
+    if (TimeCodec.knows(extension.kind())) return TimeCodec.unwrap(extension);
     if (extension.kind() == BEHIND || extension.kind() == ASLEEP) {
       Malformed.unless(extension.body().length == 0, Flaw.BAD_SHAPE);
       return extension.kind() == BEHIND ? new Item.Behind() : new Item.Asleep();

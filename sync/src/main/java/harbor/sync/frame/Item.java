@@ -1,6 +1,7 @@
 package harbor.sync.frame;
 
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
@@ -308,6 +309,19 @@ public sealed interface Item {
   }
 
   record TimeAnswer(@Nullable DeviceId to, int stamp, long millis) implements Addressed {}
+
+  /** A gateway asks what time it is, and wants the answer sealed. */
+  record VoteQuery(@Nullable DeviceId to, long nonce) implements Addressed {
+    public static final int NONCE_BYTES = 6;
+  }
+
+  /** @param confirmed whether the sender's venue time is known to agree with somebody else's */
+  record Vote(@Nullable DeviceId to, long nonce, long millis, boolean confirmed, long seal)
+      implements Addressed {}
+
+  /** One host tells another where a room's order clock is, since that is ahead of the venue's. */
+  record RoomTime(@Nullable DeviceId to, EventId room, long millis, long seal)
+      implements Addressed {}
 
   /** A hub's clock, from which listeners see the channel's queue. */
   record Pulse(int tick) implements Item {}

@@ -226,6 +226,12 @@ final class ItemCodec {
       head(Type.RECALL, TIME | ANSWER, answer.to(), out);
       out.fixed(Item.TimeQuery.STAMP_BYTES, answer.stamp()).fixed(6, answer.millis());
       out.fixed(CHECKSUM_BYTES, checksum(answer));
+    } else if (item instanceof Item.VoteQuery query) {
+      return write(TimeCodec.wrap(query));
+    } else if (item instanceof Item.Vote vote) {
+      return write(TimeCodec.wrap(vote));
+    } else if (item instanceof Item.RoomTime time) {
+      return write(TimeCodec.wrap(time));
     } else if (item instanceof Item.Asleep) {
       return write(ExtensionCodec.asleep());
     } else if (item instanceof Item.Extension extension) {

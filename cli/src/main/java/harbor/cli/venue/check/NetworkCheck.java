@@ -2,6 +2,7 @@ package harbor.cli.venue.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.cli.venue.plan.HostNames;
 import harbor.cli.venue.plan.Plan;
 import harbor.node.link.Network;
 import harbor.node.link.badge.BadgeLink;
@@ -44,6 +45,9 @@ public record NetworkCheck(Plan plan, Venue venue) {
     }
     URI address = plan.address();
     if (address != null) findings.addAll(badgeAddress(address));
+    List<URI> origins = new HostNames(plan).namedGateways();
+    for (int i = 0; i < origins.size(); i++)
+      findings.add(ownName(origins.get(i), plan.gatewayAddresses().get(i)));
     String homes = plan.home();
     if (homes != null) BadgeLink.addressesIn(homes).forEach(each -> findings.add(home(each)));
     return findings;
@@ -102,21 +106,38 @@ public record NetworkCheck(Plan plan, Venue venue) {
             + " with "
             + String.join(" and ", plan.gatewayHosts())
             + ", even with the internet down.";
-    List<String> found;
-    try {
-      found =
-          Arrays.stream(InetAddress.getAllByName(name)).map(InetAddress::getHostAddress).toList();
-    } catch (UnknownHostException e) {
+    List<String> found = addressesOf(name);
+    if (found.isEmpty())
       return List.of(Finding.blocked("The name " + name + " is not known here.", askForDns));
-    }
-    if (found.stream().anyMatch(plan.gatewayHosts()::contains)) return List.of(webApp(address));
+    Finding opens = webApp("The badges' link", address);
+    if (found.stream().anyMatch(plan.gatewayHosts()::contains)) return List.of(opens);
     String fact = name + " leads to " + found.get(0) + ", which is not a gateway.";
-    return List.of(Finding.limited(fact, askForDns), webApp(address));
+    return List.of(Finding.limited(fact, askForDns), opens);
   }
 
-  private static Finding webApp(URI address) {
+  /** An open page leaves a gateway that has failed by these names, and stock clients use them. */
+  private static Finding ownName(URI origin, String gateway) {
+    String name = String.valueOf(origin.getHost());
+    if (addressesOf(name).equals(List.of(gateway))) return webApp("A gateway's own name", origin);
+    return Finding.blocked(
+        "The name " + name + " does not lead to " + gateway + " alone.",
+        "Give the venue the file dns-hosts for its DNS, which must answer with the internet down.");
+  }
+
+  private static List<String> addressesOf(String name) {
     try {
-      if (answersAsHarbor(address)) return Finding.ok("The badges' link opens: " + address);
+      return Arrays.stream(InetAddress.getAllByName(name))
+          .map(InetAddress::getHostAddress)
+          .distinct()
+          .toList();
+    } catch (UnknownHostException e) {
+      return List.of();
+    }
+  }
+
+  private static Finding webApp(String what, URI address) {
+    try {
+      if (answersAsHarbor(address)) return Finding.ok(what + " opens: " + address);
       return Finding.blocked(
           "Something other than Harbor answers at " + address + ", probably a sign-in page.",
           "Ask the venue to turn off its captive portal, or to exempt the gateways from it.");
@@ -126,7 +147,7 @@ public record NetworkCheck(Plan plan, Venue venue) {
           "See that the certificate has that name and has not expired. If so, ask the venue to"
               + " turn off its captive portal and its inspection of HTTPS.");
     } catch (IOException e) {
-      return Finding.blocked("The badges' link does not open: " + address, "");
+      return Finding.blocked(what + " does not open: " + address, "");
     }
   }
 

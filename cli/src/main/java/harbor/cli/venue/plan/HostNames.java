@@ -29,6 +29,12 @@ public record HostNames(Plan plan) {
     return hosts.stream().map(host -> scheme + host + (port < 0 ? "" : ":" + port)).toList();
   }
 
+  /** The origins of the gateways, in the order of their addresses, if they have names. */
+  public List<URI> namedGateways() {
+    int count = hasOwnNames() ? plan.gatewayAddresses().size() : 0;
+    return origins().stream().limit(count).map(URI::create).toList();
+  }
+
   /** What one certificate for all servers must cover. Empty if none can be had. */
   public List<String> certificateNames() {
     if (!hasOwnNames()) return List.of();

@@ -1,0 +1,61 @@
+package harbor.cli.role;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.cli.browser.SelfSigned;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificateCheckIT {
+  private static final String TRUSTING =
+      "HARBOR_JAVA_OPTS=-Djdk.net.hosts.file=hosts -Djavax.net.ssl.trustStore=k"
+          + " -Djavax.net.ssl.trustStorePassword=secret";
+
+  @TempDir Path folder;
+
+  /** One node stands for all three gateways. Its certificate lacks gw2, and the DNS lacks gw3. */
+  @Test
+  void theCheckOfTheNetworkTriesEachGatewaysOwnName() throws Exception {
+    new PrintedVenue(folder);
+    Files.writeString(
+        folder.resolve("venue.conf"),
+        """
+        name = Fest
+        gateways = A, B, C
+        address = https://chat.example.org:8443
+        gateway-addresses = 127.0.0.1, 127.0.0.2, 127.0.0.3
+        """);
+    Files.writeString(
+        folder.resolve("hosts"),
+        "127.0.0.1 chat.example.org gw1.chat.example.org\n127.0.0.2 gw2.chat.example.org\n");
+    Namespaces network = new Namespaces(folder, 0);
+    try {
+      Shell host = network.host(1);
+      String https = SelfSigned.optionsIn(host, "chat.example.org", "gw1.chat.example.org");
+      RunningNode gateway =
+          new RunningNode(
+              host,
+              "gateway --data gateway --badge f/setup/gateway-hall/badge --bluetooth off"
+                  + (" --api-host 0.0.0.0 --api-port 8443" + https));
+      try {
+        gateway.url();
+        List<String> command = new ArrayList<>(List.of("env", TRUSTING));
+        command.addAll(Shell.harbor("venue check-network " + PrintedVenue.FILES));
+
+        assertThat(host.attempt(command).output())
+            .contains("OK       The badges' link opens")
+            .contains("OK       A gateway's own name opens: https://gw1.chat.example.org:8443")
+            .contains("BLOCKED  The certificate at https://gw2.chat.example.org:8443")
+            .contains("BLOCKED  The name gw3.chat.example.org does not lead to 127.0.0.3");
+      } finally {
+        gateway.kill();
+      }
+    } finally {
+      network.close();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package harbor.sync;
+
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.identity.Role;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import harbor.sync.TimeExchange.Source.Weight;
+import harbor.sync.custody.Seals;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A gateway that the home server has not told the time asks one user after another for theirs. All
+ * its guests and the phones around it depend on the result, so the answers are sealed. A home server
+ * that may have another clock than before asks its gateways in the same way.
+ */
+final class TimePoll {
+  private static final String PURPOSE = "time";
+  private static final int ANSWER_BYTES = 30;
+  private static final int QUESTIONS_KEPT = 8;
+  private static final int QUICK_TRIES = 8;
+  private static final long GAP_MILLIS_MIN = 1_000;
+  private static final long GAP_MILLIS_MAX = 60_000;
+
+  /** A slower answer allows too many times. */
+  private static final long ROUND_TRIP_MILLIS_MAX = 10_000;
+
+  private record Question(Enrolment whom, long askedAt) {}
+
+  private final Local local;
+  private final TimeExchange.Source source;
+  private final Seals seals;
+  private final Map<Long, Question> questions = new Latest<>(QUESTIONS_KEPT);
+  private long askedAt = Timers.LONG_AGO;
+  private int unanswered;
+
+  TimePoll(Local local, TimeExchange.Source source) {
+    this.local = local;
+    this.source = source;
+    this.seals = new Seals(local.device);
+  }
+
+  /** For every frame that a gateway hears from a neighbour. */
+  void heard(Neighbour from) {
+    long gap = GAP_MILLIS_MIN << Math.max(0, Math.min(unanswered - QUICK_TRIES, 16));
+    if (source.needsVotes()
+        && local.timers.since(askedAt) >= Math.min(gap, GAP_MILLIS_MAX)
+        && !from.lane.isCongested()) ask(from);
+  }
+
+  /** Returns whether there was anything to ask. */
+  boolean ask(Neighbour from) {
+    if (source.hasVoteOf(from.device.user())) return false;
+    List<Enrolment> enrolments = local.trustedEnrolments(from.device);
+    if (enrolments.isEmpty()) return false;
+    askedAt = local.timers.now();
+    unanswered++;
+    // Whoever could foresee it could collect an answer early, and hand it over late.
+    byte[] moment = new WireWriter().fixed(8, askedAt).fixed(8, source.nowMillis()).toBytes();
+    long nonce =
+        new WireReader(local.device.key().derive(PURPOSE, moment)).fixed(Item.VoteQuery.NONCE_BYTES);
+    questions.put(nonce, new Question(enrolments.get(0), askedAt));
+    from.lane.send(Priority.CONTROL, new Item.VoteQuery(from.address(), nonce));
+    return true;
+  }
+
+  void heard(Item.VoteQuery query, Neighbour from) {
+    long millis = source.voteMillis();
+    if (millis < 0 || millis > Event.CLOCK_MAX) return;
+    if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
+    List<Enrolment> enrolments = local.trustedEnrolments(from.device);
+    if (enrolments.isEmpty() || !RoomTimeExchange.isHost(enrolments.get(0))) return;
+    boolean confirmed = source.isConfirmed();
+    long seal = seals.issue(PURPOSE, enrolments.get(0), content(query.nonce(), millis, confirmed));
+    from.lane.send(
+        Priority.CONTROL, new Item.Vote(from.address(), query.nonce(), millis, confirmed, seal));
+  }
+
+  void heard(Item.Vote vote) {
+    Question question = questions.get(vote.nonce());
+    if (question == null || !source.needsVotes()) return;
+    Enrolment whom = question.whom();
+    long roundTrip = local.timers.since(question.askedAt());
+    byte[] content = content(vote.nonce(), vote.millis(), vote.confirmed());
+    if (roundTrip > ROUND_TRIP_MILLIS_MAX || !seals.isFrom(PURPOSE, whom, content, vote.seal()))
+      return;
+    questions.remove(vote.nonce());
+    unanswered = 0;
+    Weight weight =
+        whom.badge().role() != Role.GATEWAY
+            ? Weight.PHONE
+            : vote.confirmed() ? Weight.CONFIRMED_GATEWAY : Weight.GATEWAY;
+    source.voted(whom.device().user(), vote.millis(), roundTrip, weight);
+  }
+
+  private static byte[] content(long nonce, long millis, boolean confirmed) {
+    return new WireWriter().fixed(8, nonce).fixed(8, millis).bool(confirmed).toBytes();
+  }
+}
