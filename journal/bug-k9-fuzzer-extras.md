@@ -1,9 +1,9 @@
 # K9. The fuzzer's extras were in no test, and four known seeds failed with them
 
 - **Status:** partly fixed
-- **Test:** `ExtrasTest`; expected to fail: `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
-- **Cost:** none measured
-- **Known issue:** After a restart, a moderator's ban, kick or demotion is refused as "catching up" for as long as older events keep arriving, and goes through when tried again after that; and on a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
+- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
+- **Cost:** one unsynced write to `keys/order` for each commit that stores an event
+- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 
@@ -11,15 +11,18 @@
 | --- | --- | --- |
 | 923820, `connections,walkers,pockets` | Too much traffic when idle | Passes. It was not traced, so that may be chance |
 | 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | Passes: a promotion no longer waits |
-| 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced, and a demotion can still wait |
+| 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced |
 | 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees after 38 minutes |
 
-**Cause.** In 923929 and 104 the node has just restarted, and is wiped or destroyed 16 s after the request. By reading, `Readiness` holds the request because events from before the start keep coming. The node cannot tell a restart from an old disk, after which a cut would withdraw what its user had seen.
+**Cause.** In 923929 and 104 the node has just restarted, and is wiped or destroyed 16 s after the request. By reading, `Readiness` holds the request because events from before the start keep coming. The node could not tell a restart from an old disk, after which a cut would withdraw what its user had seen.
 In 62, 258 kB of text must reach 41 phones on a channel of 128 kbit/s with 27% loss, and each pocketed phone needs its own copy. Twenty copies would fill that channel for about the ten minutes that the fuzzer allows. Where the rest of the time goes was not traced.
 
 **Fix.** `ExtrasTest` now simulates a few seeds of each extra alone, of all together, and of the new `lab fuzz --endless`. That generator fails 4 of its first 30 seeds on the code before these fixes, and none with them.
 Of seeds 31 to 150, only 106 fails. Its members show all their messages in time, but three minutes after the talk has ended, the phones still lack events of rooms that they have not joined, which the audit counts.
 
+**A ban after a restart.** A node now keeps the number of its events beside its keys, with that file's inode and time of writing (`StoreAge`). If the machine has run on and all three agree, it lacks nothing that it has shown, and a ban, kick or demotion does not wait. If they show an old store or a copied folder, it waits while earlier events keep coming, and a second restart does not end that.
+After a reboot, a node that was started from an image of its whole disk is in the very state of one that was only off. So it must either wait or risk withdrawing what its moderator had seen. It waits, for 150 s at most.
+
 Left to try: for seed 62, count how many copies each pocketed phone is sent.
 
-**Review.** Seeds 104 and 923929 pass, and 62 still fails. The marked test in `RecoveryTest` is of a ban, which still waits. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106.
+**Review.** Seeds 104 and 923929 pass, and 62 still fails. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106.

@@ -133,7 +133,14 @@ class VenueMakeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Ben Okafor, 1", "Eva Souza, 1", "Jana Souza, 1", "Ana Souza Jr, 1", "Ána Souza, 0", "ana-souza, 0"})
+  @CsvSource({
+    "Ben Okafor, 1",
+    "Eva Souza, 1",
+    "Jana Souza, 1",
+    "Ana Souza Jr, 1",
+    "Ána Souza, 0",
+    "ana-souza, 0"
+  })
   void anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection(String name, int fresh)
       throws Exception {
     Files.writeString(conf, "name = Fest");

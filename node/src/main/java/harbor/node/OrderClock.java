@@ -4,8 +4,8 @@ import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.room.History;
 import harbor.room.event.EventId;
-import harbor.room.graph.Placed;
 import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.sync.RoomTimeExchange;
 import harbor.sync.time.Latest;
@@ -69,7 +69,13 @@ final class OrderClock implements RoomTimeExchange.Source {
   private boolean signedSinceSync;
   private boolean changedSinceSync;
 
-  OrderClock(Role role, Store store, OrderMarks marks, TimeNote timeNote, VenueClock venueClock, Clock clock) {
+  OrderClock(
+      Role role,
+      Store store,
+      OrderMarks marks,
+      TimeNote timeNote,
+      VenueClock venueClock,
+      Clock clock) {
     this.timeNote = timeNote;
     this.venueClock = venueClock;
     this.store = store;

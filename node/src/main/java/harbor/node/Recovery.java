@@ -79,7 +79,8 @@ final class Recovery {
     this.unprovedAt = clock.steadyMillis();
     this.fedAt = clock.steadyMillis();
     String rooms = isUnderway() ? store.note(SIGNED_NOTE) : null;
-    if (rooms != null) for (String room : rooms.split(" ", -1)) signedRooms.add(EventId.parse(room));
+    if (rooms != null)
+      for (String room : rooms.split(" ", -1)) signedRooms.add(EventId.parse(room));
     this.signedRoomsNoted = signedRooms.size();
   }
 

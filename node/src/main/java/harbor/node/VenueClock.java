@@ -15,9 +15,9 @@ import java.util.Map;
  * and whatever others say of its error. It orders events, and is never shown.
  *
  * <p>The home server is believed. After a reboot or a takeover it first gets the time back from a
- * gateway. A gateway that it has not told goes by any two users whose sealed
- * answers agree, so that no one clock decides. A phone takes any neighbour's word, which anyone in
- * range can forge, and so never goes beyond its wall clock for it.
+ * gateway. A gateway that it has not told goes by any two users whose sealed answers agree, so that
+ * no one clock decides. A phone takes any neighbour's word, which anyone in range can forge, and so
+ * never goes beyond its wall clock for it.
  */
 final class VenueClock implements TimeExchange.Source {
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
@@ -69,7 +69,9 @@ final class VenueClock implements TimeExchange.Source {
   private long doubtedAt = Timers.LONG_AGO;
   private long doubtGapMillis = DOUBT_GAP_MILLIS_MIN;
 
-  /** @param fromBackup the marks were filled in from the store, and may be another machine's */
+  /**
+   * @param fromBackup the marks were filled in from the store, and may be another machine's
+   */
   VenueClock(Role role, OrderMarks marks, boolean fromBackup, Clock clock) {
     this.role = role;
     this.marks = marks;

@@ -141,7 +141,8 @@ public final class TimeExchange {
   }
 
   private Neighbour gatewayBeside(Neighbour other) {
-    for (Neighbour each : Census.nearOn(other.lane)) if (outlook.isGateway(each.device)) return each;
+    for (Neighbour each : Census.nearOn(other.lane))
+      if (outlook.isGateway(each.device)) return each;
     return other;
   }
 

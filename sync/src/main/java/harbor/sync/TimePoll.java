@@ -18,8 +18,8 @@ import java.util.Map;
 
 /**
  * A gateway that the home server has not told the time asks one user after another for theirs. All
- * its guests and the phones around it depend on the result, so the answers are sealed. A home server
- * that may have another clock than before asks its gateways in the same way.
+ * its guests and the phones around it depend on the result, so the answers are sealed. A home
+ * server that may have another clock than before asks its gateways in the same way.
  */
 final class TimePoll {
   private static final String PURPOSE = "time";
@@ -65,7 +65,8 @@ final class TimePoll {
     // Whoever could foresee it could collect an answer early, and hand it over late.
     byte[] moment = new WireWriter().fixed(8, askedAt).fixed(8, source.nowMillis()).toBytes();
     long nonce =
-        new WireReader(local.device.key().derive(PURPOSE, moment)).fixed(Item.VoteQuery.NONCE_BYTES);
+        new WireReader(local.device.key().derive(PURPOSE, moment))
+            .fixed(Item.VoteQuery.NONCE_BYTES);
     questions.put(nonce, new Question(enrolments.get(0), askedAt));
     from.lane.send(Priority.CONTROL, new Item.VoteQuery(from.address(), nonce));
     return true;

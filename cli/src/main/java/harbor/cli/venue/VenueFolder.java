@@ -28,7 +28,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -170,7 +169,8 @@ final class VenueFolder implements Closeable {
    */
   EventId act(EventId room, Action action) throws Refused {
     long now = System.currentTimeMillis();
-    Event event = history.compose(device, room, action, now, newRooms.contains(room) ? 0 : now, null);
+    Event event =
+        history.compose(device, room, action, now, newRooms.contains(room) ? 0 : now, null);
     if (event.kind() == Kind.CREATE) newRooms.add(event.id());
     history.add(event);
     events.add(event);

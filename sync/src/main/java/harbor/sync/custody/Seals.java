@@ -21,8 +21,8 @@ import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.util.BigIntegers;
 
 /**
- * Authenticates receipts and times in six bytes, where a signature would take 64. Any two devices share a
- * secret without a word: X25519 on the Montgomery forms of their enrolled Ed25519 keys.
+ * Authenticates receipts and times in six bytes, where a signature would take 64. Any two devices
+ * share a secret without a word: X25519 on the Montgomery forms of their enrolled Ed25519 keys.
  */
 public final class Seals {
   private static final String RECEIPT = "receipt";

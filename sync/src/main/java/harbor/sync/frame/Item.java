@@ -315,7 +315,9 @@ public sealed interface Item {
     public static final int NONCE_BYTES = 6;
   }
 
-  /** @param confirmed whether the sender's venue time is known to agree with somebody else's */
+  /**
+   * @param confirmed whether the sender's venue time is known to agree with somebody else's
+   */
   record Vote(@Nullable DeviceId to, long nonce, long millis, boolean confirmed, long seal)
       implements Addressed {}
 

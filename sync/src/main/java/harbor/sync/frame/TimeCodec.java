@@ -33,7 +33,11 @@ final class TimeCodec {
           case VOTE_QUERY -> new Item.VoteQuery(to, in.fixed(NONCE_BYTES));
           case VOTE ->
               new Item.Vote(
-                  to, in.fixed(NONCE_BYTES), in.fixed(CLOCK_BYTES), in.bool(), in.fixed(SEAL_BYTES));
+                  to,
+                  in.fixed(NONCE_BYTES),
+                  in.fixed(CLOCK_BYTES),
+                  in.bool(),
+                  in.fixed(SEAL_BYTES));
           default ->
               new Item.RoomTime(
                   to, EventId.read(in), in.fixed(ORDER_TIME_BYTES), in.fixed(SEAL_BYTES));
