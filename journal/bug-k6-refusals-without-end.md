@@ -12,7 +12,7 @@
 
 | Who waits | For how long in all |
 | --- | --- |
-| All guests of a host together | 60 s. Not at all at a wiped host that is alone and has seen no gap |
+| All guests of a host together | 60 s, or [150 s while an old store gets its history back](bug-p26-guests-fork-in-a-steady-catch-up.md). Not at all at a wiped host that is alone and has seen no gap |
 | The node's own user | 60 s, or 150 s while the device's own events keep coming back |
 | A ban, kick, demotion or closing, at a recovering node that is alone | 60 s, or 15 minutes if it has seen that others hold more |
 

@@ -81,6 +81,36 @@ class HostedTest {
   }
 
   @Test
+  void itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack() {
+    RoomEvent last = restoreAndJamTheLastPost();
+    comeOneByOne(12);
+    assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
+
+    assertContinuesAfter(last);
+  }
+
+  @Test
+  void butNotBeyondTheBound() {
+    restoreAndJamTheLastPost();
+    comeOneByOne(21);
+
+    assertThat(askAs(guest, NEXT).refusals).isEmpty();
+  }
+
+  /** One every eight seconds, each with talk from before the gateway's start. */
+  private void comeOneByOne(int count) {
+    List<Peer> comers = IntStream.range(0, count).mapToObj(i -> venue.member("u" + i)).toList();
+    for (Peer comer : comers) for (int i = 0; i < 20; i++) comer.post("Earlier " + i);
+    venue.pass(10_000);
+    gateway.restart();
+    Set<Peer> hall = venue.air.hall(gateway, ben);
+    for (Peer comer : comers) {
+      hall.add(comer);
+      venue.pass(8_000);
+    }
+  }
+
+  @Test
   void timeSpentAloneDoesNotUseUpTheWait() {
     RoomEvent last = restoreAndJamTheLastPost();
     venue.pass(600_000);
