@@ -9,3 +9,5 @@
 **Cause.** Settings showed the page's own address as the homeserver, but a password holds at one host only.
 
 **Fix.** The app makes the password at the first host that answers at an address of its own, and shows that address. The reproduction passes.
+
+Under HTTPS that address is a `gwN` name. So `venue check-network` now tries each of those, in the DNS and in the certificate (`CertificateCheckIT`).

@@ -13,4 +13,4 @@
 - **`createRoom`** made one commit for each event. Where the node holds the key, they are now one commit (`Founding`). A browser signs them one by one, since each names the one before. The host now keeps the signed ones in memory, drafts the next on top of them (`RoomSetUp`), and stores all in one commit. The browser too logs all at once, just before it sends the last signature, so what it brings to another host is whole. Either way the allowance is checked for all of them together, before any is stored.
 - **The witness** of the last commit was not synced, so after a power cut it could be 30 s behind, and damage to the log in those seconds passed for a torn write. It is now synced before the commit is confirmed. The test asks the kernel how the file is written; no real power cut was tried for it.
 
-**Review.** The code was read for a way round the fix, and none was seen. No attack was run.
+**Review.** With two real home servers, a debugger suspended the holder's node thread. The standby served after 30 s, and nothing confirmed was lost. The lease's test fails without its fix. The other fixes were only read.

@@ -14,4 +14,4 @@
 
 **Where no fix can exist.** Take two runs. In the first, a device is copied whole, hears a fast clock, signs "First", is put back from the copy, and signs "Second" while alone. In the second it is copied, switched off, put back, and signs "Second" at the same moment. Its disk, its clocks and all that it hears are the same in both, so it signs the same bytes. An event's place in the order is fixed by its bytes and those of its needs, and the fast clock may have put "First" beyond any place that those bytes give. So it must either refuse for as long as it is alone, or sometimes be out of order. Harbor refuses for a minute when it knows of the restore.
 
-**Review.** The code was read for a way round the fix, and none was seen. No attack was run.
+**Review.** Without the marks, the test over random faults still passed, since other things kept its clocks from going back. Its new seeds set a clock back during a reboot that loses the store. Eight of those twelve fail without the marks, and none with them. The test of a restore fails without its wait. A restored host with a wrong clock [was still exposed](bug-p22-restored-host-forgets-its-correction.md), and is mended.

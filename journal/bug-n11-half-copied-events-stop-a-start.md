@@ -9,3 +9,5 @@
 **Cause.** Any failure to read the file ended a start.
 
 **Fix.** It does so only for a node that has no rooms, where it is most likely a mistake in setting it up. Any other logs it and tries again every second, as a running node did already. The reproduction passes.
+
+**Review.** A real gateway was killed and started with a file that was empty, missing, half zeros, or had a spoilt last signature. It started each time.

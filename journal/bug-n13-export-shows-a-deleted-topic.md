@@ -9,3 +9,5 @@
 **Cause.** `Transcript` looked for a redaction only on messages.
 
 **Fix.** A deleted name or topic reads "set the topic (deleted)", in both formats. The reproduction passes.
+
+**Review.** The test fails without the fix. A real node's export, in both formats, showed nothing of a deleted name, topic, edit, edited message or reaction.

@@ -10,4 +10,4 @@
 
 **Fix.** `Snapshot` compares the copy with the log, and cuts it at the first byte that has changed. Frames that were committed before the copy began never change, so nothing confirmed is cut, and real damage is still reported. The reproduction made all of its 40 backups.
 
-**Review.** The code was read for a way round the fix, and none was seen. No attack was run.
+**Review.** The test fails without the fix. Ten backups of a busy gateway were stopped and resumed at random, every few tens of milliseconds, and all were sound.

@@ -9,3 +9,5 @@
 **Cause.** Each moment alone began a minute's wait anew.
 
 **Fix.** Guests wait for [60 s in all](bug-k6-refusals-without-end.md). The reproduction now gives 60 s, where it allows 75. The wait cannot be dropped: a copy of the whole data folder looks just like a plain restart, and there only catching up keeps a guest's messages in order.
+
+**Review.** The test fails if the guests' wait has no limit. [Random faults](bug-k6-refusals-without-end.md) with a flapping link found no longer wait.

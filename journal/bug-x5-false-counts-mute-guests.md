@@ -9,3 +9,5 @@
 **Cause.** For ten minutes after a start, a guest's first event in a room waited for any gap that anybody spoke of.
 
 **Fix.** That wait comes out of the same [60 s](bug-k6-refusals-without-end.md) as every other, so a liar can spend it once after each start. The test is the reproduction, with two false counts.
+
+**Review.** The test fails if the guests' wait has no limit. [Random faults](bug-k6-refusals-without-end.md) with false counts found no longer wait.

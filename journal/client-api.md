@@ -55,3 +55,6 @@ members and 5,000 messages. Timed from a Python client on loopback, parsing incl
 | CPU in 10 idle seconds, with no long poll and with 100 | 10 ms and 10 ms: one tick of the counter |
 | From a send until all 100 have it | 78 ms |
 | Anonymous memory (all resident), after the start and after all of this | 47 (67) MiB and 67 (88) MiB |
+
+**A join that got no answer.** One run of the outside check stopped because a node closed a connection instead of answering a join, with no fault under way. That client then reused connections of any age, and a node closes one after 60 idle seconds.
+Of 120 connections that were reused within 10 ms of that moment, 4 got just this: they looked open, and were closed with no answer. HTTP/1.1 cannot rule the race out (RFC 9112, 9.5), and the request was never read. That run left no record, so this is the likely cause and not a proved one.
