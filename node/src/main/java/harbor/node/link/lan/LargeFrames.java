@@ -20,8 +20,13 @@ final class LargeFrames {
   private static final long MEMORY_MILLIS = 2 * REPORT_AFTER_MILLIS;
   private static final int MISSES_MAX = 6;
 
-  /** Once all use unicast, nothing would show that the network has been mended. */
-  private static final long RETRY_MILLIS = 300_000;
+  /**
+   * Once all use unicast, nothing would show that the network has been mended, or that the reports
+   * were forged. So multicast is tried again after this long, and one more miss ends that trial.
+   */
+  private static final long RETRY_MILLIS = 60_000;
+
+  private static final long FORGET_MILLIS = 300_000;
 
   private final Wire wire;
   private int largestSent;
@@ -44,7 +49,8 @@ final class LargeFrames {
   }
 
   void tick(long nowMillis) {
-    if (misses > 0 && nowMillis - missedMillis >= RETRY_MILLIS) forgetMisses();
+    if (areDropped() && nowMillis - missedMillis >= RETRY_MILLIS) misses--;
+    if (misses > 0 && nowMillis - missedMillis >= FORGET_MILLIS) forgetMisses();
     if (bytesSent >= REPORT_AFTER_BYTES
         || (bytesSent > 0 && nowMillis - firstSentMillis >= REPORT_AFTER_MILLIS)) {
       wire.multicast(Kind.BEACON, new WireWriter().fixed(2, largestSent).toBytes());

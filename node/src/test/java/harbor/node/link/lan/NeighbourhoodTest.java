@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NeighbourhoodTest {
   private final Hall hall = new Hall();
@@ -336,7 +335,6 @@ class NeighbourhoodTest {
   }
 
   @Test
-  @ExpectedToFail("Nothing shows that large multicast passes, until it is tried again")
   void forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes() {
     hall.startCrowd(10);
     hall.pass(60);
