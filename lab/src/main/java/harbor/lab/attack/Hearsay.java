@@ -7,12 +7,14 @@ import harbor.room.wire.Malformed;
 import harbor.sync.coding.Assembler;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Piece;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** All that an attacker knows: what was on its disk, and every frame that its radios carried. */
 final class Hearsay {
@@ -28,6 +30,9 @@ final class Hearsay {
 
   /** Of those, and of the events that it has only heard a stream name. */
   final Set<Integer> hints = new LinkedHashSet<>();
+
+  /** Of an event that needs several frames. */
+  @Nullable Piece lastPiece;
 
   private final Map<Integer, Event> byHint = new HashMap<>();
   private final Assembler assembler = new Assembler(Notary.PLAIN, this::withHint);
@@ -51,6 +56,7 @@ final class Hearsay {
     if (frames.size() == FRAMES_MAX) frames.remove(0);
     frames.add(Frame.decode(bytes));
     for (Item item : items) {
+      if (item instanceof Item.Slice slice && slice.first() != null) lastPiece = slice.first();
       if (item instanceof Item.Slice slice) assembler.add(slice).forEach(this::learn);
       else if (item instanceof Item.Bead bead) assembler.add(bead.asSlice()).forEach(this::learn);
       else if (item instanceof Item.Repair repair) assembler.add(repair).forEach(this::learn);

@@ -64,11 +64,24 @@ final class Noise {
         means.hearsay().events.stream()
             .filter(event -> event.bytes().length > Transmitter.MTU)
             .toList();
-    if (targets.isEmpty()) return;
+    if (targets.isEmpty()) {
+      smearUnseen(number);
+      return;
+    }
     Event target = means.oneOf(targets.subList(Math.max(0, targets.size() - 3), targets.size()));
     Item.Bead real = means.oneOf(Beads.of(target, false));
     Item.Bead bead =
         new Item.Bead(real.piece(), means.randomBytes(real.bytes().length), real.next(), false);
+    means.transmitter().say(means.alias(), number % 2 == 0 ? bead : bead.asSlice());
+  }
+
+  /** It asks for no lost piece, so it may have heard only parts of every long event. */
+  private void smearUnseen(int number) {
+    Piece heard = means.hearsay().lastPiece;
+    if (heard == null) return;
+    Piece piece = new Piece(heard.hint(), heard.count(), means.random().nextInt(heard.count()));
+    Item.Bead bead =
+        new Item.Bead(piece, means.randomBytes(Piece.BYTES), means.random().nextLong(), false);
     means.transmitter().say(means.alias(), number % 2 == 0 ? bead : bead.asSlice());
   }
 
