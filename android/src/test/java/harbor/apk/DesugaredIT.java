@@ -16,6 +16,7 @@ import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.web.assembly.Assembly;
 import java.lang.invoke.MethodHandles;
+import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -147,9 +148,14 @@ class DesugaredIT {
     return PrintedBadge.issue(organiser, new UserId(user), role, "User " + user, random);
   }
 
+  /** Below the ports that the system hands out, so that nobody is given it before it is used. */
   private static InetSocketAddress freePort() throws Exception {
-    try (DatagramSocket socket = new DatagramSocket(0, LOOPBACK)) {
-      return new InetSocketAddress(LOOPBACK, socket.getLocalPort());
+    for (int port = 20_000 + (int) (ProcessHandle.current().pid() % 10_000); ; port++) {
+      try (DatagramSocket socket = new DatagramSocket(port)) {
+        return new InetSocketAddress(LOOPBACK, socket.getLocalPort());
+      } catch (BindException taken) {
+        // The next may be free.
+      }
     }
   }
 

@@ -68,7 +68,7 @@ final class LabShareCommand implements Callable<Integer> {
     boolean resumes = zeroMillis < System.currentTimeMillis();
     Share share = new Share(scenario, index, addresses(), zeroMillis, resumes);
     Progress progress = new Progress(scenario, spec.commandLine().getErr());
-    ProcessRun.runShare(scenario, share, Self.program(), folder, progress);
+    ProcessRun.runShare(scenario, share, Self.program(), folder, progress, progress::sayNodesAreUp);
     spec.commandLine().getOut().println("wrote " + folder + ", for 'lab merge'");
     return ExitCode.OK;
   }

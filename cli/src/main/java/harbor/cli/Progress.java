@@ -19,6 +19,11 @@ final class Progress implements DoubleConsumer {
     this.out = out;
   }
 
+  void sayNodesAreUp() {
+    out.printf("%s: the nodes are up%n", scenario.name());
+    out.flush();
+  }
+
   @Override
   public void accept(double seconds) {
     long nowNanos = System.nanoTime();

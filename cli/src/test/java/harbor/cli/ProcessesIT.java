@@ -33,6 +33,8 @@ class ProcessesIT {
   private static final Path EVERY_STEP = Path.of("src/test/resources/harbor/cli/every-step.json");
   private static final Path REFEREE = Path.of("../../shared/referee");
   private static final String NODES_ARE_UP = "tiny: at ";
+  private static final long SETTLE_SECONDS = 20;
+
   // Fields of /proc/PID/stat, numbered as in proc(5).
   private static final int SESSION = 6;
   private static final int NICE = 19;
@@ -69,11 +71,11 @@ class ProcessesIT {
   void tinyKeepsItsPromisesInThreeShares() throws Exception {
     Path out = OUT.resolve("tiny-in-shares");
     List<String> hosts = hosts(3);
-    long startSeconds = aStartSoon();
+    List<Launched> labs = startTogether(hosts).labs();
 
-    try (Launched one = share(0, hosts, startSeconds);
-        Launched two = share(1, hosts, startSeconds);
-        Launched three = share(2, hosts, startSeconds)) {
+    try (Launched one = labs.get(0);
+        Launched two = labs.get(1);
+        Launched three = labs.get(2)) {
       for (Launched lab : List.of(one, two, three)) {
         assertThat(lab.exitCode()).withFailMessage(lab::transcript).isZero();
       }
@@ -97,12 +99,13 @@ class ProcessesIT {
     Path out = OUT.resolve("tiny-in-trouble");
     scenario = withoutLatency(TINY);
     List<String> hosts = hosts(4);
-    long startSeconds = aStartSoon();
+    Started started = startTogether(hosts);
+    long startSeconds = started.zeroSeconds();
 
-    try (Launched zero = share(0, hosts, startSeconds);
-        Launched one = share(1, hosts, startSeconds);
-        Launched two = share(2, hosts, startSeconds);
-        Launched three = share(3, hosts, startSeconds)) {
+    try (Launched zero = started.labs().get(0);
+        Launched one = started.labs().get(1);
+        Launched two = started.labs().get(2);
+        Launched three = started.labs().get(3)) {
       Thread.sleep((startSeconds + 14) * 1000 - System.currentTimeMillis());
       for (Launched lab : List.of(one, three)) {
         lab.handle().destroyForcibly();
@@ -305,10 +308,34 @@ class ProcessesIT {
     return IntStream.range(0, count).mapToObj(i -> host + ":" + (7500 + 2 * i)).toList();
   }
 
-  /** Any building and tuning is done before the clock runs. */
-  private static long aStartSoon() throws Exception {
+  private record Started(List<Launched> labs, long zeroSeconds) {}
+
+  /**
+   * Starts a share on each host. They must agree on a zero before anyone knows how long their nodes
+   * will take. So if those are not up in time to settle, a later one is agreed, before any step.
+   */
+  private Started startTogether(List<String> hosts) throws Exception {
+    // Any building and tuning is done before the clock runs.
     new Launched("phone", "--help").exitCode();
-    return Instant.now().getEpochSecond() + 45;
+    for (long leadSeconds = 45; ; leadSeconds *= 2) {
+      long zeroSeconds = Instant.now().getEpochSecond() + leadSeconds;
+      Instant latest = Instant.ofEpochSecond(zeroSeconds - SETTLE_SECONDS);
+      List<Launched> labs = new ArrayList<>();
+      for (int i = 0; i < hosts.size(); i++) labs.add(share(i, hosts, zeroSeconds));
+      try {
+        for (Launched lab : labs) lab.readUntil("the nodes are up");
+        if (Instant.now().isBefore(latest)) return new Started(labs, zeroSeconds);
+      } catch (AssertionError ended) {
+        if (Instant.now().getEpochSecond() < zeroSeconds) {
+          labs.forEach(Launched::close);
+          throw ended;
+        }
+      }
+      for (Launched lab : labs) {
+        lab.handle().destroyForcibly();
+        lab.exitCode();
+      }
+    }
   }
 
   private Launched share(int index, List<String> hosts, long startSeconds) throws IOException {

@@ -28,6 +28,7 @@ public final class ProcessRun {
   private static final long SETTLE_MICROS = 20 * Micros.SECOND;
 
   private static final long STARTING_MICROS_MAX = 600 * Micros.SECOND;
+  private static final long UP_CHECK_MICROS = 100 * Micros.MILLISECOND;
   private static final long LAST_VIEWS_MICROS_MAX = 60 * Micros.SECOND;
 
   private final RealTime time;
@@ -66,9 +67,10 @@ public final class ProcessRun {
    * Runs one machine's share, while the others run theirs. Zero is at the time that they agreed.
    *
    * @param folder gets its journal, and those that it keeps for others
+   * @param onUp is run once all of this machine's nodes have started
    */
   public static void runShare(
-      Scenario scenario, Share share, Program program, Path folder, DoubleConsumer progress)
+      Scenario scenario, Share share, Program program, Path folder, DoubleConsumer progress, Runnable onUp)
       throws IOException, InterruptedException {
     ProcessRun run = new ProcessRun(microsSinceZero(share));
     try (Fleet fleet = new Fleet(scenario, share, program, folder, run.time)) {
@@ -78,6 +80,7 @@ public final class ProcessRun {
       try (Exchange exchange =
           new Exchange(share, folder, fleet.air(), run.time, fleet.network, gauges)) {
         Director director = run.begin(scenario, fleet, exchange.journal());
+        run.whenUp(onUp);
         run.play(director, Micros.ofSeconds(scenario.durationSeconds()), progress);
         exchange.journal().accept(fleet.finish());
       }
@@ -119,6 +122,13 @@ public final class ProcessRun {
     time.runUntil(() -> areUp() || agenda.nowMicros() >= -SETTLE_MICROS);
     if (!areUp()) throw new IOException("the nodes did not start in ten minutes");
     time.skipTo(-SETTLE_MICROS);
+  }
+
+  private void whenUp(Runnable task) {
+    agenda.after(UP_CHECK_MICROS, () -> {
+      if (areUp()) task.run();
+      else whenUp(task);
+    });
   }
 
   private boolean areUp() {

@@ -7,7 +7,8 @@ import harbor.node.postgres.DatabaseUrl;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -39,9 +40,16 @@ final class ScratchPostgres {
   }
 
   private static Process start() throws IOException {
-    try (ServerSocket free = new ServerSocket(0)) {
-      port = free.getLocalPort();
+    // While this is bound and does not listen, only one who asks for the port by number gets it.
+    try (Socket holder = new Socket()) {
+      holder.setReuseAddress(true);
+      holder.bind(new InetSocketAddress(0));
+      port = holder.getLocalPort();
+      return startOnPort();
     }
+  }
+
+  private static Process startOnPort() throws IOException {
     ProcessBuilder script = new ProcessBuilder("../scripts/scratch-postgres", "" + port);
     script.environment().remove("PGPASSWORD");
     Process process = script.redirectErrorStream(true).start();

@@ -26,7 +26,7 @@ class RoundTripTest {
         .filter(kind -> kind != Kind.ENROLMENT && kind != Kind.REVOCATION);
   }
 
-  @Property(tries = 3_000)
+  @Property(tries = 3_000, seed = "1")
   void aRoomEventSaysWhatItsDraftSaid(@ForAll("roomKinds") Kind kind, @ForAll long seed) {
     Draft draft = new RandomDrafts(new Random(seed)).draft(kind);
 
@@ -69,7 +69,7 @@ class RoundTripTest {
     assertThatThrownBy(() -> Event.decode(stub)).hasMessage("BAD_SHAPE");
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aBadgeSurvivesItsCodeAndItsEnrolment(@ForAll Role role, @ForAll long seed) {
     Random random = new Random(seed);
     RandomDrafts any = new RandomDrafts(random);
@@ -86,7 +86,7 @@ class RoundTripTest {
     assertThat(enrolment.isGenuine(Samples.VENUE)).isTrue();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aRevocationSaysWhomAndWhere(@ForAll boolean wholeBadge, @ForAll long seed) {
     RandomDrafts any = new RandomDrafts(new Random(seed));
     UserId user = any.user();

@@ -31,34 +31,36 @@ class FullPresenceTest {
   }
 
   @Test
-  void aHubDoesNotRepeatItselfForANeighbourWithNoRoomToNameIt() {
+  void aHubRepeatsItselfForAnOrphanButNotForANeighbourWithNoRoomToNameIt() {
     rig.pass(120_000);
     assertThat(offices()).last().matches(Item.Office::isHub);
 
     // One every 7 s or so is its usual pace.
-    assertThat(beaconsBeside(FULL)).isLessThan(12);
+    int usual = beaconsBeside(Item.Office.LEAF, FULL);
+    assertThat(usual).isLessThan(12);
+    assertThat(2 * usual).isLessThan(beaconsBeside(Item.Office.ORPHAN, 0));
   }
 
   private void followBeside(int landmarks) {
     for (int second = 0; second < 60; second++) {
       rig.hear(air, Samples.ANA, Samples.hubsBeacon());
-      hearOneWhoNames(landmarks);
+      hearOneWhoNames(Item.Office.LEAF, landmarks);
     }
   }
 
-  private int beaconsBeside(int landmarks) {
+  private int beaconsBeside(Item.Office office, int landmarks) {
     air.sent().clear();
-    for (int second = 0; second < 60; second++) hearOneWhoNames(landmarks);
+    for (int second = 0; second < 60; second++) hearOneWhoNames(office, landmarks);
     return offices().size();
   }
 
-  private void hearOneWhoNames(int landmarks) {
+  private void hearOneWhoNames(Item.Office office, int landmarks) {
     List<Integer> others = IntStream.range(100, 100 + landmarks).boxed().toList();
     rig.hear(
         air,
         Samples.BEN,
         new Item.Presence(
-            Item.Office.LEAF, false, false, 0, 0, 0, Item.Partition.ofHub(100), others));
+            office, false, false, 0, 0, 0, Item.Partition.ofHub(100), others));
     rig.pass(1_000);
   }
 
