@@ -10,4 +10,4 @@
 
 **Fix.** A node that multicasts large frames names the largest in a beacon. One that hears six such beacons, and no such frame, takes multicast to be blocked (`LargeFrames`). Padding every trial's beacon would have cost 1,400 bytes each on every network, and nodes that hear each other make no trial. The reproduction passes, in 8 s.
 
-**Review.** Forged reports turn a hall to unicast for five minutes: [Y42](bug-y42-forged-report-of-large-frames.md).
+**Review.** Forged reports turned a hall to unicast for five minutes, which is mended: [Y42](bug-y42-forged-report-of-large-frames.md).

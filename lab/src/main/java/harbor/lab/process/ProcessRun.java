@@ -70,7 +70,12 @@ public final class ProcessRun {
    * @param onUp is run once all of this machine's nodes have started
    */
   public static void runShare(
-      Scenario scenario, Share share, Program program, Path folder, DoubleConsumer progress, Runnable onUp)
+      Scenario scenario,
+      Share share,
+      Program program,
+      Path folder,
+      DoubleConsumer progress,
+      Runnable onUp)
       throws IOException, InterruptedException {
     ProcessRun run = new ProcessRun(microsSinceZero(share));
     try (Fleet fleet = new Fleet(scenario, share, program, folder, run.time)) {
@@ -125,10 +130,12 @@ public final class ProcessRun {
   }
 
   private void whenUp(Runnable task) {
-    agenda.after(UP_CHECK_MICROS, () -> {
-      if (areUp()) task.run();
-      else whenUp(task);
-    });
+    agenda.after(
+        UP_CHECK_MICROS,
+        () -> {
+          if (areUp()) task.run();
+          else whenUp(task);
+        });
   }
 
   private boolean areUp() {

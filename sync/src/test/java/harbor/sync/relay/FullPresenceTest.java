@@ -59,8 +59,7 @@ class FullPresenceTest {
     rig.hear(
         air,
         Samples.BEN,
-        new Item.Presence(
-            office, false, false, 0, 0, 0, Item.Partition.ofHub(100), others));
+        new Item.Presence(office, false, false, 0, 0, 0, Item.Partition.ofHub(100), others));
     rig.pass(1_000);
   }
 
