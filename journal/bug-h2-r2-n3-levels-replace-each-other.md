@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest`
-- **Cost:** a change of protocol and format: after concurrent changes, a `SET_POWER` may carry a second table (12 bytes, and 2 to 5 for each listed user), and another event up to three more ids. Old events decode as before
+- **Cost:** a change of protocol and format: a `SET_POWER` carries a second table (12 bytes, and 2 to 5 for each listed user), and after concurrent changes another event names a few more ids. Old events decode as before
 
 **How it showed.** One organiser demoted Ben while another, across a split, promoted Ana. Afterwards Ben was a moderator again. `venue make` with one more organiser did worse, with no split: its change was ordered
 first, each change from the app lacked the new organiser's entry and was overruled, and the bans and deletions of those promoted in the app fell.
@@ -13,7 +13,7 @@ first, each change from the app lacked the new organiser's entry and was overrul
 event lists the levels in force.
 
 - *What did the author change?* The difference from the table that it cites is not enough. To take back a promotion that the last event does not list would be no difference at all, and whatever the author had merely seen would be
-  set again, undoing a third change. So the event carries the table that it replaces, if that is not the cited one. Old events have none, and mean just what their authors did.
+  set again, undoing a third change. So the event carries the table that it replaces. Old events have none, and [keep their old meaning](bug-r67-upgrade-restores-undone-demotions.md).
 - *An author can make that table up.* So only its changed entries grant anything to the events that cite it. The others keep the values that its own power gave.
 - *What does a newly promoted user cite?* The last event that gives their present level, and in `after` one that gives a lowered right or subject (`LevelCitations`).
 - *A demoted user could cite the later, concurrent event, which still lists the old level.* So the last earlier demotion binds too, if the cited levels give more than was in force there.
@@ -22,11 +22,9 @@ event lists the levels in force.
 
 Judging each event by the levels in force at its place in the walk would need no second table. But a late change that is ordered earlier would then alter what an event had meant. This was reasoned, and not built.
 
-Two changes to the *same* entry still end as the later in the resolved order says. One rare case is left: [R40](bug-r40-raised-default-is-not-granted.md).
-
-In a history of the old code, a demotion that a concurrent change had undone now stands. What its subject did afterwards with the lost level is withdrawn, as after any demotion.
+Two changes to the *same* entry still end as the later in the resolved order says. A removed entry and a changed default add up too: see [R40](bug-r40-raised-default-is-not-granted.md).
 
 The reproductions `h2-promotion-across-a-split-undoes-a-demotion`, `r2-venue-make-undoes-moderation` and `n3-venue-make-lifts-bans` pass, as does `h2-move-undoes-her-own-demotion` in the browser.
 
 **Review.** Three attacks on the merge succeeded, and are mended: [R61](bug-r61-overruled-change-unmutes.md), [R62](bug-r62-old-right-with-a-new-level.md) and [R63](bug-r63-demotion-hidden-behind-another.md). The reference model had the same three faults, since they were in the protocol.
-What the fix does to old histories is [R67](bug-r67-upgrade-restores-undone-demotions.md). With the merge taken out, 18 cases of `ConcurrentLevelsTest` fail.
+With the merge taken out, 18 cases of `ConcurrentLevelsTest` fail.

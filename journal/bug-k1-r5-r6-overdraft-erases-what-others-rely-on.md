@@ -18,7 +18,6 @@ Each badge has a budget for what it retains, or one accomplice could have a floo
 - A `CREATE` has the time 0, since an event of an overdrawn badge's room may be placed before its creation is held.
 - A node reads only the events that cite the overdrawn badge, by the table `citations`, and each retained event once. `CostFuzzTest` now counts the rows that a visitor is given, and has four graphs of retention, one with 3,000 retainers.
   Its bounds are unchanged. One cost is outside them: once all badges together retain over two allowances, each one's part is added up separately, in memory, at each start. That grows with the number of honest retainers too.
-- When a held event comes to be retained, its room is resolved again and its readers are told to read it again, once for a batch. An accomplice of an overdrawn badge can cause that with each event that it signs.
 - A chain is known to be retained only from its end. `RefusedEvents` keeps the last megabyte of refused events, so a late node needs 8 s for 100 of them on simulated Bluetooth, where a round trip for each took 7 minutes. Beyond that megabyte it still takes a round trip for each.
 
 `LateFloodTest` lets a badge that is revoked or banned from the venue sign anything and then overdraw, and holds that no other user's verdict changes. It has two exceptions, and neither hides a message.
@@ -33,4 +32,4 @@ Nobody need hold a void event, so a reaction to one falls with it, and a hostile
 - Letting only cuts retain. Any inviter could then erase his guests until staff acted.
 
 **Review.** Random histories with overdrafts were delivered in any order, in batches and with restarts: 3,250 to SQLite and 569 to PostgreSQL. Each ended with the accepted events of the reference model. 2,100 SQLite stores that `6803a93` wrote from random histories, with no overdrafts, opened with every event, and with the places and verdicts of a new node.
-Three attacks succeeded: [R60](bug-r60-two-overdrafts-void-a-kicks-cut.md) and [R66](bug-r66-restore-drops-retained-events.md) are mended, and [R64](bug-r64-retained-events-reset-a-room.md) is open. With retention taken out, 17 cases of `RetentionTest` fail.
+Three attacks succeeded: [R60](bug-r60-two-overdrafts-void-a-kicks-cut.md), [R64](bug-r64-retained-events-reset-a-room.md) and [R66](bug-r66-restore-drops-retained-events.md). All are mended, and so is [R70](bug-r70-overdraft-voids-a-lowered-right.md). With retention taken out, 17 cases of `RetentionTest` fail.

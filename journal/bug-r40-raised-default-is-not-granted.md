@@ -1,14 +1,17 @@
-# R40. A user whose entry is removed while the default level is raised elsewhere cannot use the new default
+# R40. A user whose entry was removed while the default level was raised elsewhere could not use the new default
 
-- **Status:** open
-- **Test:** `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault`, expected to fail
-- **Cost:** none measured
-- **Known issue:** if one side of a split removes a user from a room's levels while the other raises the default level, that user is openly refused what needs the new default. Nothing is lost. Give them a level of their own. Harbor's app and tools never change the default.
+- **Status:** fixed
+- **Test:** `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault` and the five cases after it; `HonestAuthor.hasLevelFor` in every random history
+- **Cost:** a change of protocol; such a user's events name two more ids
 
-**How it showed.** The random stories now check that whoever the levels in force allow to act is not refused, and found this.
+**How it showed.** The random stories check that whoever the levels in force allow to act is not refused, and found this.
 
-**Cause.** It came with [the merging of concurrent changes](bug-h2-r2-n3-levels-replace-each-other.md). An event takes its sender's level from the one change that it cites. The change that raised the default still lists the user, and
-the one that removed the entry has the old default. Before, one of the two changes would have been undone instead, which was worse.
+**Cause.** It came with [the merging of concurrent changes](bug-h2-r2-n3-levels-replace-each-other.md). An event takes its sender's level from the one change that it cites. The change that raised the default still listed the user, and
+the one that removed the entry had the old default. In the same way, nobody could ban a user whose entry was removed while the default was lowered.
 
-**Fix.** None was built. An event could take the default from a change that it names in `after`, as it does a lowered right. Its rank and the demotion check would then have to follow, or a user who was demoted by removal could name an old, high default.
-The check in `HonestAuthor.hasLevelFor` leaves out unlisted users in rooms whose default was changed, and should then cover them.
+**Fix.** An event may claim the default of the levels that it cites, by naming in `after` levels that do not list its sender (section 5 of the protocol). Either of the two may be out of date. So the sender must really have had that level
+just after the later of them, and every later demotion binds as usual. A subject whom some named levels do not list counts as having the lowest default among them.
+
+A late change can now alter a verdict merely by its place in the order. So when the order of the changes differs between two resolutions, `Flips` also reads the users whose entries they set, or the whole room if they set a right or the default.
+
+The check in `HonestAuthor.hasLevelFor` no longer leaves anyone out.

@@ -51,15 +51,7 @@ public sealed interface Action {
     }
   }
 
-  /**
-   * @param listsReplaced whether the event lists the levels that it replaces even if its power
-   *     does, so that a signer who holds no history can see what it changes
-   */
-  record SetPower(PowerLevels levels, boolean listsReplaced) implements Action {
-    public SetPower(PowerLevels levels) {
-      this(levels, false);
-    }
-  }
+  record SetPower(PowerLevels levels) implements Action {}
 
   record SetJoinRule(JoinRule rule) implements Action {}
 

@@ -391,7 +391,7 @@ final class SigningApi {
     private CompletableFuture<Placed> draft(Request request, List<EventId> tips) {
       CompletableFuture<Placed> drafted = new CompletableFuture<>();
       DraftTerms terms = new DraftTerms(notBefore, isExact, tips);
-      node.tell(replica -> replica.draft(checkable(request), terms, drafted));
+      node.tell(replica -> replica.draft(request, terms, drafted));
       return drafted;
     }
 
@@ -415,13 +415,6 @@ final class SigningApi {
     } catch (Refused refusal) {
       return Optional.of(refusal);
     }
-  }
-
-  /** The browser signs new levels only if the draft itself shows whose level they change. */
-  private static Request checkable(Request request) {
-    if (!(request.action() instanceof Action.SetPower set)) return request;
-    Action action = new Action.SetPower(set.levels(), true);
-    return new Request(request.author(), request.room(), action, request.transaction());
   }
 
   /** Whether it withdraws those of someone's events that the host lacks. */

@@ -24,11 +24,15 @@ final class Migrations {
           Migrations::changeNoTable,
           Migrations::numberArrivals,
           Migrations::addCitations,
-          Migrations::dropIndexOfArrivals);
+          Migrations::dropIndexOfArrivals,
+          Migrations::changeNoTable);
 
   private Migrations() {}
 
-  /** For a change of the rules alone. In schema 5, reactions and threads came to weigh more. */
+  /**
+   * For a change of the rules alone. In schema 5, reactions and threads came to weigh more. In
+   * schema 9, a post came to retain the levels that it names in {@code after}.
+   */
   private static void changeNoTable(Database database) {}
 
   /** Events that are there already get no number: their order of arrival is not known. */

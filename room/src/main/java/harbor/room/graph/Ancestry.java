@@ -1,94 +1,87 @@
 package harbor.room.graph;
 
 import harbor.room.event.EventId;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The links from each event to its device's previous one, for the chains that some cut names. A
  * device can fork, so a lower sequence proves nothing: the links must be followed. Each is read
- * from the store once, however many cuts share it, and takes about 100 bytes.
+ * from the store once, however many cuts share it, and takes 12 bytes beside its id.
  *
- * <p>The links form a tree. Each node has a jump pointer (Myers, "An applicative random-access
- * stack", 1983), so that any ancestor is reached in a logarithmic number of steps.
+ * <p>The links form a tree, whose nodes are {@link IdNumbers numbers}. Its root, {@link
+ * IdNumbers#NONE}, is above the first event of every chain. Each node has a jump pointer (Myers, "An
+ * applicative random-access stack", 1983), so that any ancestor is reached in a logarithmic number
+ * of steps.
  */
 final class Ancestry {
-  /** An event, or the root that is above the first event of every chain. */
-  static final class Node {
-    private final Node parent;
-    private final Node jump;
-    private final int depth;
-    private final int serial;
+  private static final int ROOT = IdNumbers.NONE;
 
-    private Node() {
-      parent = this;
-      jump = this;
-      depth = 0;
-      serial = 0;
-    }
+  private final IdNumbers numbers;
+  private final IntUnaryOperator previousOf;
+  private final PagedInts parents = new PagedInts();
+  private final PagedInts jumps = new PagedInts();
 
-    private Node(Node parent, int serial) {
-      this.parent = parent;
-      this.serial = serial;
-      depth = parent.depth + 1;
-      Node over = parent.jump;
-      jump = parent.depth - over.depth == over.depth - over.jump.depth ? over.jump : parent;
-    }
+  /** 0 for the root, and for what is not loaded. */
+  private final PagedInts depths = new PagedInts();
 
-    /** Whether this is the other node, or is reached from it by following previous events. */
-    boolean leadsTo(Node other) {
-      return other.ancestorAt(depth).serial == serial;
-    }
-
-    private Node ancestorAt(int wanted) {
-      Node node = this;
-      while (node.depth > wanted) node = node.jump.depth >= wanted ? node.jump : node.parent;
-      return node;
-    }
-  }
-
-  private final Function<EventId, @Nullable EventId> previousOf;
-  private final Node root = new Node();
-  private final Map<EventId, Node> nodes = new HashMap<>();
-
-  Ancestry(Function<EventId, @Nullable EventId> previousOf) {
+  Ancestry(IdNumbers numbers, IntUnaryOperator previousOf) {
+    this.numbers = numbers;
     this.previousOf = previousOf;
   }
 
   /** Reads a placed event's chain, back to the first event that is known already. */
-  Node load(EventId tip) {
-    Deque<EventId> unknown = new ArrayDeque<>();
-    EventId id = tip;
-    for (; id != null && !nodes.containsKey(id); id = previousOf.apply(id)) {
-      unknown.push(id);
+  int load(EventId tip) {
+    PagedInts unknown = new PagedInts();
+    int count = 0;
+    int node = numbers.add(tip);
+    for (; node != ROOT && depths.get(node) == 0; node = previousOf.applyAsInt(node)) {
+      unknown.set(count++, node);
     }
-    Node node = nodes.getOrDefault(id, root);
-    for (EventId each : unknown) {
-      node = new Node(node, nodes.size() + 1);
-      nodes.put(each, node);
+    while (count > 0) {
+      int parent = node;
+      int over = jumps.get(parent);
+      int beyond = jumps.get(over);
+      int depth = depths.get(parent);
+      int depthOver = depths.get(over);
+      node = unknown.get(--count);
+      parents.set(node, parent);
+      depths.set(node, depth + 1);
+      jumps.set(node, depth - depthOver == depthOver - depths.get(beyond) ? beyond : parent);
     }
     return node;
   }
 
-  /** Null if the event leads to no tip that was loaded. */
-  @Nullable Node find(EventId id) {
-    return nodes.get(id);
+  /** {@link IdNumbers#NONE} if the event leads to no tip that was loaded. */
+  int find(EventId id) {
+    int node = numbers.find(id);
+    return depths.get(node) > 0 ? node : IdNumbers.NONE;
+  }
+
+  /** Whether one node is the other, or is reached from it by following previous events. */
+  boolean leadsTo(int one, int other) {
+    return ancestorAt(other, depths.get(one)) == one;
+  }
+
+  private int ancestorAt(int node, int wanted) {
+    for (int depth = depths.get(node); depth > wanted; ) {
+      int jump = jumps.get(node);
+      int depthThere = depths.get(jump);
+      node = depthThere >= wanted ? jump : parents.get(node);
+      depth = depthThere >= wanted ? depthThere : depth - 1;
+    }
+    return node;
   }
 
   /** Pre-order, in which a node is directly followed by all that it leads to. */
-  static int compare(Node one, Node other) {
-    Node left = one.ancestorAt(other.depth);
-    Node right = other.ancestorAt(one.depth);
-    if (left.serial == right.serial) return Integer.compare(one.depth, other.depth);
-    while (left.parent.serial != right.parent.serial) {
-      boolean apartAbove = left.jump.serial != right.jump.serial;
-      left = apartAbove ? left.jump : left.parent;
-      right = apartAbove ? right.jump : right.parent;
+  int compare(int one, int other) {
+    int left = ancestorAt(one, depths.get(other));
+    int right = ancestorAt(other, depths.get(one));
+    if (left == right) return Integer.compare(depths.get(one), depths.get(other));
+    while (parents.get(left) != parents.get(right)) {
+      PagedInts up = jumps.get(left) != jumps.get(right) ? jumps : parents;
+      left = up.get(left);
+      right = up.get(right);
     }
-    return Integer.compare(left.serial, right.serial);
+    return Integer.compare(left, right);
   }
 }

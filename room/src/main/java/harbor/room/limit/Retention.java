@@ -1,25 +1,29 @@
 package harbor.room.limit;
 
+import static harbor.room.graph.IdNumbers.NONE;
+
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.IdNumbers;
+import harbor.room.graph.PagedInts;
+import harbor.room.graph.SparseBits;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +37,18 @@ import org.jspecify.annotations.Nullable;
  * Otherwise an accomplice could make every node store a flood of any size.
  *
  * <p>This works as a garbage collector that counts references does. Each retained event is read
- * from the store once, however many retain it.
+ * from the store once, however many retain it. A badge can retain 80,000 events, so each is only
+ * a {@link IdNumbers number}, with 20 bytes beside its id.
  */
 public final class Retention {
   /** What one new event has changed. */
   public static final class Changes {
-    private final Set<EventId> retained = new LinkedHashSet<>();
+    private final List<EventId> retained = new ArrayList<>();
     private final Set<Integer> roomHints = new LinkedHashSet<>();
-    private boolean exceedsBudget;
+    private boolean mayChangeAny;
 
     /** The events held before that have stopped being void, unless a budget is exceeded. */
-    public Set<EventId> retained() {
+    public List<EventId> retained() {
       return retained;
     }
 
@@ -54,38 +59,14 @@ public final class Retention {
 
     /** Whether a badge has gone over its budget. If not, no event has become void. */
     public boolean exceedsBudget() {
-      return exceedsBudget;
-    }
-  }
-
-  /**
-   * An overdrawn badge's id that something names. Its other fields are set once it is held. A badge
-   * can have 80,000 of these kept, so most have no object of their own but the id.
-   */
-  private static final class Node {
-    final EventId id;
-    final int serial;
-    boolean wasLookedUp;
-    boolean isHeld;
-    int weight;
-    int roomHint;
-    @Nullable DeviceId device;
-
-    // Its own auth events.
-    @Nullable Node previous;
-    List<Node> others = List.of();
-
-    /** From retainers, and from retained events. It is retained while there is one. */
-    int references;
-
-    Node(EventId id, int serial) {
-      this.id = id;
-      this.serial = serial;
+      return mayChangeAny;
     }
 
-    void addAuthEventsTo(Collection<Node> nodes) {
-      if (previous != null) nodes.add(previous);
-      nodes.addAll(others);
+    /** For when every event must be looked at again anyway, so that none need be listed. */
+    private static Changes unlisted() {
+      Changes changes = new Changes();
+      changes.mayChangeAny = true;
+      return changes;
     }
   }
 
@@ -94,10 +75,13 @@ public final class Retention {
     /** Null for the shared one, which has the smallest budget that any badge has. */
     final @Nullable UserId owner;
 
-    final BitSet reached = new BitSet(0);
-    final Deque<Node> unread = new ArrayDeque<>();
-    final Set<DeviceId> devices = new HashSet<>();
+    final SparseBits reached = new SparseBits();
+    final Deque<Integer> unread = new ArrayDeque<>(0);
+    final SparseBits devicesReached = new SparseBits();
     long weight;
+
+    /** How many of those that it has reached are not held. */
+    int awaited;
 
     Tally(@Nullable UserId owner) {
       this.owner = owner;
@@ -105,21 +89,21 @@ public final class Retention {
 
     boolean fitsBudget() {
       while (accounts.allowsRetaining(owner, weight)) {
-        Node node = unread.poll();
+        Integer node = unread.poll();
         if (node == null) return true;
-        if (reached.get(node.serial)) continue;
-        reached.set(node.serial);
+        if (!reached.add(node)) continue;
         if (isHeld(node)) add(node);
-        else talliesAwaiting.computeIfAbsent(node, unused -> new ArrayList<>(1)).add(this);
+        else if (awaited++ == 0) awaiting.add(this);
       }
       return false;
     }
 
-    void add(Node held) {
-      weight += held.weight;
+    void add(int held) {
+      weight += weights.get(held);
       // A node may have to store an enrolment to verify a device's events.
-      if (held.device != null && devices.add(held.device)) weight += Event.ENROLMENT_WEIGHT;
-      held.addAuthEventsTo(unread);
+      int device = devices.get(held);
+      if (device != NONE && devicesReached.add(device)) weight += Event.ENROLMENT_WEIGHT;
+      addAuthEventsOf(held, unread);
     }
   }
 
@@ -128,23 +112,52 @@ public final class Retention {
     final Tally tally;
 
     /** What its events name. */
-    final Set<Node> roots = new LinkedHashSet<>();
+    final SparseBits roots = new SparseBits();
 
     boolean isOverBudget;
 
     Retainer(UserId user) {
       tally = new Tally(user);
     }
+
+    List<Integer> listRoots() {
+      List<Integer> list = new ArrayList<>();
+      roots.forEach(list::add);
+      return list;
+    }
   }
+
+  // In place of a weight, for an id that something names.
+  private static final int UNNAMED = 0;
+  private static final int NOT_LOOKED_UP = -1;
+  private static final int NOT_HELD = -2;
 
   private final EventStore store;
   private final Accounts accounts;
-  private final Map<EventId, Node> nodes = new HashMap<>();
-  private final List<Node> bySerial = new ArrayList<>();
-  private final Map<DeviceId, DeviceId> internedDevices = new HashMap<>();
+  private final IdNumbers numbers;
 
-  /** The tallies that have reached a node before it is held. */
-  private final Map<Node, List<Tally>> talliesAwaiting = new HashMap<>();
+  /** From retainers, and from retained events. An event is retained while it has one. */
+  private final PagedInts references = new PagedInts();
+
+  // Of the events that are held, by number.
+  private final PagedInts weights = new PagedInts();
+  private final PagedInts roomHints = new PagedInts();
+  private final PagedInts devices = new PagedInts();
+
+  /**
+   * An event's own auth events. Most have just their previous event, whose number is here. Otherwise
+   * this is minus the start of a list in {@link #lists}: the previous event or none, the others, and
+   * none.
+   */
+  private final PagedInts authEvents = new PagedInts();
+
+  private final PagedInts lists = new PagedInts();
+  private int listsEnd = 1;
+
+  private final Map<DeviceId, Integer> deviceNumbers = new HashMap<>();
+
+  /** The tallies that have reached an event before it is held. */
+  private final Set<Tally> awaiting = new LinkedHashSet<>();
 
   private final Map<UserId, Retainer> retainers = new TreeMap<>();
 
@@ -154,52 +167,55 @@ public final class Retention {
    */
   private @Nullable Tally shared = new Tally(null);
 
-  public Retention(EventStore store, Accounts accounts) {
+  public Retention(EventStore store, Accounts accounts, IdNumbers numbers) {
     this.store = store;
     this.accounts = accounts;
+    this.numbers = numbers;
     for (UserId user : accounts.overdrawn())
-      store.forEachCiting(user, event -> addRoots(event, new Changes()));
+      store.forEachCiting(user, event -> addRoots(event, Changes.unlisted()));
   }
 
   /** Whether the id is an overdrawn badge's, and nobody retains it. The event need not be held. */
   public boolean isVoid(EventId id) {
-    if (!accounts.isOverdrawn(id)) return false;
-    Node node = nodes.get(id);
-    return node == null || node.references == 0;
+    return accounts.isOverdrawn(id) && references.get(numbers.find(id)) == 0;
   }
 
   /** The event before this one in its chain, if there is one and this one has been read here. */
-  public @Nullable EventId knownPreviousOf(EventId id) {
-    Node node = nodes.get(id);
-    return node == null || node.previous == null ? null : node.previous.id;
+  public int knownPreviousOf(int node) {
+    int auth = authEvents.get(node);
+    return auth >= 0 ? auth : lists.get(-auth);
   }
 
   /** Takes in a new overdraft. Any event of any overdrawn badge may change. */
   public void overdraw(UserId user) {
-    Changes unused = new Changes();
+    Changes unlisted = Changes.unlisted();
     Retainer former = retainers.remove(user);
-    if (former != null && !former.isOverBudget) release(former.roots);
-    store.forEachCiting(user, event -> addRoots(event, unused));
+    if (former != null) awaiting.remove(former.tally);
+    if (former != null && !former.isOverBudget) release(former.listRoots());
+    store.forEachCiting(user, event -> addRoots(event, unlisted));
     // The staff's budgets have grown.
-    for (Retainer each : retainers.values()) review(each, unused);
+    for (Retainer each : retainers.values()) review(each, unlisted);
   }
 
   /** Takes in an event that was just stored, and overdrew nobody. */
   public Changes add(Event event) {
     Changes changes = new Changes();
     if (accounts.overdrawn().isEmpty()) return changes;
-    Node node = nodes.get(event.id());
-    if (node == null) {
+    int node = numbers.find(event.id());
+    if (weights.get(node) == UNNAMED) {
       addRoots(event, changes);
       return changes;
     }
     fill(node, event);
-    List<Node> authEvents = new ArrayList<>();
-    node.addAuthEventsTo(authEvents);
-    if (node.references > 0) retain(authEvents, changes);
-    List<Tally> tallies = talliesAwaiting.getOrDefault(node, List.of());
-    talliesAwaiting.remove(node);
-    for (Tally tally : tallies) tally.add(node);
+    List<Integer> own = new ArrayList<>();
+    addAuthEventsOf(node, own);
+    if (references.get(node) > 0) retain(own, changes);
+    List<Tally> tallies = new ArrayList<>();
+    for (Tally tally : awaiting) if (tally.reached.contains(node)) tallies.add(tally);
+    for (Tally tally : tallies) {
+      if (--tally.awaited == 0) awaiting.remove(tally);
+      tally.add(node);
+    }
     reviewShared(changes);
     for (Tally tally : tallies) {
       Retainer retainer = tally.owner == null ? null : retainers.get(tally.owner);
@@ -208,21 +224,29 @@ public final class Retention {
     return changes;
   }
 
-  /** Gives each badge that is over its budget, with each held event that helps to prove it. */
-  public void forEachProof(BiConsumer<UserId, EventId> action) {
+  /** The badges that are over their budgets. */
+  public Set<UserId> overBudget() {
+    Set<UserId> users = new TreeSet<>();
     retainers.forEach(
         (user, retainer) -> {
-          if (!retainer.isOverBudget) return;
-          retainer.tally.reached.stream()
-              .mapToObj(bySerial::get)
-              .filter(node -> node.isHeld)
-              .forEach(node -> action.accept(user, node.id));
+          if (retainer.isOverBudget) users.add(user);
+        });
+    return users;
+  }
+
+  /** Gives each held event that helps to prove that a badge is over its budget. */
+  public void forEachProving(UserId user, Consumer<EventId> action) {
+    Retainer retainer = retainers.get(user);
+    if (retainer == null) return;
+    retainer.tally.reached.forEach(
+        node -> {
+          if (weights.get(node) > 0) action.accept(numbers.idOf(node));
         });
   }
 
   private void addRoots(Event event, Changes changes) {
     if (accounts.isOverdrawn(event.id())) return;
-    List<Node> named = nodesOf(event.authEvents());
+    List<Integer> named = nodesOf(event.authEvents());
     UserId user = event.author();
     // Only the venue's key signs a revocation, so it needs no budget.
     if (user == null) {
@@ -233,9 +257,9 @@ public final class Retention {
     if (named.isEmpty() && !retainers.containsKey(user)) return;
     Retainer retainer = retainers.computeIfAbsent(user, Retainer::new);
     named.removeIf(retainer.roots::contains);
-    retainer.tally.unread.addAll(named);
     if (shared != null) shared.unread.addAll(named);
     reviewShared(changes);
+    if (shared == null) retainer.tally.unread.addAll(named);
     review(retainer, changes);
     named.removeIf(node -> !retainer.roots.add(node));
     if (!retainer.isOverBudget) retain(named, changes);
@@ -243,73 +267,92 @@ public final class Retention {
 
   private void reviewShared(Changes changes) {
     if (shared == null || shared.fitsBudget()) return;
+    awaiting.remove(shared);
     shared = null;
-    for (Retainer each : retainers.values()) review(each, changes);
+    for (Retainer each : retainers.values()) {
+      each.roots.forEach(each.tally.unread::add);
+      review(each, changes);
+    }
   }
 
   private void review(Retainer retainer, Changes changes) {
     boolean isOverBudget = shared == null && !retainer.tally.fitsBudget();
     if (isOverBudget == retainer.isOverBudget) return;
     retainer.isOverBudget = isOverBudget;
-    changes.exceedsBudget |= isOverBudget;
-    if (isOverBudget) release(retainer.roots);
-    else retain(retainer.roots, changes);
+    changes.mayChangeAny |= isOverBudget;
+    if (isOverBudget) release(retainer.listRoots());
+    else retain(retainer.listRoots(), changes);
   }
 
-  private void retain(Collection<Node> roots, Changes changes) {
-    for (Deque<Node> ahead = new ArrayDeque<>(roots); !ahead.isEmpty(); ) {
-      Node node = ahead.remove();
-      if (node.references++ > 0 || !isHeld(node)) continue;
-      changes.retained.add(node.id);
-      changes.roomHints.add(node.roomHint);
-      node.addAuthEventsTo(ahead);
+  private void retain(Collection<Integer> roots, Changes changes) {
+    for (Deque<Integer> ahead = new ArrayDeque<>(roots); !ahead.isEmpty(); ) {
+      int node = ahead.remove();
+      if (addReferences(node, 1) > 1 || !isHeld(node)) continue;
+      addAuthEventsOf(node, ahead);
+      if (changes.mayChangeAny) continue;
+      changes.retained.add(numbers.idOf(node));
+      changes.roomHints.add(roomHints.get(node));
     }
   }
 
-  private static void release(Collection<Node> roots) {
-    for (Deque<Node> ahead = new ArrayDeque<>(roots); !ahead.isEmpty(); ) {
-      Node node = ahead.remove();
-      if (--node.references > 0 || !node.isHeld) continue;
-      node.addAuthEventsTo(ahead);
+  private void release(Collection<Integer> roots) {
+    for (Deque<Integer> ahead = new ArrayDeque<>(roots); !ahead.isEmpty(); ) {
+      int node = ahead.remove();
+      if (addReferences(node, -1) == 0) addAuthEventsOf(node, ahead);
     }
+  }
+
+  /** Returns how many it then has. */
+  private int addReferences(int node, int more) {
+    int count = references.get(node) + more;
+    references.set(node, count);
+    return count;
+  }
+
+  private void addAuthEventsOf(int node, Collection<Integer> nodes) {
+    int previous = knownPreviousOf(node);
+    if (previous != NONE) nodes.add(previous);
+    int list = -authEvents.get(node);
+    while (list > 0 && lists.get(++list) != NONE) nodes.add(lists.get(list));
   }
 
   /** One look in the store is enough, since {@link #add} hears of whatever comes later. */
-  private boolean isHeld(Node node) {
-    if (node.wasLookedUp) return node.isHeld;
-    node.wasLookedUp = true;
-    Event event = store.held(node.id);
-    if (event != null) fill(node, event);
-    return node.isHeld;
+  private boolean isHeld(int node) {
+    if (weights.get(node) == NOT_LOOKED_UP) {
+      Event event = store.held(numbers.idOf(node));
+      if (event == null) weights.set(node, NOT_HELD);
+      else fill(node, event);
+    }
+    return weights.get(node) > 0;
   }
 
-  private void fill(Node node, Event event) {
-    node.wasLookedUp = true;
-    node.isHeld = true;
-    node.weight = event.weight();
-    node.roomHint = EventId.VENUE.hint();
+  private void fill(int node, Event event) {
+    weights.set(node, event.weight());
+    roomHints.set(node, EventId.VENUE.hint());
     // It is placed only after these, so an honest retainer has held all that they lead to.
-    List<Node> own = nodesOf(event.ownAuthEvents());
+    List<Integer> others = nodesOf(event.ownAuthEvents());
+    int previous = NONE;
     if (event instanceof RoomEvent signed) {
-      node.device = internedDevices.computeIfAbsent(signed.device(), device -> device);
-      node.roomHint = event.kind() == Kind.CREATE ? event.id().hint() : signed.roomHint();
-      Node previous = nodes.get(signed.previous());
-      if (own.remove(previous)) node.previous = previous;
+      deviceNumbers.putIfAbsent(signed.device(), deviceNumbers.size() + 1);
+      devices.set(node, deviceNumbers.getOrDefault(signed.device(), NONE));
+      roomHints.set(node, event.kind() == Kind.CREATE ? event.id().hint() : signed.roomHint());
+      if (signed.previous() != null) previous = numbers.find(signed.previous());
+      if (!others.remove(Integer.valueOf(previous))) previous = NONE;
     }
-    if (!own.isEmpty()) node.others = own;
+    authEvents.set(node, others.isEmpty() ? previous : -listsEnd);
+    if (others.isEmpty()) return;
+    lists.set(listsEnd++, previous);
+    for (int other : others) lists.set(listsEnd++, other);
+    lists.set(listsEnd++, NONE);
   }
 
   /** Of those ids that are an overdrawn badge's. */
-  private List<Node> nodesOf(List<EventId> ids) {
-    List<Node> found = new ArrayList<>(1);
+  private List<Integer> nodesOf(List<EventId> ids) {
+    List<Integer> found = new ArrayList<>(1);
     for (EventId id : ids) {
       if (!accounts.isOverdrawn(id)) continue;
-      Node node = nodes.get(id);
-      if (node == null) {
-        node = new Node(id, bySerial.size());
-        nodes.put(id, node);
-        bySerial.add(node);
-      }
+      int node = numbers.add(id);
+      if (weights.get(node) == UNNAMED) weights.set(node, NOT_LOOKED_UP);
       found.add(node);
     }
     return found;

@@ -191,7 +191,11 @@ final class Authorization {
     if (placed.kind() == Kind.REDACTION && shareSender(placed, requireNonNull(target))) return null;
     Levels levels = graph.levelsGrantedBy(walk.standingPower(placed).event());
     long required = requiredUnder(levels, placed);
-    if (levels.of(senderOf(placed)) < required && !isLicensed(placed)) return Verdict.LEVEL_TOO_LOW;
+    if (levels.of(senderOf(placed)) < required && !isLicensed(placed)) {
+      Step unlisting = walk.lastUnlistingNamedBy(placed);
+      if (unlisting == null || levels.table().usersDefault() < required) return Verdict.LEVEL_TOO_LOW;
+      return hasDefault(placed, required, counts) ? null : Verdict.DEMOTED;
+    }
     return isDemoted(placed, required, counts) ? Verdict.DEMOTED : null;
   }
 
@@ -214,8 +218,29 @@ final class Authorization {
   }
 
   private boolean isDemoted(Placed placed, long required, Predicate<Step> counts) {
-    if (required == Levels.NOTHING_REQUIRED) return false;
-    List<Step> demotions = demotionsBinding(placed);
+    return required != Levels.NOTHING_REQUIRED
+        && isDemotedBy(demotionsBinding(placed), placed, required, counts)
+        && !hasDefault(placed, required, counts);
+  }
+
+  /**
+   * Whether its power's default is enough for an event that names levels which do not list its
+   * sender. Those may be out of date, so the level must also have been in force once both stood.
+   */
+  private boolean hasDefault(Placed placed, long required, Predicate<Step> counts) {
+    Step unlisting = walk.lastUnlistingNamedBy(placed);
+    if (unlisting == null) return false;
+    UserId sender = senderOf(placed);
+    Step power = walk.standingPower(placed);
+    Step later = unlisting.isAfter(power) ? unlisting : power;
+    List<Step> all = walk.demotionsOf(sender);
+    return graph.levelsGrantedBy(power.event()).table().usersDefault() >= required
+        && walk.levelAfter(later, sender) >= required
+        && !isDemotedBy(nested.toRead(later.laterOf(all), all, placed), placed, required, counts);
+  }
+
+  private boolean isDemotedBy(
+      List<Step> demotions, Placed placed, long required, Predicate<Step> counts) {
     for (int i = 0; i < demotions.size(); i++) {
       Step demotion = demotions.get(i);
       if (!counts.test(demotion)) continue;

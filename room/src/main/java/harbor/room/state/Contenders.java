@@ -61,7 +61,8 @@ final class Contenders {
       if (entitled.contains(other.id())) named.add(graph.levelsGrantedBy(other));
     }
     UserId sender = event.roomEvent().sender();
-    return cited.of(sender) >= cited.requiredFor(event.roomEvent().body(), named)
-        && (event.kind() != Kind.SET_POWER || cited.mayMake(sender, graph.changeBy(event)));
+    long level = cited.of(sender, named);
+    return level >= cited.requiredFor(event.roomEvent().body(), named)
+        && (event.kind() != Kind.SET_POWER || cited.mayMake(sender, level, graph.changeBy(event)));
   }
 }

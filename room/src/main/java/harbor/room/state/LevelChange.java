@@ -87,7 +87,7 @@ record LevelChange(PowerLevels from, PowerLevels to) {
     return from.neededFor(right) != to.neededFor(right);
   }
 
-  private boolean changesDefault() {
+  boolean changesDefault() {
     return from.usersDefault() != to.usersDefault();
   }
 }

@@ -3,7 +3,6 @@ package harbor.room.state;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
-import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.List;
@@ -23,12 +22,31 @@ public final class LevelCitations {
   private final UserId author;
   private final Placed power;
 
+  /** Levels that do not list the author, if the power grants only the default. */
+  private final @Nullable Placed unlisting;
+
   LevelCitations(StateGraph graph, Walk walk, UserId author) {
     this.graph = graph;
     this.walk = walk;
     this.author = author;
     long level = walk.levels().of(author);
-    power = latest(levels -> levels.of(author) == level);
+    Placed granting = latest(levels -> levels.of(author) == level);
+    if (walk.levels().singlesOut(author) || isEnough(granting, level)) {
+      power = granting;
+      unlisting = null;
+    } else {
+      power = latest(levels -> levels.table().usersDefault() == level);
+      unlisting = latest(levels -> !levels.singlesOut(author));
+    }
+  }
+
+  /** Whether these levels give the author this one, and no demotion takes it from who cites them. */
+  private boolean isEnough(Placed levels, long level) {
+    Step step = walk.footing(levels);
+    List<Step> demotions = walk.demotionsOf(author);
+    return graph.levelsGrantedBy(levels).of(author) == level
+        && step.laterOf(demotions).isEmpty()
+        && (demotions.isEmpty() || walk.levelAfter(step, author) >= level);
   }
 
   /** The latest levels that grant the author's present level. */
@@ -44,18 +62,18 @@ public final class LevelCitations {
     if (cited.rightFor(body) > right) named.add(latest(each -> each.rightFor(body) <= right).id());
     long above = walk.levels().aboveSubject(body);
     if (cited.aboveSubject(body) > above) {
-      named.add(latest(each -> each.aboveSubject(body) <= above).id());
+      Placed lower = latest(each -> each.aboveSubject(body) <= above);
+      if (graph.levelsGrantedBy(lower).aboveSubject(body) > above) {
+        named.add(latest(each -> each.table().usersDefault() < above).id());
+        lower = latest(each -> each.omitsSubjectOf(body));
+      }
+      named.add(lower.id());
     }
     // Of two settings, the one that names the later levels wins.
     if (body.kind() == Kind.SETTING) named.add(walk.levelsEvent().id());
     named.remove(power.id());
+    if (unlisting != null) named.add(unlisting.id());
     return named;
-  }
-
-  /** For a change of the levels: those in force, or null if its power lists them. */
-  public @Nullable PowerLevels replaced() {
-    PowerLevels now = walk.levels().table();
-    return StateGraph.levelsListedIn(power).equals(now) ? null : now;
   }
 
   /** Whether the levels in force allow it. The ones that it cites may be from before a raise. */

@@ -1,5 +1,7 @@
 package harbor.room.state;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.PowerLevels;
@@ -26,12 +28,25 @@ final class LevelHistory {
   }
 
   void add(Step step, LevelChange change) {
-    defaults.put(step.position(), change.to().usersDefault());
+    if (change.changesDefault()) defaults.put(step.position(), change.to().usersDefault());
     for (UserId user : change.users()) {
       entries
           .computeIfAbsent(user, unused -> new TreeMap<>())
           .put(step.position(), change.to().users().getOrDefault(user, UNLISTED));
     }
+  }
+
+  boolean setsDefaultAfter(int position) {
+    return defaults.lastKey() > position;
+  }
+
+  Set<UserId> entriesSetAfter(int position) {
+    Set<UserId> users = new TreeSet<>();
+    entries.forEach(
+        (user, own) -> {
+          if (own.lastKey() > position) users.add(user);
+        });
+    return users;
   }
 
   /** Of anyone but the creator. */

@@ -25,6 +25,17 @@ record Levels(PowerLevels table, UserId creator) {
     return user.equals(creator) || table.users().containsKey(user);
   }
 
+  /**
+   * For an event that also names other levels. A user's entry may have been removed by one change
+   * and the default raised by another, so whoever one of them does not list has the default here.
+   */
+  long of(UserId user, List<Levels> named) {
+    for (Levels other : named) {
+      if (!other.singlesOut(user)) return Math.max(of(user), table.usersDefault());
+    }
+    return of(user);
+  }
+
   boolean outranks(UserId one, UserId other) {
     return of(one) > of(other);
   }
@@ -36,15 +47,21 @@ record Levels(PowerLevels table, UserId creator) {
 
   /**
    * The same, for an event that also names other levels. Its right may have been lowered by one
-   * change and its subject by another, so each counts as the lowest that any of them has.
+   * change and its subject by another, so each counts as the lowest that any of them has. A subject
+   * whom one does not list has the lowest default.
    */
   long requiredFor(Body body, List<Levels> named) {
     long right = rightFor(body);
     long aboveSubject = aboveSubject(body);
+    long lowestDefault = table.usersDefault();
+    boolean isUnlisted = omitsSubjectOf(body);
     for (Levels other : named) {
       right = Math.min(right, other.rightFor(body));
       aboveSubject = Math.min(aboveSubject, other.aboveSubject(body));
+      lowestDefault = Math.min(lowestDefault, other.table.usersDefault());
+      isUnlisted |= other.omitsSubjectOf(body);
     }
+    if (isUnlisted) aboveSubject = Math.min(aboveSubject, lowestDefault + 1);
     return Math.max(right, aboveSubject);
   }
 
@@ -74,14 +91,18 @@ record Levels(PowerLevels table, UserId creator) {
         : NOTHING_REQUIRED;
   }
 
+  /** Whether the event has a subject, whose level is the default. */
+  boolean omitsSubjectOf(Body body) {
+    return body instanceof Body.SetMembership change && !singlesOut(change.subject());
+  }
+
   /** Whether this user could give anyone the right to post. */
   boolean letAppointSpeakers(UserId user) {
     return of(user) >= Math.max(needed(Right.GOVERN), needed(Right.POST));
   }
 
   /** The part of the level rule that is about a change of the levels. */
-  boolean mayMake(UserId sender, LevelChange change) {
-    long level = of(sender);
+  boolean mayMake(UserId sender, long level, LevelChange change) {
     PowerLevels from = change.from();
     PowerLevels next = change.to();
     for (Right right : Right.values()) {

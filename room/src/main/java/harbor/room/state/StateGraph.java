@@ -134,6 +134,11 @@ final class StateGraph {
     return body instanceof Body.SetPower power ? power.levels() : ((Body.Create) body).levels();
   }
 
+  /** Whether a {@code SET_POWER} has the older form, from before changes were merged. */
+  static boolean replacesWholeTable(Placed event) {
+    return ((Body.SetPower) event.roomEvent().body()).replaced() == null;
+  }
+
   /** What the author of a {@code SET_POWER} meant to change. */
   LevelChange changeBy(Placed event) {
     Body.SetPower body = (Body.SetPower) event.roomEvent().body();

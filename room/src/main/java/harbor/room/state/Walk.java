@@ -37,6 +37,7 @@ final class Walk {
   /** For each standing power and right: the position where it, or one it rests on, last set it. */
   private final Map<EventId, int[]> rightsSetAt = new HashMap<>();
 
+  private final ChangedEntries changed = new ChangedEntries();
   private final LevelHistory history;
   private Levels levels;
   private Placed ruleEvent;
@@ -81,6 +82,7 @@ final class Walk {
       for (Right right : Right.values())
         if (change.changes(right)) setAt[right.ordinal()] = position;
       rightsSetAt.put(event.id(), setAt);
+      if (!StateGraph.replacesWholeTable(event)) changed.add(change);
       return demoted;
     }
     if (rule() == JoinRule.PUBLIC && StateGraph.ruleSetBy(event) == JoinRule.INVITE) {
@@ -96,7 +98,7 @@ final class Walk {
     if (levels.of(sender) < levels.requiredFor(event.roomEvent().body())) return false;
     if (event.kind() != Kind.SET_POWER) return true;
     PowerLevels next = levelsWith(event);
-    return next != null && levels.mayMake(sender, new LevelChange(levels.table(), next));
+    return next != null && levels.mayMake(sender, levels.of(sender), new LevelChange(levels.table(), next));
   }
 
   /**
@@ -107,7 +109,9 @@ final class Walk {
   private @Nullable PowerLevels levelsWith(Placed event) {
     LevelChange change = graph.changeBy(event);
     PowerLevels next = levels.table();
-    if (!stands(graph.powerOf(event))) {
+    if (StateGraph.replacesWholeTable(event))
+      next = changed.keptIn(StateGraph.levelsListedIn(event), next);
+    if (next != null && !stands(graph.powerOf(event))) {
       PowerLevels standing = graph.levelsGrantedBy(standingPower(event).event()).table();
       next = new LevelChange(standing, graph.levelsGrantedBy(event).table()).applyGrantsTo(next);
     }
@@ -205,6 +209,16 @@ final class Walk {
     return steps;
   }
 
+  /** The last of those that it names which does not list its sender, if there is one. */
+  @Nullable Step lastUnlistingNamedBy(Placed event) {
+    Step last = null;
+    for (Step step : powersNamedBy(event)) {
+      boolean lists = graph.levelsGrantedBy(step.event()).singlesOut(event.roomEvent().sender());
+      if (!lists && (last == null || step.isAfter(last))) last = step;
+    }
+    return last;
+  }
+
   private int[] rightsSetAtBy(Step power) {
     return requireNonNull(rightsSetAt.get(power.event().id()));
   }
@@ -279,6 +293,17 @@ final class Walk {
           if (steps.get(steps.size() - 1).isAfter(step)) users.add(user);
         });
     return users;
+  }
+
+  Set<UserId> entriesSetAfter(Step step) {
+    return history.entriesSetAfter(step.position());
+  }
+
+  boolean setsRightOrDefaultAfter(Step step) {
+    for (Step later : step.laterOf(powers)) {
+      for (int setAt : rightsSetAtBy(later)) if (setAt == later.position()) return true;
+    }
+    return history.setsDefaultAfter(step.position());
   }
 
   boolean isBanned(UserId user) {

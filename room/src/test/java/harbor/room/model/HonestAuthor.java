@@ -81,22 +81,10 @@ final class HonestAuthor {
     }
   }
 
-  /**
-   * However the levels in force came about, whoever they allow to act must be able to. Section 7
-   * names the exception, which takes a change of the default.
-   */
+  /** However the levels in force came about, whoever they allow to act must be able to. */
   private static boolean hasLevelFor(Action action, UserId user, History history, EventId id) {
     Room room = requireNonNull(history.room(id));
     PowerLevels levels = room.levels();
-    boolean isListed =
-        levels.users().containsKey(user)
-            && !(action instanceof Action.Ban ban && !levels.users().containsKey(ban.user()));
-    if (!isListed
-        && history.stateEvents(id).stream()
-            .anyMatch(
-                act -> act.kind() == Kind.SET_POWER && Terms.levels(act).usersDefault() != 0)) {
-      return false;
-    }
     UserId creator = room.creation().roomEvent().sender();
     int own = user.equals(creator) ? Integer.MAX_VALUE : levels.of(user);
     if (action instanceof Action.Post) return own >= levels.neededFor(Right.POST);

@@ -175,13 +175,14 @@ final class HostileAuthor {
     };
   }
 
-  /** Now and then it claims to have seen levels that nobody set. */
+  /** Now and then it claims to have seen levels that nobody set, or signs the older form. */
   private Body levelChange(@Nullable Event power, UserId subject, Cut cut) {
     PowerLevels cited = levelsOf(power);
     PowerLevels claimed =
         lies.percent(25) ? liarsHabits.changed(cited, lies.pick(Cast.USERS)) : null;
+    PowerLevels replaced = claimed == null && lies.percent(50) ? cited : claimed;
     return new Body.SetPower(
-        habits.changed(requireNonNullElse(claimed, cited), subject), cut, claimed);
+        habits.changed(requireNonNullElse(claimed, cited), subject), cut, replaced);
   }
 
   private MessageOptions options(EventId room) {

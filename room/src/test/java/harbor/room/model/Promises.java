@@ -146,6 +146,9 @@ final class Promises {
    * meanwhile. If that lowers a user, nothing that they sign later can use a higher level.
    */
   private static void isNotUndoneByOtherChanges(Outcome outcome, Placed act) {
+    // The older form is replaced whole by the next of that form, as its authors were shown.
+    if (Terms.isOfOlderForm(act)
+        && outcome.beside(act, SET_POWER).anyMatch(each -> !each.equals(act) && Terms.isOfOlderForm(each))) return;
     Terms room = outcome.roomOf(act);
     List<Placed> others =
         outcome.beside(act, SET_POWER).filter(other -> !other.equals(act)).toList();

@@ -94,6 +94,10 @@ final class Terms {
     return replaced != null ? replaced : levels(power(event));
   }
 
+  static boolean isOfOlderForm(Placed event) {
+    return ((Body.SetPower) body(event)).replaced() == null;
+  }
+
   /** What a {@code CREATE} or {@code SET_POWER} grants to the events that cite it. */
   PowerLevels granted(Placed event) {
     if (event.kind() == CREATE) return levels(event);
@@ -216,6 +220,15 @@ final class Terms {
     return user.equals(sender(create)) ? CREATOR_LEVEL : levels.of(user);
   }
 
+  boolean lists(UserId user, PowerLevels levels) {
+    return user.equals(sender(create)) || levels.users().containsKey(user);
+  }
+
+  /** The levels that an event names in {@code after} and that do not list its sender. */
+  Stream<Placed> unlistings(Placed event) {
+    return namedPowers(event).filter(named -> !lists(sender(event), granted(named)));
+  }
+
   int required(Placed event, PowerLevels levels) {
     return required(event, levels, Stream.of());
   }
@@ -225,6 +238,9 @@ final class Terms {
     List<PowerLevels> all = Stream.concat(Stream.of(levels), named.map(this::granted)).toList();
     int right = all.stream().mapToInt(each -> right(event, each)).min().orElseThrow();
     int subject = all.stream().mapToInt(each -> level(subject(event), each)).min().orElseThrow();
+    if (all.stream().anyMatch(each -> !lists(subject(event), each))) {
+      subject = all.stream().mapToInt(PowerLevels::usersDefault).reduce(subject, Math::min);
+    }
     return is(event, BAN, KICK, UNBAN) ? Math.max(right, subject + 1) : right;
   }
 

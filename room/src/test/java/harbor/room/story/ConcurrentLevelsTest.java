@@ -1,5 +1,6 @@
 package harbor.room.story;
 
+import harbor.room.event.Kind;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the levels that were made without knowing of each other. */
 class ConcurrentLevelsTest extends Story {
@@ -283,16 +283,54 @@ class ConcurrentLevelsTest extends Story {
         admin.sign(new Draft(hall.roomId, 0, null, clock, target, citations, List.of(), body)));
   }
 
-  /** The last Harbor let the promotion undo the demotion, and signed just this for him. */
+  /** An older Harbor let the promotion undo the demotion, and so let him go on. */
   @Test
-  @ExpectedToFail("It cannot be told from what he forges today, which must be rejected")
   void whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays() throws Refused {
-    demoteModAndPromoteBenApart(true);
-    Citations later = new Citations(hall.room.levelsEvent().id(), null, List.of());
-
+    Citations later = new Citations(undoModsDemotionInTheOlderForm().id(), null, List.of());
     Event topic = hall.forge(mod, later, null, new Body.Setting("topic", "Mod's"));
+    Event ban = hall.forge(mod, new Body.SetMembership(Kind.BAN, cy.user(), null, Cut.KEEPS_NOTHING));
 
-    assertThat(hall.verdict(topic)).isEqualTo(Verdict.ACCEPTED);
+    assertThat(List.of(topic, ban)).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
+    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50));
+  }
+
+  @Test
+  void itStaysWhenACreatorWhoHasSeenNothingAddsAnAdmin() throws Refused {
+    Site folder = hall.split();
+    undoModsDemotionInTheOlderForm();
+    hall.act(mod, new Action.Ban(cy.user()));
+    folder.setLevel(ana, stranger, 100);
+    hall.meet(folder);
+
+    assertThat(hall.membership(cy)).isEqualTo(Membership.BANNED);
+    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50).with(stranger.user(), 100));
+  }
+
+  @Test
+  void aNewDemotionBindsHimWhateverIsSignedInTheOlderForm() throws Refused {
+    Event old = undoModsDemotionInTheOlderForm();
+    hall.act(mod, new Action.Configure("topic", "Before"));
+    Event demotion = hall.setLevel(admin, mod, 0);
+    Citations behindIt = new Citations(old.id(), null, List.of(demotion.id()));
+    PowerLevels stale = levels.with(ben.user(), 50).with(cy.user(), 1);
+    Event late = hall.forge(admin, behindIt, null, new Body.SetPower(stale, Cut.KEEPS_NOTHING));
+
+    assertThat(hall.room.levels()).isEqualTo(stale.with(mod.user(), 0));
+    for (Event cited : List.of(old, late)) {
+      Citations citations = new Citations(cited.id(), null, List.of());
+      Event topic = hall.forge(mod, citations, null, new Body.Setting("topic", "After"));
+      assertThat(hall.verdict(topic)).isEqualTo(Verdict.DEMOTED);
+    }
+    assertThat(hall.room.setting("topic")).isEqualTo("Before");
+  }
+
+  /** Returns the promotion, which is the later of the two. */
+  private Event undoModsDemotionInTheOlderForm() {
+    Citations first = new Citations(hall.roomId, null, List.of());
+    Cut cut = hall.history.cutOf(mod.user());
+    hall.forge(admin, first, null, new Body.SetPower(levels.with(mod.user(), 0), cut));
+    Body promotion = new Body.SetPower(levels.with(ben.user(), 50), Cut.KEEPS_NOTHING);
+    return hall.forge(admin, first, null, promotion);
   }
 
   @Test
@@ -308,7 +346,6 @@ class ConcurrentLevelsTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("No one event both raises the default and leaves the user unlisted")
   void whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault() throws Refused {
     unlistBenAndRaiseTheDefaultApart();
 
@@ -322,6 +359,83 @@ class ConcurrentLevelsTest extends Story {
     hall.setLevel(admin, ben, 50);
 
     hall.act(ben, new Action.Configure("topic", "Ben's"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soCanSomeoneWhoseEntryCameAndWentMeanwhileUntilHeIsDemoted(boolean raiseFirst) throws Refused {
+    Site garden = hall.split();
+    Action raise = new Action.SetPower(new PowerLevels(levels.needed(), 50, levels.users()));
+    hall.setLevel(admin, cy, 0);
+    if (raiseFirst) garden.act(admin, raise);
+    hall.setLevel(admin, ben, 10);
+    hall.act(admin, new Action.SetPower(levels.with(cy.user(), 0)));
+    if (!raiseFirst) garden.act(admin, raise);
+    hall.meet(garden);
+
+    Event ban = hall.act(ben, new Action.Ban(cy.user()));
+    hall.setLevel(admin, ben, 0);
+    Event unseen = garden.act(ben, new Action.Configure("topic", "Ben's"));
+    hall.meet(garden);
+
+    assertThat(hall.verdict(ban)).isEqualTo(Verdict.ACCEPTED);
+    assertThat(hall.verdict(unseen)).isEqualTo(Verdict.DEMOTED);
+  }
+
+  /** Meeting checks that readers were told of each verdict that changed. */
+  @Test
+  void readersAreToldIfALateChangeTakesThatDefaultAway() throws Refused {
+    PowerLevels quiet = levels.requiring(Right.POST, 50);
+    hall.act(ana, new Action.SetPower(quiet.with(ben.user(), -1)));
+    Site garden = hall.split();
+    Site foyer = hall.split();
+    garden.act(admin, new Action.SetPower(quiet));
+    foyer.setLevel(admin, ben, 10);
+    hall.act(admin, new Action.SetPower(new PowerLevels(quiet.needed(), 50, hall.room.levels().users())));
+    hall.meet(garden);
+    Event post = hall.post(ben, "News");
+
+    hall.meet(foyer);
+
+    assertThat(hall.room.levels().of(ben.user())).isEqualTo(10);
+    assertThat(hall.verdict(post)).isEqualTo(Verdict.DEMOTED);
+  }
+
+  @Test
+  void whoeverLosesAnEntryWhileTheDefaultIsLoweredCanBeBannedByThoseAboveIt() throws Refused {
+    hall.act(admin, new Action.SetPower(new PowerLevels(levels.needed(), 50, levels.users())));
+    PowerLevels unlisted = hall.room.levels();
+    hall.setLevel(admin, ben, 60);
+    Site garden = hall.split();
+    hall.act(admin, new Action.SetPower(levels.with(ben.user(), 60)));
+    garden.act(admin, new Action.SetPower(unlisted));
+    hall.meet(garden);
+
+    hall.act(mod, new Action.Ban(ben.user()));
+  }
+
+  @Test
+  void nobodyGetsTheDefaultByNamingLevelsFromBeforeHisEntry() throws Refused {
+    Event early = hall.setLevel(admin, cy, 1);
+    hall.setLevel(admin, ben, 10);
+    PowerLevels raised = new PowerLevels(levels.needed(), 50, hall.room.levels().users());
+    Citations both = new Citations(hall.act(admin, new Action.SetPower(raised)).id(), null, List.of(early.id()));
+
+    Event topic = hall.forge(ben, both, null, new Body.Setting("topic", "Ben's"));
+
+    assertThat(hall.verdict(topic)).isEqualTo(Verdict.DEMOTED);
+  }
+
+  @Test
+  void norByCitingADefaultFromBeforeHisDemotion() throws Refused {
+    Event high = hall.act(admin, new Action.SetPower(new PowerLevels(levels.needed(), 50, levels.users())));
+    hall.act(admin, new Action.SetPower(levels));
+    Event removal = hall.act(admin, new Action.SetPower(PowerLevels.USUAL.with(admin.user(), 100)));
+    Citations both = new Citations(high.id(), null, List.of(removal.id()));
+
+    Event topic = hall.forge(mod, both, null, new Body.Setting("topic", "Mod's"));
+
+    assertThat(hall.verdict(topic)).isEqualTo(Verdict.DEMOTED);
   }
 
   private void unlistBenAndRaiseTheDefaultApart() throws Refused {

@@ -1,5 +1,7 @@
 package harbor.room.story;
 
+import harbor.room.state.Verdict;
+import harbor.room.event.Right;
 import static harbor.room.event.Citations.INHERITED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,7 +74,6 @@ class RetentionTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("Each retained event that is placed has its room read again")
   void messagesThatAnAccompliceRetainsOneByOneDoNotEachResetTheRoom() {
     hall.overdraw(stranger);
     int before = hall.resets;
@@ -84,6 +85,90 @@ class RetentionTest extends Story {
     }
 
     assertThat(hall.resets - before).isLessThan(20);
+  }
+
+  @Test
+  void norDoTheyIfHeAnswersEachFirstOrTheyAreStateEvents() {
+    hall.overdraw(stranger);
+    int before = hall.resets;
+
+    for (int i = 0; i < 20; i++) {
+      for (Body body : List.of(new Body.Message("Late"), new Body.Join(null), new Body.Leave())) {
+        Draft draft = new Draft(hall.roomId, 0, null, Event.CLOCK_MAX - i, null, INHERITED, List.of(), body);
+        Event retained = stranger.sign(draft);
+        Event reply = hall.forge(cy, INHERITED, retained.id(), new Body.Message("Too early"));
+        assertThat(hall.verdict(reply)).isEqualTo(Verdict.ACCEPTED);
+        feed(cy, List.of(retained));
+        assertThat(hall.verdict(reply)).isEqualTo(Verdict.BAD_TARGET);
+      }
+    }
+
+    assertThat(hall.resets - before).isEqualTo(0);
+  }
+
+  @Test
+  void norIfTheyWereHeldBeforeTheOverdraft() throws Refused {
+    List<Event> posts = new ArrayList<>();
+    List<Event> reactions = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      Draft join = new Draft(hall.roomId, 0, null, i, null, INHERITED, List.of(), new Body.Join(null));
+      hall.add(stranger.sign(join));
+      Event post = stranger.sign(new Draft(hall.roomId, 1, stranger.sign(join).id(), i, null, INHERITED, List.of(), new Body.Message("Hi")));
+      posts.add(hall.add(post));
+      reactions.add(hall.act(ben, new Action.React(post.id(), "+1")));
+    }
+    hall.overdraw(stranger);
+    assertThat(reactions).extracting(hall::verdict).containsOnly(Verdict.BAD_TARGET);
+    int before = hall.resets;
+
+    for (Event post : posts) feed(cy, List.of(post));
+
+    assertThat(reactions).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
+    assertThat(hall.resets).isEqualTo(before);
+  }
+
+  /** So an accomplice's whole budget takes 6 MiB, which is what other hostile graphs take too. */
+  @Test
+  void aRetainedEventThatACutKeepsTakesUnder80BytesOfMemory() throws Exception {
+    hall.overdraw(ben);
+    List<Event> flood = chainOf(ben, 10_000, new Body.Message(""));
+    long before = Footprint.bytesOf(hall.history);
+
+    hall.forge(mod, new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.at(List.of(flood.get(0).id()))));
+    flood.forEach(hall.history::add);
+
+    assertThat(flood).noneMatch(event -> hall.history.isVoid(event.id()));
+    assertThat(Footprint.bytesOf(hall.history) - before).isLessThan(80L * flood.size());
+  }
+
+  @Test
+  void anIdThatIsRetainedAndNeverSentTakesNoMore() throws Exception {
+    hall.overdraw(ben);
+    long before = Footprint.bytesOf(hall.history);
+
+    for (int i = 0; i < 5_000; i++) {
+      EventId madeUp = new EventId(i, -31L * i & 0xffff_ffffL, ben.user().number());
+      Citations citations = new Citations(madeUp, null, List.of());
+      hall.history.add(cy.sign(new Draft(EventId.VENUE, 0, null, i, null, citations, List.of(), new Body.Message(""))));
+      assertThat(hall.history.isVoid(madeUp)).isFalse();
+    }
+
+    assertThat(Footprint.bytesOf(hall.history) - before).isLessThan(80L * 5_000);
+  }
+
+  @Test
+  void anAdminWhoLoweredTheRightToPostCannotEraseWhatWasThenSaid() throws Refused {
+    hall.act(ana, new Action.SetPower(levels.requiring(Right.POST, 50)));
+    Site garden = hall.split();
+    hall.setLevel(ana, ben, 25);
+    hall.act(ben, new Action.Invite(stranger.user()));
+    garden.act(admin, new Action.SetPower(levels.requiring(Right.POST, 25)));
+    hall.meet(garden);
+    hall.post(ben, "News");
+
+    hall.overdraw(admin);
+
+    assertThat(hall.texts()).containsExactly("News");
   }
 
   @Test
@@ -367,11 +452,15 @@ class RetentionTest extends Story {
 
   /** The last first. */
   private List<Event> chainOf(Device author, int length) {
+    return chainOf(author, length, HEAVY);
+  }
+
+  private List<Event> chainOf(Device author, int length, Body body) {
     List<Event> chain = new ArrayList<>();
     EventId tip = null;
     for (int i = 0; i < length; i++) {
       RoomEvent event =
-          author.sign(new Draft(hall.roomId, i, tip, clock++, null, INHERITED, List.of(), HEAVY));
+          author.sign(new Draft(hall.roomId, i, tip, clock++, null, INHERITED, List.of(), body));
       chain.add(event);
       tip = event.id();
     }
