@@ -1,19 +1,26 @@
-# R4. One badge can hold up everybody's talk on Bluetooth for 20 minutes
+# R4. One badge could hold up everybody's talk on Bluetooth for 20 minutes
 
-- **Status:** partly fixed
-- **Test:** `HeldUpTalkTest.aModeratorsTalkIsNotHeldUpByTheFloodThatSheBanned`, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`; `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` is expected to fail
-- **Cost:** a ban may now come before the messages that it keeps, which are then hidden until their chain's last one arrives
-- **Known issue:** a member with a modified client can end a flood with an event far in the future, and later messages in that room then show on a phone only once it has the whole flood, which took 20 minutes for 5 MB on Bluetooth; nothing is lost, Wi-Fi is quick, and other rooms do not wait for it.
+- **Status:** fixed
+- **Test:** `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest`
+- **Cost:** a change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances; a ban may come before the messages that it keeps, which are then hidden until their chain's last one arrives
 
 **How it showed.** A badge gave the home server a chain of 5 MB. A moderator banned it, and her ban and her next message reached the hall after 1,500 s. If the chain ended at the latest free time, everybody's next message took 1,233 s.
 
-**Cause.** A ban waited for the tips of its cut. And an event can go past the latest free time only by naming an event that is there already, and so needs that event's whole chain.
+**Cause.** A ban waited for the tips of its cut. And an event could go past the latest free time only by naming an event that was there already, and so needed that event's whole chain.
 
-**Fix.** A ban is placed without its tips. It names singly what other users depend on, so that no guest falls meanwhile. That half of the reproduction passes. A kick or a demotion still waits for its tips.
+**Fix.** A ban is placed without its tips. It names singly what other users depend on, so that no guest falls meanwhile. A kick or a demotion still waits for its tips.
 
-The other half is open. Events have a bounded size, so there is a last time. If any time could be declared freely, one event could take the last, and nothing could follow it. So a late time needs a proof, and the attacker chooses how long that is.
-Within this format a node must either fetch the proof or leave the far event at the bottom. What was weighed:
+If any time could be declared freely, one event could take the last, and nothing could follow it. So a late time needs a proof, and the attacker must not choose how long that is.
+A **time credit** is a small event that needs nothing and states an amount, up to a limit for each badge. An event may go beyond the free time by the sum of the credits that it names (section 4 of the protocol).
+As in a vector clock, each badge has its own term in that sum. The attacker can use up his own, and can name everybody else's, but he cannot raise theirs. So an honest author names what he could have named, raises its own term a little, and is past him.
+Its message then needs at most 12 small events, whatever lies behind his. The old ways to a late time remain valid, so old histories keep their order, and one credit covers all that a badge can climb by them.
 
-- *Never naming another's event for time's sake.* This passes the test. But all honest events then pile up at the latest free time, in no order. Honest times need a cap below it.
-- *Such a cap,* which ignores events beyond a large gap in time. Not built. A reply must come after its target, and an event after its author's previous one. So whoever answers the far event stays beyond the gap for good, and her later talk comes after everybody else's. That trades a delay for a wrong order.
-- *Left to try:* the cap, with replies to such an event refused; or an order by causality, with times only to break ties, which changes the format.
+An author whose key is on the node signs the credit itself. For a browser the host does, at most 512 times for each user in a run, so that no guest can spend the host's allowance.
+
+Both halves of the reproduction pass. `FarTimesTest` lets two badges take the latest time by every means, and holds that honest talk passes them and needs none of their events.
+Whoever answers the flood's last message still needs the flood. What two badges can still do, if one of them overdraws, is [R71](bug-r71-talk-waits-for-an-overdrafts-proof.md).
+
+**Considered, and not built.**
+- *Not following far events.* They would stay at the bottom of the room for good. And whatever the limit, the attacker takes it, so honest events end up beyond it and stop following one another.
+- *A limit that moves with the clock.* A node with a fast clock would follow further than the others allow.
+- *An order by causality.* Two messages could then swap when a third arrives.

@@ -25,6 +25,7 @@ final class Archive implements History.Observer {
   final Store store;
   final VenueClock venueClock;
   final OrderClock orderClock;
+  final TimeCreditor timeCreditor;
   private final Venue venue;
   private final DeviceId self;
   private final boolean isHost;
@@ -41,6 +42,7 @@ final class Archive implements History.Observer {
     TimeNote timeNote = new TimeNote(store, marks);
     this.venueClock = new VenueClock(role, marks, timeNote.restore(), clock);
     this.orderClock = new OrderClock(role, store, marks, timeNote, venueClock, clock);
+    this.timeCreditor = new TimeCreditor(this, device, clock);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;

@@ -7,7 +7,6 @@ import harbor.room.event.Cut;
 import harbor.room.event.Draft;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
-import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
@@ -38,6 +37,7 @@ record Drafting(
     // The browser uploads its past before it asks for a draft, so there is none to wait for.
     readiness.born(request.author().id());
     readiness.check(request, archive.history());
+    archive.timeCreditor.prepareForGuest(request.author().id(), request.room());
     try {
       long time =
           Math.max(
@@ -107,8 +107,7 @@ record Drafting(
     Placed previous = placed(usual.previous());
     for (int steps = 0; previous != null && previous.time() >= terms.notBefore(); steps++)
       previous = steps < STEPS_BACK_MAX ? placed(previous.previous()) : null;
-    long earliest = previous == null ? 0 : previous.time() + 1;
-    long time = Math.min(terms.notBefore(), OrderKey.reachFrom(earliest, 0));
+    long time = Math.min(terms.notBefore(), archive.history().reachAfter(previous));
     for (Placed answered : Arrays.asList(placed(usual.target()), placed(usual.threadRoot()))) {
       if (answered != null && answered.time() >= time)
         throw new Refused(Refused.Reason.UNKNOWN_TARGET, "what it answers comes later");

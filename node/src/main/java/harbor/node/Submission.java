@@ -62,6 +62,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
 
   private RoomEvent compose() throws Refused {
     EventId lastSigned = lastSigned();
+    archive.timeCreditor.prepareFor(request.author(), request.room(), lastSigned);
     try {
       return archive
           .history()

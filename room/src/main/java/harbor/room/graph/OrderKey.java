@@ -11,7 +11,10 @@ public record OrderKey(long time, EventId id) implements Comparable<OrderKey> {
   private static final int OVERDRAFTS_MAX = 64;
 
   /** How far an event may go beyond its needs, where it may not choose its time freely. */
-  private static final long STEP_MAX = 1L << 31;
+  static final long STEP_MAX = 1L << 31;
+
+  /** The most that one badge's {@link TimeCredits time credit} may be for. */
+  static final long CREDIT_MAX = STAGE;
 
   /**
    * The latest time that an event may declare, if its needs give it this one.
@@ -21,8 +24,12 @@ public record OrderKey(long time, EventId id) implements Comparable<OrderKey> {
    * each one makes the stage that was being climbed free, and opens the next.
    */
   public static long reachFrom(long earliest, int overdrafts) {
-    long free = STAGE * (1 + Math.min(overdrafts, OVERDRAFTS_MAX));
+    long free = freeTime(overdrafts);
     return Math.min(Math.max(earliest, free) + STEP_MAX, free + STAGE);
+  }
+
+  static long freeTime(int overdrafts) {
+    return STAGE * (1 + Math.min(overdrafts, OVERDRAFTS_MAX));
   }
 
   @Override

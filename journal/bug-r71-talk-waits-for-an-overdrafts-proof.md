@@ -1,0 +1,13 @@
+# R71. Two hostile badges, of which one overdraws, can make a room's talk wait for the proof of that overdraft
+
+- **Status:** open
+- **Test:** `AllowanceTest.talkDoesNotWaitForAnOverdraftThatAnAccompliceHasUsedToGoFar` (expected to fail)
+- **Cost:** none measured
+- **Known issue:** if one of two colluding badges with modified clients overdraws, the other can make later messages in a room show on a phone only once it has the proof of the overdraft, which can be 16 MB; nothing is lost, Wi-Fi is quick, and other rooms do not wait.
+
+**How it showed.** By reading, while [R4](bug-r4-one-badge-holds-up-talk.md) was fixed, and then in the test. The delay on Bluetooth was not measured. It was possible before that fix too.
+
+**Cause.** Each overdraft makes more time free, so that what was placed by way of the badge's events stays placed when they turn void. An accomplice takes that time. Honest events follow, and a node can place them only once it knows of the overdraft.
+
+**Fix.** None was built. An honest author could cover the overdraft's time with a larger credit of its own. But an overdraft must free as much time as its badge's credit could have given, so the accomplice would stay ahead by just as much.
+Left to try: carry each credit, with its signature, inside the event that uses it. No credit would then turn void, and one could be several times the size of what an overdraft frees. That changes the format of events, and with times of 56 bits it covers only a few overdrafts at once.

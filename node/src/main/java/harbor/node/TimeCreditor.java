@@ -1,0 +1,56 @@
+package harbor.node;
+
+import harbor.sync.lane.Arrival;
+import harbor.node.store.OwnEvent;
+import harbor.node.store.Delivery;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs and stores a time credit when a room's last event is so far in the future that the next one
+ * needs it: section 7 of the protocol.
+ */
+final class TimeCreditor {
+  /** A hostile guest could push a room on and ask for a draft, until this node's share is spent. */
+  private static final int CREDITS_FOR_A_GUEST_MAX = 512;
+
+  private final Archive archive;
+  private final Device self;
+  private final Clock clock;
+  private final Map<UserId, Integer> creditsByGuest = new HashMap<>();
+
+  TimeCreditor(Archive archive, Device self, Clock clock) {
+    this.archive = archive;
+    this.self = self;
+    this.clock = clock;
+  }
+
+  /** For an author whose key is here. */
+  void prepareFor(Device author, EventId room, @Nullable EventId lastSigned) {
+    sign(author, author.id(), room, lastSigned);
+  }
+
+  /** For an author who signs elsewhere, and so gets this node's credit. */
+  void prepareForGuest(DeviceId author, EventId room) {
+    if (creditsByGuest.getOrDefault(author.user(), 0) < CREDITS_FOR_A_GUEST_MAX
+        && sign(self, author, room, null)) creditsByGuest.merge(author.user(), 1, Integer::sum);
+  }
+
+  private boolean sign(Device signer, DeviceId author, EventId room, @Nullable EventId lastSigned) {
+    RoomEvent credit =
+        archive.history().composeTimeCredit(signer, author, room, clock.wallMillis(), lastSigned);
+    if (credit == null) return false;
+    archive.add(new Arrival(signer.enrolment(), null, false, false, 0));
+    archive.add(new Arrival(credit, null, false, true, 0));
+    OwnEvent own = new OwnEvent(credit.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
+    archive.store.putOwn(own);
+    archive.group().deliveries.add(own);
+    return true;
+  }
+}
