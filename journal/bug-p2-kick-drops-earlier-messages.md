@@ -1,9 +1,11 @@
 # P2. A kick or a demotion dropped what its target had said earlier across a split
 
-- **Status:** partly fixed
+- **Status:** no fix exists
 - **Test:** expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText`
 - **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user
-- **Known issue:** a kick from a closed room, or a demotion that takes the right to post (as in the announcements), withdraws what its target wrote earlier and the moderator had not received. No rule can tell that from a backdated message. The author's app says why, and keeps the text, so it can be said again.
+- **Known issue:** a kick from a public room no longer withdraws any talk, but a kick from a closed room, or a demotion that takes the right to post (as in the announcements), withdraws what its target wrote earlier and the moderator had not received. No rule can tell that from a backdated message. The author's app says why, and keeps the text, so it can be said again.
+
+The part about public rooms is fixed. For a closed room and for a demotion, [no fix exists](#why-the-rest-has-no-fix).
 
 **How it showed.** A member of a public room spoke while cut off. Five seconds later a moderator on the other side kicked her, and she joined again. Her message reached the home server, and was withdrawn on every node.
 
@@ -34,7 +36,8 @@ What was considered, and not built:
 - **Go by when a node received it.** Nodes receive it at different times, and would show different histories.
 - **Let a witness vouch for it.** In the first story M may be alone, and has none. In the second, any node that has not yet heard of K would vouch in good faith.
 - **Let a moderator restore it.** That is a new act with a new kind of event. A moderator can already invite or promote the author, who can then say it again.
+- **Have the device prove when it signed.** Keys that are erased as time passes bind only an honest device, and M keeps a copy. A slow computation shows that an event was signed after some moment, never before one.
 
-For that the author needs the text. The app kept it only until the page was reloaded. Now the node gives a withdrawn message's text to its author, and to nobody else, and the app shows it with the reason.
+To say it again, the author needs the text. The app kept it only until the page was reloaded. Now the node gives a withdrawn message's text to its author, and to nobody else, and the app shows it with the reason.
 
 **Review.** The proof was read, and holds. No way back into a room that is closed after a kick was found by reading. With public kicks treated as before, three cases of `KicksTest` fail.

@@ -7,10 +7,12 @@
 
 **How it showed.** These are the two cases that [retention](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) leaves. Neither is open to a badge that is revoked, or banned from the venue.
 
-**Cause.** Each follows from the bound on a disk.
+**Cause.** Each follows from the bound on a disk: whatever others have signed, one badge adds at most a fixed amount to it.
 
 1. *A deletion that nobody retains.* Suppose that a rule never undid an accepted deletion. A moderator gives each of *n* separated nodes a different allowance of deletions. Each node sees an honest history, and accepts its own.
    When they meet they must agree, so each must store all *n* allowances, for any *n*. So convergence, a bounded disk and "never undone" exclude each other. The same holds for bans, and for her own messages.
+   Storing only one deletion for each message does not help. Each node's allowance may delete other messages, so one badge would add an event for every message of the venue. Nor can moderators share that one: if all but one of them are then revoked, hers must still stand.
+   So *k* moderators and *k* authors would cost *k*² allowances.
 2. *A moderator's budget.* Suppose that whatever an attendee's cut keeps always stayed. Take *k* moderators, each alone on a node, and *k* others who give each of those nodes a different allowance of deletions and are banned there.
    Each node again sees an honest history. When they meet, each must store *k*² allowances for 2*k* badges. So a cost that is linear in the number of hostile badges needs some budget, and enough flooders can exceed any budget.
 

@@ -14,4 +14,4 @@ The old limit binds only if a 33rd or later cut of one user in one room is hosti
 
 **The other prices of section 9.2** stay, since each is needed for a bound, and loses no message.
 - *32 closings.* Each join is held against every later closing, which is the same product as above. A room that was opened and closed 32 times refuses openly to open again.
-- *The end of a room's time.* Events have a bounded size, so [there must be a last time](bug-r4-one-badge-holds-up-talk.md). Reaching it takes 2¹⁹ signed steps, which are thirteen whole allowances. An honest clock stays below a quarter of the time at which those steps begin.
+- *The end of a room's time.* Events have a bounded size, so [there must be a last time](bug-r4-one-badge-holds-up-talk.md). Reaching it takes twelve hostile badges, one for each time credit that an event may name. An honest clock stays below a quarter of the time that is free without any.

@@ -2,13 +2,13 @@
 
 - **Status:** fixed
 - **Test:** `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest`
-- **Cost:** a change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances; a ban may come before the messages that it keeps, which are then hidden until their chain's last one arrives
+- **Cost:** a change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances
 
 **How it showed.** A badge gave the home server a chain of 5 MB. A moderator banned it, and her ban and her next message reached the hall after 1,500 s. If the chain ended at the latest free time, everybody's next message took 1,233 s.
 
 **Cause.** A ban waited for the tips of its cut. And an event could go past the latest free time only by naming an event that was there already, and so needed that event's whole chain.
 
-**Fix.** A ban is placed without its tips. It names singly what other users depend on, so that no guest falls meanwhile. A kick or a demotion still waits for its tips.
+**Fix.** A ban is placed without its tips. It names singly what other users depend on, so that no guest falls meanwhile, and it [spares the earlier talk](bug-p25-ban-before-its-tip.md) until they come. A kick or a demotion still waits for its tips.
 
 If any time could be declared freely, one event could take the last, and nothing could follow it. So a late time needs a proof, and the attacker must not choose how long that is.
 A **time credit** is a small event that needs nothing and states an amount, up to a limit for each badge. An event may go beyond the free time by the sum of the credits that it names (section 4 of the protocol).

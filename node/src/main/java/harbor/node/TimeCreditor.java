@@ -1,13 +1,13 @@
 package harbor.node;
 
-import harbor.sync.lane.Arrival;
-import harbor.node.store.OwnEvent;
 import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.sync.lane.Arrival;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -49,8 +49,8 @@ public sealed interface Body {
    * Changes those entries in which its levels differ from the ones that its author saw.
    *
    * @param cut holds the tips of everyone whose level is lowered
-   * @param replaced the levels that its author saw. Null in the older form, which replaces the whole
-   *     table
+   * @param replaced the levels that its author saw. Null in the older form, which replaces the
+   *     whole table
    */
   record SetPower(PowerLevels levels, Cut cut, @Nullable PowerLevels replaced) implements Body {
     public SetPower(PowerLevels levels, Cut cut) {

@@ -9,9 +9,9 @@ import java.util.function.IntUnaryOperator;
  * from the store once, however many cuts share it, and takes 12 bytes beside its id.
  *
  * <p>The links form a tree, whose nodes are {@link IdNumbers numbers}. Its root, {@link
- * IdNumbers#NONE}, is above the first event of every chain. Each node has a jump pointer (Myers, "An
- * applicative random-access stack", 1983), so that any ancestor is reached in a logarithmic number
- * of steps.
+ * IdNumbers#NONE}, is above the first event of every chain. Each node has a jump pointer (Myers,
+ * "An applicative random-access stack", 1983), so that any ancestor is reached in a logarithmic
+ * number of steps.
  */
 final class Ancestry {
   private static final int ROOT = IdNumbers.NONE;

@@ -31,7 +31,9 @@ public final class IdNumbers {
     for (int depth = 0; number != NONE; depth++) {
       int[] page = pages[number >>> PAGE_BITS];
       int at = (number & PAGE_MASK) * ENTRY_WORDS;
-      if (page[at + 4] == id.low() && join(page, at) == id.high() && join(page, at + 2) == id.middle()) break;
+      if (page[at + 4] == id.low()
+          && join(page, at) == id.high()
+          && join(page, at + 2) == id.middle()) break;
       number = page[at + ID_WORDS + bitOf(id, depth)];
     }
     return number;

@@ -51,8 +51,11 @@ final class TimeCredits {
   }
 
   static Draft draft(long amount, long clock) {
-    Body body = new Body.Opaque(OPAQUE_CODE, ByteBuffer.wrap(ByteBuffer.allocate(Long.BYTES).putLong(amount).array()));
-    return new Draft(EventId.VENUE, 0, null, clock, TIME - clock, null, Citations.INHERITED, List.of(), body);
+    Body body =
+        new Body.Opaque(
+            OPAQUE_CODE, ByteBuffer.wrap(ByteBuffer.allocate(Long.BYTES).putLong(amount).array()));
+    return new Draft(
+        EventId.VENUE, 0, null, clock, TIME - clock, null, Citations.INHERITED, List.of(), body);
   }
 
   /** 0 for an event that is no credit. */
@@ -60,7 +63,9 @@ final class TimeCredits {
     if (placed.kind() != Kind.OPAQUE || placed.time() != TIME) return 0;
     RoomEvent event = placed.roomEvent();
     Body.Opaque body = (Body.Opaque) event.body();
-    if (body.code() != OPAQUE_CODE || body.content().remaining() != Long.BYTES || !event.needs().isEmpty()) return 0;
+    if (body.code() != OPAQUE_CODE
+        || body.content().remaining() != Long.BYTES
+        || !event.needs().isEmpty()) return 0;
     long amount = body.content().getLong();
     return 0 < amount && amount <= OrderKey.CREDIT_MAX ? amount : 0;
   }
@@ -106,6 +111,8 @@ final class TimeCredits {
   private static void keepIfLargest(Placed event, Map<UserId, Placed> byBadge) {
     if (amountOf(event) == 0) return;
     byBadge.merge(
-        event.id().author(), event, (one, other) -> LARGEST_FIRST.compare(one, other) <= 0 ? one : other);
+        event.id().author(),
+        event,
+        (one, other) -> LARGEST_FIRST.compare(one, other) <= 0 ? one : other);
   }
 }

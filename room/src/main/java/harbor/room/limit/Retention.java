@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Otherwise an accomplice could make every node store a flood of any size.
  *
  * <p>This works as a garbage collector that counts references does. Each retained event is read
- * from the store once, however many retain it. A badge can retain 80,000 events, so each is only
- * a {@link IdNumbers number}, with 20 bytes beside its id.
+ * from the store once, however many retain it. A badge can retain 80,000 events, so each is only a
+ * {@link IdNumbers number}, with 20 bytes beside its id.
  */
 public final class Retention {
   /** What one new event has changed. */
@@ -145,9 +145,9 @@ public final class Retention {
   private final PagedInts devices = new PagedInts();
 
   /**
-   * An event's own auth events. Most have just their previous event, whose number is here. Otherwise
-   * this is minus the start of a list in {@link #lists}: the previous event or none, the others, and
-   * none.
+   * An event's own auth events. Most have just their previous event, whose number is here.
+   * Otherwise this is minus the start of a list in {@link #lists}: the previous event or none, the
+   * others, and none.
    */
   private final PagedInts authEvents = new PagedInts();
 

@@ -112,11 +112,17 @@ final class Authorization {
     List<Step> removals = nested.toRead(anchor.laterOf(all), all, placed);
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
-      if (counts.test(step) && (i >= NestedCuts.READ_MAX || !step.keeps(placed, cuts))) {
+      if (counts.test(step) && (i >= NestedCuts.READ_MAX || !keeps(step, placed, isTalk))) {
         return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
       }
     }
     return isTalk && isShutOutAfterKick(placed, anchor, counts) ? Verdict.KICKED : null;
+  }
+
+  /** A ban is placed before its tips, and meanwhile must not withdraw the talk that they keep. */
+  private boolean keeps(Step removal, Placed placed, boolean isTalk) {
+    return removal.keeps(placed, cuts)
+        || isTalk && !revocations.isOverdrawn(placed) && removal.mayYetKeep(placed, cuts);
   }
 
   /**
@@ -193,7 +199,8 @@ final class Authorization {
     long required = requiredUnder(levels, placed);
     if (levels.of(senderOf(placed)) < required && !isLicensed(placed)) {
       Step unlisting = walk.lastUnlistingNamedBy(placed);
-      if (unlisting == null || levels.table().usersDefault() < required) return Verdict.LEVEL_TOO_LOW;
+      if (unlisting == null || levels.table().usersDefault() < required)
+        return Verdict.LEVEL_TOO_LOW;
       return hasDefault(placed, required, counts) ? null : Verdict.DEMOTED;
     }
     return isDemoted(placed, required, counts) ? Verdict.DEMOTED : null;

@@ -40,7 +40,9 @@ public final class LevelCitations {
     }
   }
 
-  /** Whether these levels give the author this one, and no demotion takes it from who cites them. */
+  /**
+   * Whether these levels give the author this one, and no demotion takes it from who cites them.
+   */
   private boolean isEnough(Placed levels, long level) {
     Step step = walk.footing(levels);
     List<Step> demotions = walk.demotionsOf(author);

@@ -1,7 +1,5 @@
 package harbor.room.state;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.PowerLevels;
@@ -9,7 +7,9 @@ import harbor.room.identity.UserId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Each user's level at each position of a walk. It keeps the changes and not the tables, since a

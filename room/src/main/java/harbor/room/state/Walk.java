@@ -98,7 +98,8 @@ final class Walk {
     if (levels.of(sender) < levels.requiredFor(event.roomEvent().body())) return false;
     if (event.kind() != Kind.SET_POWER) return true;
     PowerLevels next = levelsWith(event);
-    return next != null && levels.mayMake(sender, levels.of(sender), new LevelChange(levels.table(), next));
+    return next != null
+        && levels.mayMake(sender, levels.of(sender), new LevelChange(levels.table(), next));
   }
 
   /**

@@ -118,7 +118,18 @@ final class Samples {
         "power levels with those that they replace",
         new Body.SetPower(levels.with(BEN, 50), cut, levels));
     Body credit = new Body.Opaque(20, ByteBuffer.allocate(8).putLong(0, 1L << 32));
-    sign("time credit", new Draft(EventId.VENUE, 0, null, CLOCK, 1 - CLOCK, null, Citations.INHERITED, List.of(), credit));
+    sign(
+        "time credit",
+        new Draft(
+            EventId.VENUE,
+            0,
+            null,
+            CLOCK,
+            1 - CLOCK,
+            null,
+            Citations.INHERITED,
+            List.of(),
+            credit));
   }
 
   private EventId add(String name, Body body) {

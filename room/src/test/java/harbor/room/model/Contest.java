@@ -46,7 +46,8 @@ final class Contest {
     if (power.kind() != CREATE && !isEntitled(power)) return false;
     PowerLevels cited = room.granted(power);
     int own = room.level(Terms.sender(event), cited);
-    if (room.unlistings(event).anyMatch(this::isEntitled)) own = Math.max(own, cited.usersDefault());
+    if (room.unlistings(event).anyMatch(this::isEntitled))
+      own = Math.max(own, cited.usersDefault());
     return own >= room.required(event, cited, room.namedPowers(event).filter(this::isEntitled))
         && (event.kind() != Kind.SET_POWER
             || room.mayChange(event, own, room.replaced(event), levels(event)));

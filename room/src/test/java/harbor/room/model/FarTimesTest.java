@@ -89,33 +89,48 @@ class FarTimesTest {
       if (dice.percent(20)) node.restart();
       Event credit = node.history().composeTimeCredit(author, author.id(), room, 0, null);
       if (credit != null) add(credit, EventId.VENUE, author);
-      Placed last = requireNonNull(node.history().room(room)).acceptedPage(true, null, 1).get(0).placed();
+      Placed last =
+          requireNonNull(node.history().room(room)).acceptedPage(true, null, 1).get(0).placed();
 
       RoomEvent post = act(author, room, new Action.Post("Honest", null));
 
       honestTalk.add(post.id());
       assertThat(placed(post.id()).time()).isGreaterThan(last.time());
-      assertThat(post.citations().after()).allMatch(id -> placed(id).event().needs().isEmpty() || id.author().equals(author.user()));
+      assertThat(post.citations().after())
+          .allMatch(
+              id -> placed(id).event().needs().isEmpty() || id.author().equals(author.user()));
     }
 
     /** Some are for too much, or are no credits for another reason. */
     void claimCredit(Device author) {
       long amount = dice.pick(List.of(1L, STAGE / 3, STAGE, STAGE, STAGE + 1, -STAGE));
-      Body body = new Body.Opaque(dice.percent(90) ? 20 : 21, ByteBuffer.allocate(8).putLong(0, amount));
+      Body body =
+          new Body.Opaque(dice.percent(90) ? 20 : 21, ByteBuffer.allocate(8).putLong(0, amount));
       Citations citations = new Citations(null, null, dice.percent(90) ? List.of() : List.of(room));
       long time = dice.percent(90) ? 1 : 2;
-      add(author.sign(new Draft(EventId.VENUE, 0, null, time, null, citations, List.of(), body)), EventId.VENUE, author);
+      add(
+          author.sign(new Draft(EventId.VENUE, 0, null, time, null, citations, List.of(), body)),
+          EventId.VENUE,
+          author);
     }
 
     /** It finds the latest time that can be placed, and signs for that and for one more. */
     void push(Device author) {
       List<EventId> names = story.ids(each -> each.kind() == Kind.OPAQUE);
-      Set<EventId> after = new TreeSet<>(dice.some(names.subList(Math.max(0, names.size() - 15), names.size()), 90));
+      Set<EventId> after =
+          new TreeSet<>(dice.some(names.subList(Math.max(0, names.size() - 15), names.size()), 90));
       if (dice.percent(50)) after.add(dice.pick(List.copyOf(node.placed.keySet())));
       Placed previous = latestOf(author);
       Draft draft =
-          new Draft(room, previous.roomEvent().sequence() + 1, previous.id(), 0, null,
-              new Citations(null, null, List.copyOf(after)), List.of(), new Body.Message("Hostile"));
+          new Draft(
+              room,
+              previous.roomEvent().sequence() + 1,
+              previous.id(),
+              0,
+              null,
+              new Citations(null, null, List.copyOf(after)),
+              List.of(),
+              new Body.Message("Hostile"));
       long latest = node.latestTimeOf(draft);
       add(author.sign(draft.advancedBy(latest + 1)), room, author);
       add(author.sign(draft.advancedBy(latest)), room, author);
@@ -124,7 +139,8 @@ class FarTimesTest {
     void overdraw(Device author) {
       Body heavy = new Body.Setting("", "x".repeat(8_000));
       for (int clock = 0; clock < 5; clock++) {
-        Draft draft = new Draft(EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), heavy);
+        Draft draft =
+            new Draft(EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), heavy);
         add(author.sign(draft), EventId.VENUE, author);
       }
     }

@@ -104,6 +104,10 @@ final class Promises {
   private static void doesNotGetRoundABan(Outcome outcome, Placed event) {
     for (Placed ban : outcome.aboutSender(event, BAN).filter(outcome::isAccepted).toList()) {
       if (outcome.signedBefore(event, ban)) continue;
+      // Only a hostile ban names a tip that never comes, and that binds no talk dated before it.
+      if (!outcome.story.sights.containsKey(ban.event())
+          && (!event.kind().isState() || is(event, JOIN, LEAVE))
+          && outcome.roomOf(event).mayYetKeep(ban, event)) continue;
       Contest contest = new Contest(outcome.roomOf(event));
       List<Placed> since =
           outcome
@@ -148,7 +152,9 @@ final class Promises {
   private static void isNotUndoneByOtherChanges(Outcome outcome, Placed act) {
     // The older form is replaced whole by the next of that form, as its authors were shown.
     if (Terms.isOfOlderForm(act)
-        && outcome.beside(act, SET_POWER).anyMatch(each -> !each.equals(act) && Terms.isOfOlderForm(each))) return;
+        && outcome
+            .beside(act, SET_POWER)
+            .anyMatch(each -> !each.equals(act) && Terms.isOfOlderForm(each))) return;
     Terms room = outcome.roomOf(act);
     List<Placed> others =
         outcome.beside(act, SET_POWER).filter(other -> !other.equals(act)).toList();

@@ -1,6 +1,5 @@
 package harbor.room.story;
 
-import harbor.room.event.Kind;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.state.Membership;
@@ -288,7 +288,8 @@ class ConcurrentLevelsTest extends Story {
   void whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays() throws Refused {
     Citations later = new Citations(undoModsDemotionInTheOlderForm().id(), null, List.of());
     Event topic = hall.forge(mod, later, null, new Body.Setting("topic", "Mod's"));
-    Event ban = hall.forge(mod, new Body.SetMembership(Kind.BAN, cy.user(), null, Cut.KEEPS_NOTHING));
+    Event ban =
+        hall.forge(mod, new Body.SetMembership(Kind.BAN, cy.user(), null, Cut.KEEPS_NOTHING));
 
     assertThat(List.of(topic, ban)).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
     assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50));
@@ -303,7 +304,8 @@ class ConcurrentLevelsTest extends Story {
     hall.meet(folder);
 
     assertThat(hall.membership(cy)).isEqualTo(Membership.BANNED);
-    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50).with(stranger.user(), 100));
+    assertThat(hall.room.levels())
+        .isEqualTo(levels.with(ben.user(), 50).with(stranger.user(), 100));
   }
 
   @Test
@@ -363,7 +365,8 @@ class ConcurrentLevelsTest extends Story {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soCanSomeoneWhoseEntryCameAndWentMeanwhileUntilHeIsDemoted(boolean raiseFirst) throws Refused {
+  void soCanSomeoneWhoseEntryCameAndWentMeanwhileUntilHeIsDemoted(boolean raiseFirst)
+      throws Refused {
     Site garden = hall.split();
     Action raise = new Action.SetPower(new PowerLevels(levels.needed(), 50, levels.users()));
     hall.setLevel(admin, cy, 0);
@@ -391,7 +394,9 @@ class ConcurrentLevelsTest extends Story {
     Site foyer = hall.split();
     garden.act(admin, new Action.SetPower(quiet));
     foyer.setLevel(admin, ben, 10);
-    hall.act(admin, new Action.SetPower(new PowerLevels(quiet.needed(), 50, hall.room.levels().users())));
+    hall.act(
+        admin,
+        new Action.SetPower(new PowerLevels(quiet.needed(), 50, hall.room.levels().users())));
     hall.meet(garden);
     Event post = hall.post(ben, "News");
 
@@ -419,7 +424,8 @@ class ConcurrentLevelsTest extends Story {
     Event early = hall.setLevel(admin, cy, 1);
     hall.setLevel(admin, ben, 10);
     PowerLevels raised = new PowerLevels(levels.needed(), 50, hall.room.levels().users());
-    Citations both = new Citations(hall.act(admin, new Action.SetPower(raised)).id(), null, List.of(early.id()));
+    Citations both =
+        new Citations(hall.act(admin, new Action.SetPower(raised)).id(), null, List.of(early.id()));
 
     Event topic = hall.forge(ben, both, null, new Body.Setting("topic", "Ben's"));
 
@@ -428,7 +434,8 @@ class ConcurrentLevelsTest extends Story {
 
   @Test
   void norByCitingADefaultFromBeforeHisDemotion() throws Refused {
-    Event high = hall.act(admin, new Action.SetPower(new PowerLevels(levels.needed(), 50, levels.users())));
+    Event high =
+        hall.act(admin, new Action.SetPower(new PowerLevels(levels.needed(), 50, levels.users())));
     hall.act(admin, new Action.SetPower(levels));
     Event removal = hall.act(admin, new Action.SetPower(PowerLevels.USUAL.with(admin.user(), 100)));
     Citations both = new Citations(high.id(), null, List.of(removal.id()));

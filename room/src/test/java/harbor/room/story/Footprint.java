@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the bytes that a history keeps in memory beside its store, as a virtual machine with
- * references of four bytes lays them out. No garbage collector is asked, so the count is repeatable.
+ * references of four bytes lays them out. No garbage collector is asked, so the count is
+ * repeatable.
  */
 final class Footprint {
   private static final int HEADER_BYTES = 12;
@@ -55,7 +56,7 @@ final class Footprint {
       items.forEach(this::reach);
       return (items instanceof Set ? HASH_ENTRY_BYTES : 4L) * items.size() + HASH_ENTRY_BYTES;
     }
-    if (object instanceof BitSet bits) return bits.size() / 8 + 24;
+    if (object instanceof BitSet bits) return bits.size() / 8 + 24L;
     if (object instanceof Object[] items) for (Object item : items) reach(item);
     if (object.getClass().isArray())
       return 4 + widthOf(object.getClass().getComponentType()) * Array.getLength(object);

@@ -1,7 +1,5 @@
 package harbor.room.story;
 
-import harbor.room.state.Verdict;
-import harbor.room.event.Right;
 import static harbor.room.event.Citations.INHERITED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,10 +18,12 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.limit.Allowance;
 import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -94,7 +94,8 @@ class RetentionTest extends Story {
 
     for (int i = 0; i < 20; i++) {
       for (Body body : List.of(new Body.Message("Late"), new Body.Join(null), new Body.Leave())) {
-        Draft draft = new Draft(hall.roomId, 0, null, Event.CLOCK_MAX - i, null, INHERITED, List.of(), body);
+        Draft draft =
+            new Draft(hall.roomId, 0, null, Event.CLOCK_MAX - i, null, INHERITED, List.of(), body);
         Event retained = stranger.sign(draft);
         Event reply = hall.forge(cy, INHERITED, retained.id(), new Body.Message("Too early"));
         assertThat(hall.verdict(reply)).isEqualTo(Verdict.ACCEPTED);
@@ -111,9 +112,20 @@ class RetentionTest extends Story {
     List<Event> posts = new ArrayList<>();
     List<Event> reactions = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
-      Draft join = new Draft(hall.roomId, 0, null, i, null, INHERITED, List.of(), new Body.Join(null));
+      Draft join =
+          new Draft(hall.roomId, 0, null, i, null, INHERITED, List.of(), new Body.Join(null));
       hall.add(stranger.sign(join));
-      Event post = stranger.sign(new Draft(hall.roomId, 1, stranger.sign(join).id(), i, null, INHERITED, List.of(), new Body.Message("Hi")));
+      Event post =
+          stranger.sign(
+              new Draft(
+                  hall.roomId,
+                  1,
+                  stranger.sign(join).id(),
+                  i,
+                  null,
+                  INHERITED,
+                  List.of(),
+                  new Body.Message("Hi")));
       posts.add(hall.add(post));
       reactions.add(hall.act(ben, new Action.React(post.id(), "+1")));
     }
@@ -134,7 +146,9 @@ class RetentionTest extends Story {
     List<Event> flood = chainOf(ben, 10_000, new Body.Message(""));
     long before = Footprint.bytesOf(hall.history);
 
-    hall.forge(mod, new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.at(List.of(flood.get(0).id()))));
+    hall.forge(
+        mod,
+        new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.at(List.of(flood.get(0).id()))));
     flood.forEach(hall.history::add);
 
     assertThat(flood).noneMatch(event -> hall.history.isVoid(event.id()));
@@ -149,7 +163,10 @@ class RetentionTest extends Story {
     for (int i = 0; i < 5_000; i++) {
       EventId madeUp = new EventId(i, -31L * i & 0xffff_ffffL, ben.user().number());
       Citations citations = new Citations(madeUp, null, List.of());
-      hall.history.add(cy.sign(new Draft(EventId.VENUE, 0, null, i, null, citations, List.of(), new Body.Message(""))));
+      hall.history.add(
+          cy.sign(
+              new Draft(
+                  EventId.VENUE, 0, null, i, null, citations, List.of(), new Body.Message(""))));
       assertThat(hall.history.isVoid(madeUp)).isFalse();
     }
 
