@@ -5,7 +5,6 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
-import harbor.room.event.RoomEvent;
 import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
@@ -43,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sync {
   private static final int BACKLOG_FROM = 8;
-
-  /** Talk is promised sooner than this, even across the internet and Bluetooth. */
-  private static final long NEWS_MILLIS = 15_000;
 
   private final Local local;
   private final Ports ports;
@@ -86,6 +82,7 @@ public final class Sync {
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
+    local.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
     timeExchange = new TimeExchange(local, outlook, time);
   }
 
@@ -444,12 +441,11 @@ public final class Sync {
    */
   private boolean isStale(Arrival arrival) {
     Neighbour from = arrival.from();
-    if (from == null || timeExchange == null || !(arrival.event() instanceof RoomEvent))
-      return false;
-    Port connections = ports.connectionsOn(from.lane.link.medium());
-    return connections != null
-        && connections.mesh.isDense()
-        && timeExchange.isPast(arrival.event().clock() + NEWS_MILLIS);
+    // On a broadcast link it stays talk, since the hub's repairs of it serve all at once.
+    return from != null
+        && !from.lane.isBroadcast()
+        && from.lane.link.isInDenseCrowd()
+        && local.isOld(arrival.event());
   }
 
   /** All that this event needs is now durable too. */

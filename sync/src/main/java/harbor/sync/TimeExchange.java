@@ -88,11 +88,6 @@ public final class TimeExchange {
     this.turn = local.timers.alarm(this::takeTurn);
   }
 
-  /** Whether that moment of the venue's time is known to have passed. */
-  boolean isPast(long millis) {
-    return source.isConfirmed() && source.nowMillis() > millis;
-  }
-
   /** For every frame that is heard. */
   void heard(Neighbour from) {
     if (local.device.enrolment().badge().role() == Role.HOME) return;

@@ -304,7 +304,7 @@ public final class Fetcher {
     long age = local.timers.since(need.notedAt);
     if (age > QUEUED_MAX_MILLIS) return need.queued && source.isBacklogged();
     // The request has arrived, and to repeat it would take the air that its answer is waiting for.
-    if (need.queued && lane.isBringingCatchUp()) return true;
+    if (need.queued && bulkCount > TAIL && lane.isBringingCatchUp()) return true;
     boolean isOwnToAsk =
         !need.queued && need.triesMax == TRIES_FOR_CERTAIN && lane.floor.wasTaken();
     if (!isOwnToAsk && catchUp.isBelieved() && unpacker.isCompleting(lane)) return true;

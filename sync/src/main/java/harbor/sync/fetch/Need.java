@@ -14,6 +14,7 @@ final class Need {
   private static final int SOURCES_MAX = 4;
   private static final int WAITS_MAX = 3;
   private static final int CONNECTION_PATIENCE_MILLIS = 10_000;
+  private static final int AIR_WAIT_MILLIS = 2_000;
   private static final int TRIES_BEFORE_SUSPECT = 2;
   private static final int DEFERRALS_MAX = 4;
 
@@ -167,9 +168,9 @@ final class Need {
   }
 
   int roundTripMillis(Lane lane) {
-    if (!yieldsToLiveTalk()) return lane.roundTripMillis();
     // No request is lost there. An answer that is late is waiting for air, and would come twice.
     boolean waitsForAir = queued && lane.link.isLossless() && !lane.isStream();
+    if (!yieldsToLiveTalk()) return lane.roundTripMillis() + (waitsForAir ? AIR_WAIT_MILLIS : 0);
     return Math.max(lane.bulkRoundTripMillis(), waitsForAir ? CONNECTION_PATIENCE_MILLIS : 0);
   }
 

@@ -292,6 +292,13 @@ public final class Lane {
         && local.timers.since(gainedCatchUpAt) < PACED_GAP_MILLIS;
   }
 
+  /** Whether the event has just been handed to a connection, and may be waiting for air. */
+  public boolean isStillSending(int hint) {
+    return link.isLossless()
+        && link.isInDenseCrowd()
+        && ledger.wasAiredWithin(PACED_GAP_MILLIS, hint);
+  }
+
   public void servedAnother() {
     catchUp.servedAnother();
   }

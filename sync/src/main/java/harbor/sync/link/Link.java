@@ -39,6 +39,9 @@ public interface Link {
   /** The smallest MTU that sync works with. */
   int MTU_MIN = 100;
 
+  /** So many radios in range are a dense crowd. */
+  int DENSE_FROM = 16;
+
   /** The largest frame on a stream. */
   int STREAM_MTU = 16_000;
 
@@ -65,6 +68,11 @@ public interface Link {
   /** How many other radios have lately been in range, and so share the air. 0 if unknown. */
   default int radiosInRange() {
     return 0;
+  }
+
+  /** Fewer radios all see the same queue, and so slow down together. */
+  default boolean isInDenseCrowd() {
+    return radiosInRange() >= DENSE_FROM;
   }
 
   /** Only for the unicast link of a radio that chooses its own peers. */

@@ -238,7 +238,8 @@ final class Basin {
   void note(Arrival arrival) {
     if (link.mode() != Link.Mode.UNICAST || link.medium() == Link.Medium.INTERNET) return;
     if (topics.note(arrival)) reviewSoon();
-    if (link.isLossless() && attachments.broadcastsSlowly())
+    boolean isStale = isDense() && local.isOld(arrival.event());
+    if (link.isLossless() && attachments.broadcastsSlowly() && !isStale)
       topics.weigh(arrival, link.radiosInRange());
     // A node that has no peer must look for one.
     if (link.isLossless() && topics.isSwamped()) review.within(REVIEW_MILLIS);
@@ -252,7 +253,7 @@ final class Basin {
 
     if (!isInside()) return;
     Partner source = sourceOf(arrival);
-    if (source != null && source == feeder && arrival.bulk() && !arrival.repaired())
+    if (source != null && source == feeder && arrival.bulk() && (isDense() || !arrival.repaired()))
       caughtUpAt = local.timers.now();
     if (source != null && (source == feeder || source.tie.isCrossing())) fedAt = local.timers.now();
     else if (source != null && !source.tie.isFeeding()) judgeFeeder(arrival);
@@ -318,9 +319,11 @@ final class Basin {
 
   /** Whether this node is behind on purpose, and being brought up at the pace of the air. */
   boolean isFed() {
+    // In a dense crowd a feed pauses for seconds between its turns.
+    long pauseMillis = isDense() ? FLOW_MILLIS : CATCH_UP_MILLIS;
     return (isHeavy() && isFlowing())
         || isFlooded()
-        || (!hasTrees() && local.timers.since(caughtUpAt) < CATCH_UP_MILLIS);
+        || (!hasTrees() && local.timers.since(caughtUpAt) < pauseMillis);
   }
 
   private boolean isFlowing() {
@@ -385,8 +388,7 @@ final class Basin {
   private void tellReliance() {
     // A well that every phone takes for just another listener would be left without children.
     boolean feedsNobody =
-        link.radiosInRange() < Flood.DENSE_FROM
-            && partners.stream().noneMatch(partner -> partner.tie.isChild());
+        !isDense() && partners.stream().noneMatch(partner -> partner.tie.isChild());
     boolean isFar = feeder == null || depth > SWAMPED_DEPTH;
     if (topics.isSwamped() && (isOnNetwork() ? feedsNobody : isFar)) starvedAt = local.timers.now();
     Link.Reliance now =

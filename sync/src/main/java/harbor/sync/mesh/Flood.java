@@ -15,9 +15,6 @@ final class Flood {
   /** A peer is not behind by so few. */
   static final int BACKLOG_MIN = 30;
 
-  /** Fewer radios all see the same queue, and so slow down together. */
-  static final int DENSE_FROM = 16;
-
   /** So many copies of an event take about ten seconds of a Bluetooth channel. */
   private static final int COPIES_MAX = 5_000;
 
@@ -38,7 +35,7 @@ final class Flood {
   }
 
   boolean isDense() {
-    return link.radiosInRange() >= DENSE_FROM;
+    return link.isInDenseCrowd();
   }
 
   /** Whether the air would be jammed if everyone in range fetched so many events. */

@@ -187,7 +187,10 @@ public final class Mesh {
     return basin.addChildrensRooms(rooms);
   }
 
-  public void spread(Arrival arrival) {
+  public void spread(Arrival asItCame) {
+    // Late repairs of a rush would otherwise reach every pocket at once, outside the air's share.
+    boolean isStale = asItCame.from() != null && isDense() && local.isOld(asItCame.event());
+    Arrival arrival = isStale ? asItCame.asBulk() : asItCame;
     basin.note(arrival);
     if (partners.isEmpty()) return;
     int hint = arrival.event().id().hint();

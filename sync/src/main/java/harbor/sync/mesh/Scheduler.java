@@ -87,8 +87,7 @@ final class Scheduler {
     int rank = queue.rank();
     if (rank != Arrears.TALK && queue.isFeed()) backlogSentAt = timers.now();
     // The neighbours most likely have catch-up to send too, and need the spare air for it.
-    if (rank == Arrears.TALK + 1 && queue.lane().link.radiosInRange() >= Flood.DENSE_FROM)
-      holdSpare();
+    if (rank == Arrears.TALK + 1 && queue.lane().link.isInDenseCrowd()) holdSpare();
     int bytes = 0;
     int bytesMax = Math.max(TURN_BYTES_MIN, queue.lane().room() * 7 / 8);
     while (bytes < bytesMax && queue.rank() == rank) bytes += queue.sendNext();

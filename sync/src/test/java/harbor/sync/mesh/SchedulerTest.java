@@ -156,6 +156,33 @@ class SchedulerTest {
     assertThat(mesh.scheduler.airShare.isShort()).isFalse();
   }
 
+  @Test
+  void lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot() {
+    radiosInRange = 100;
+    for (int i = 0; i < 30; i++)
+      mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
+    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
+    Lane air = bench.broadcastLane();
+    bench.local.keepTimeBy(millis -> true);
+    for (int second = 0; second < 10; second++) {
+      for (int i = 0; i < 3; i++) hearOn(air, message(WANTED));
+      mesh.overheardQueue(1_000);
+      bench.pass(1_000);
+    }
+    assertThat(sentTo(first)).hasSizeBetween(1, 15);
+
+    bench.local.keepTimeBy(millis -> false);
+    Event talk = message(WANTED);
+    hearOn(air, talk);
+    bench.pass(500);
+    assertThat(sentTo(first)).contains(talk);
+  }
+
+  private void hearOn(Lane lane, Event event) {
+    mesh.spread(
+        new Arrival(store(event, false), bench.hear(lane, Bench.device(3)), false, false, 1));
+  }
+
   private Partner connect(int peer) {
     Lane lane = bench.lane(radio, peer, channel);
     Partner partner = mesh.add(lane);
