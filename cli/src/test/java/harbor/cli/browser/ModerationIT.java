@@ -70,18 +70,20 @@ class ModerationIT extends BrowserTest {
   @Test
   void aQuoteOfAMessageThatIsNotLoadedGoesWhenThatIsWithdrawn() throws Exception {
     Host cysPhone = start(CY);
-    cysPhone.node().join(room);
+    Chat cy = enter(cysPhone, room);
     anasPhone.leaveHall();
     ben.send("Buy my coins");
-    cysPhone.awaitText(room, "Buy my coins");
-    String spam = ben.message("Buy my coins").getAttribute("data-event-id");
-    cysPhone.sayMany(room, "talk", 400);
+    String spam = cy.message("Buy my coins").getAttribute("data-event-id");
+    cysPhone.sayMany(room, "talk", 60);
     Map<String, ?> relation = Map.of("m.in_reply_to", Map.of("event_id", spam));
     cysPhone.call(
         "PUT",
         "rooms/!" + room + ":harbor/send/m.room.message/reply",
         Map.of("msgtype", "m.text", "body", "No thanks", "m.relates_to", relation));
-    Chat cy = enter(cysPhone, room);
+    assertThat(cy.message("No thanks")).isVisible();
+    // So that the page has only the end of the room, as it would in a long one.
+    cy.page().route(url -> url.contains("/messages?"), route -> route.abort());
+    cy.page().reload();
     assertThat(cy.message("No thanks")).containsText("Buy my coins");
     actOnBen("Ban");
 
