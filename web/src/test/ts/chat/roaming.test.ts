@@ -325,6 +325,16 @@ test("what is stopped in one tab is signed in no other, until it is tried again"
   assert.deepEqual(east.shownTexts(), ["before", "yes", "after"]);
 });
 
+test("a reply that is tried again long after it was stopped waits anew for its target", async (context) => {
+  const { east, pass, tab, reply } = await replyAcrossASplit(context);
+  tab.outbox.giveUp(reply);
+  await pass(1_000_000);
+  tab.outbox.retry(reply);
+  await pass(120_000);
+
+  assert.deepEqual(east.shownTexts(), ["before", "after"]);
+});
+
 test("a room whose host fails before its name is signed is made at no other", async (context) => {
   const { east, west, openTab, pass } = venue(context);
   const body = [0, ...[0, 0, 100, 100, 100, 100, 200, 1, 0], 0];

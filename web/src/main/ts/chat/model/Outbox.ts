@@ -141,7 +141,11 @@ export class Outbox {
   retry(id: string) {
     // The bar goes first, or the next try could meet it.
     const resume = () => {
-      this.amend(id, { refusal: undefined, isStopping: undefined });
+      // The wait for a reply's target begins anew.
+      const { deed, asideSince: before } = this.shelf.get<Outgoing>(id) ?? {};
+      if (deed?.kind === "post") this.missingSince.delete(deed.replyTo ?? "");
+      const asideSince = before === undefined ? undefined : Date.now();
+      this.amend(id, { refusal: undefined, isStopping: undefined, asideSince });
       this.reload();
     };
     if (this.options.signer) void this.options.signer.unbar(id).then(resume, resume);
