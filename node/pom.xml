@@ -33,4 +33,29 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- Not through a jar of sync's tests, which a build that skips tests would lack. -->
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <root>${project.basedir}/../sync/src/test/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>harbor/node/**</include>
+                <include>harbor/sync/RandomItems.java</include>
+                <include>harbor/sync/Samples.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -64,6 +64,35 @@ class RequestCostTest {
   }
 
   @Test
+  void soDoRoomsWhoseMessagesAreReadAndMeetNoRule() {
+    Attendee ben = new Attendee(2, "Ben");
+    List<String> rooms = new ArrayList<>();
+    for (int i = 0; i < 16; i++) rooms.add(ben.creates(JoinRule.PUBLIC));
+    ben.tells(phone);
+    for (String room : rooms) {
+      ana.post("/join/" + room, "{}");
+      ben.hears(phone, room);
+      for (int i = 0; i < 512; i++) ben.says(room, "");
+    }
+    ben.tells(phone);
+    String ignored = "{'ignored_users': {'" + ben.id() + "': {}}}";
+    ana.put("/user/" + phone.id() + "/account_data/m.ignored_user_list", ignored);
+    phone.node().ask(replica -> true).join();
+    AtomicInteger turns = new AtomicInteger();
+    phone
+        .node()
+        .watch(
+            () -> {
+              turns.incrementAndGet();
+              return Long.MAX_VALUE;
+            });
+
+    ana.get("/sync");
+
+    assertThat(turns.get()).isGreaterThanOrEqualTo(rooms.size() / 2 - 1);
+  }
+
+  @Test
   void aRefusedRequestForAnUnknownRoomLeavesNothingBehind() {
     List<WeakReference<EventId>> ids = new ArrayList<>();
     for (int i = 1; i <= 100; i++) {

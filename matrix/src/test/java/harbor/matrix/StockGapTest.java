@@ -1,5 +1,9 @@
 package harbor.matrix;
 
+import static java.util.Objects.requireNonNull;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -231,6 +235,41 @@ class StockGapTest {
         heard.addAll(Client.bodies(news.at("/timeline/events")));
     }
     assertThat(heard).hasSize(2 * rooms.size());
+  }
+
+  @Test
+  void aClientWithUnsentMessagesInHundredsOfRoomsKeepsAShortTokenAndLosesItsMarksInTheEnd() {
+    Attendee organiser = new Attendee(1, Role.ORGANISER, "Olga");
+    List<String> rooms = new ArrayList<>();
+    for (int i = 0; i < 500; i++) rooms.add(organiser.creates(JoinRule.PUBLIC));
+    organiser.tells(phone);
+    for (String each : rooms) ana.post("/join/" + each, "");
+    StockScreen last = new StockScreen(ana, Collections.max(rooms));
+    last.sync();
+    Map<String, String> unsent = new TreeMap<>();
+    for (String each : rooms) unsent.put(each, ana.say(each, "said alone"));
+    String message = requireNonNull(unsent.get(Collections.max(rooms)));
+    for (int i = 0; i < 2; i++) last.sync();
+
+    phone.restart();
+    for (int i = 0; i < 12; i++) {
+      last.sync();
+      assertThat(last.token()).hasSizeLessThan(2_500);
+    }
+    assertThat(last.marks(message)).isTrue();
+
+    phone.restartWithAllDelivered();
+    for (int i = 0; i < 12; i++) last.sync();
+    assertThat(last.marks(message)).isFalse();
+    assertThat(last.token()).doesNotContain(".a");
+  }
+
+  @Test
+  void theLongestTokenFitsInARequestBesideTheLargestFilter() {
+    String filter = "{'room': {'not_rooms': ['!" + "0".repeat(4_060) + "']}}";
+    String id = ana.post("/user/" + phone.id() + "/filter", filter).path("filter_id").asText();
+
+    ana.get("/sync?timeout=0&filter=" + id + "&since=s1_1." + "x".repeat(6_400));
   }
 
   @Test

@@ -72,6 +72,10 @@ final class StockScreen {
     client.get("/sync?timeout=0&since=" + since);
   }
 
+  String token() {
+    return since;
+  }
+
   List<String> shown() {
     return Client.bodies(timeline.values());
   }

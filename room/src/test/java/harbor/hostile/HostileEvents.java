@@ -1,5 +1,8 @@
 package harbor.hostile;
 
+import harbor.room.event.RoomEvent;
+import java.util.EnumMap;
+import java.util.Map;
 import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.History;
@@ -91,7 +94,41 @@ public final class HostileEvents {
       }
       batches.add(List.copyOf(events.subList(from, events.size())));
     }
+    int from = events.size();
+    aimAtThoseShutOut();
+    batches.add(List.copyOf(events.subList(from, events.size())));
     return batches;
+  }
+
+  /** Chance seldom aims at a given kind of void event, so this aims at one of each. */
+  private void aimAtThoseShutOut() {
+    for (Device author : authors.subList(0, 3)) {
+      Map<Kind, EventId> targets = new EnumMap<>(Kind.class);
+      for (Event event : events)
+        if (author.user().equals(event.author())) targets.put(event.kind(), event.id());
+      for (EventId target : targets.values()) {
+        MessageOptions thread = new MessageOptions(MessageOptions.Type.TEXT, target, List.of(), false);
+        for (EventId room : rooms.subList(0, 2)) {
+          forge(staff, room, target, new Body.Message("hello"));
+          forge(staff, room, null, new Body.Message("hello", thread));
+          forge(staff, room, target, new Body.Reaction("+"));
+          forge(staff, room, target, new Body.Redaction());
+        }
+      }
+    }
+  }
+
+  /** In place of the author's next message, if the rules allow one. */
+  private void forge(Device author, EventId room, @Nullable EventId target, Body body) {
+    try {
+      RoomEvent next = history.compose(author, room, new Action.Post("", null), nowMillis++);
+      Draft draft =
+          new Draft(
+              room, next.sequence(), next.previous(), next.clock(), target, next.citations(), List.of(), body);
+      add(author.sign(draft.advancedBy(next.advance())));
+    } catch (Refused byTheRules) {
+      // It has been thrown out of that room.
+    }
   }
 
   private void overdraw(Device author) {

@@ -1,5 +1,7 @@
 package harbor.sync;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
@@ -14,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Events that have come and are not stored yet. */
 final class Intake {
+  /** A megabyte of orphans can wait for one enrolment, and each has a signature to check. */
+  private static final int ADOPTED_AT_ONCE = 256;
+
   final Orphans orphans;
+  private final Set<DeviceId> adopting = new LinkedHashSet<>();
   private final Map<EventId, Arrival> fresh = new LinkedHashMap<>();
   private final Map<Integer, Event> freshByHint = new HashMap<>();
 
@@ -32,6 +38,7 @@ final class Intake {
     List<Arrival> taken = new ArrayList<>(fresh.values());
     fresh.clear();
     freshByHint.clear();
+    adopt();
     return taken;
   }
 
@@ -49,6 +56,18 @@ final class Intake {
   }
 
   void enrolled(DeviceId device) {
-    orphans.adopt(device).forEach(this::add);
+    orphans.endSearch(device);
+    adopting.add(device);
+    adopt();
+  }
+
+  private void adopt() {
+    while (!adopting.isEmpty() && fresh.size() < ADOPTED_AT_ONCE) {
+      DeviceId device = adopting.iterator().next();
+      int room = ADOPTED_AT_ONCE - fresh.size();
+      List<Arrival> adopted = orphans.adopt(device, room);
+      adopted.forEach(this::add);
+      if (adopted.size() < room) adopting.remove(device);
+    }
   }
 }

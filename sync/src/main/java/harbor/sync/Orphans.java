@@ -66,11 +66,15 @@ final class Orphans {
     return orphan == null ? null : orphan.arrival().event();
   }
 
-  /** Removes and returns the events of a device whose enrolment has come. */
-  List<Arrival> adopt(DeviceId device) {
+  void endSearch(DeviceId device) {
     searches.remove(device);
+  }
+
+  /** Removes and returns up to so many events of a device whose enrolment has come. */
+  List<Arrival> adopt(DeviceId device, int countMax) {
     List<Arrival> adopted = new ArrayList<>();
-    for (Iterator<Orphan> each = byHint.values().iterator(); each.hasNext(); ) {
+    for (Iterator<Orphan> each = byHint.values().iterator();
+        each.hasNext() && adopted.size() < countMax; ) {
       Orphan orphan = each.next();
       if (!orphan.device().equals(device)) continue;
       each.remove();

@@ -26,8 +26,14 @@ public final class RandomItems {
 
   private final Random random;
   private final List<Event> events;
+  private final DeviceId receiver;
 
   public RandomItems(Random random, List<Event> events) {
+    this(random, events, Samples.ANA.id());
+  }
+
+  public RandomItems(Random random, List<Event> events, DeviceId receiver) {
+    this.receiver = receiver;
     this.random = random;
     this.events = events;
   }
@@ -66,7 +72,7 @@ public final class RandomItems {
               : new Item.Pong(to(), random.nextInt(4));
       case 12 -> new Item.Recall(random.nextLong() >>> 16);
       case 13 -> flag() ? new Item.Cycle(random.nextInt(256)) : new Item.Pulse(random.nextInt(256));
-      case 14 -> new Item.WhoIs(to(), some(5, () -> Samples.ANA.id()));
+      case 14 -> new Item.WhoIs(to(), some(5, () -> receiver));
       case 15 -> sketch();
       case 16 ->
           new Item.Share(
@@ -76,7 +82,7 @@ public final class RandomItems {
               flag() ? bytes(flag() ? 3 : 200) : plainShare());
       case 17 -> new Item.Shortage(to(), random.nextInt(1 << 16), random.nextInt(256));
       case 18, 19, 20 -> pairwise();
-      default -> new Item.Recalled(Objects.requireNonNullElse(to(), Samples.ANA.id()), hints());
+      default -> new Item.Recalled(Objects.requireNonNullElse(to(), receiver), hints());
     };
   }
 
@@ -143,7 +149,7 @@ public final class RandomItems {
   }
 
   private int root() {
-    return flag() ? Item.Route.rootOf(Samples.ANA.id()) : random.nextInt(flag() ? 3 : 1 << 24);
+    return flag() ? Item.Route.rootOf(receiver) : random.nextInt(flag() ? 3 : 1 << 24);
   }
 
   private Item index() {
@@ -237,7 +243,7 @@ public final class RandomItems {
   }
 
   private @Nullable DeviceId to() {
-    return flag() ? null : flag() ? Samples.ANA.id() : Samples.CY.id();
+    return flag() ? null : flag() ? receiver : Samples.CY.id();
   }
 
   private byte[] bytes(int lengthMax) {

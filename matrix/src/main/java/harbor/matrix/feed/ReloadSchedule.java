@@ -26,13 +26,19 @@ record ReloadSchedule(
 
   private static final int ROOM_DIGITS = 4;
   private static final Pattern SUFFIX =
-      Pattern.compile("-([0-9]{1,15})-([0-9]{1,15})-([0-9]{1,15})-([0-9a-f]*)");
+      Pattern.compile("-([0-9]{1,15})-([0-9]{1,15})-([0-9]{1,15})-(z|[0-9a-f]*)");
+
+  /** The token must fit in a request, so beyond this many all rooms are read again. */
+  private static final int ROOMS_MAX = 128;
+
+  private static final String ALL = "z";
 
   static ReloadSchedule in(@Nullable String token) {
     Matcher parts = SUFFIX.matcher(token == null ? "" : token);
     if (!parts.find()) return NONE;
     Set<String> rooms = new TreeSet<>();
     String digits = parts.group(4);
+    if (digits.equals(ALL)) rooms.add(ALL);
     for (int end = ROOM_DIGITS; end <= digits.length(); end += ROOM_DIGITS) {
       rooms.add(digits.substring(end - ROOM_DIGITS, end));
     }
@@ -48,11 +54,12 @@ record ReloadSchedule(
     String bare = SUFFIX.matcher(token).replaceFirst("");
     if (equals(NONE)) return bare;
     String times = dueMillis + "-" + deadlineMillis + "-" + notBeforeMillis;
-    return bare + "-" + times + "-" + String.join("", rooms);
+    boolean all = rooms.size() > ROOMS_MAX || rooms.contains(ALL);
+    return bare + "-" + times + "-" + (all ? ALL : String.join("", rooms));
   }
 
   boolean covers(EventId room) {
-    return rooms.contains(nameOf(room));
+    return rooms.contains(ALL) || rooms.contains(nameOf(room));
   }
 
   /** {@link Long#MAX_VALUE} if no reading is owed. */

@@ -14,13 +14,18 @@ enum RoomTag {
 
   static final int ROOM_DIGITS = 8;
 
+  /** The token must fit in a request, so this name stands in for too many: any room may be meant. */
+  static final String ANY = "z";
+
+  private static final int LISTED_MAX = 64;
+
   private final String prefix;
   private final Pattern pattern;
 
   RoomTag(char digit) {
     this.prefix = "." + digit;
     this.pattern =
-        Pattern.compile(Pattern.quote(prefix) + "([0-9a-f]{" + ROOM_DIGITS + "})(?![0-9a-f])");
+        Pattern.compile(Pattern.quote(prefix) + "(z|[0-9a-f]{" + ROOM_DIGITS + "})(?![0-9a-f])");
   }
 
   static String nameOf(EventId room) {
@@ -36,6 +41,7 @@ enum RoomTag {
   }
 
   String onto(String token, Set<String> names) {
+    if (names.size() > LISTED_MAX || names.contains(ANY)) return token + prefix + ANY;
     StringBuilder text = new StringBuilder(token);
     for (String name : names) text.append(prefix).append(name);
     return text.toString();

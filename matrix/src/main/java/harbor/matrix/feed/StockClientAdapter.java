@@ -263,10 +263,17 @@ final class StockClientAdapter {
   }
 
   private boolean isMarked(EventId room) {
-    return marked.contains(RoomTag.nameOf(room));
+    return marked.contains(RoomTag.ANY) || marked.contains(RoomTag.nameOf(room));
   }
 
   private void noteMarks() {
+    // The rooms are found again, unless the client may hold marks that this disk knows nothing of.
+    if (!cursor.followedOtherDisk() && marked.remove(RoomTag.ANY)) {
+      for (Room room : joinedRooms(id -> true)) {
+        String name = RoomTag.nameOf(room.id());
+        if (behind.containsKey(name) || hasUnsent(room)) marked.add(name);
+      }
+    }
     for (SyntheticEvent synthetic : synthetics)
       if (synthetic instanceof SyntheticEvent.Sent) unmarkedIn.add(synthetic.about().room());
     for (EventId id : unmarkedIn)

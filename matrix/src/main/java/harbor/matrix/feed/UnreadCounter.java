@@ -45,6 +45,9 @@ final class UnreadCounter {
   private static final int BYTES_MAX = 128 << 10;
   private static final int STEP = 32;
 
+  /** To read an event takes about as long as to try one rule on this many bytes. */
+  private static final int READ_WORK = 4_096;
+
   record Counts(int notifications, int highlights) {
     static final Counts NONE = new Counts(0, 0);
 
@@ -81,7 +84,7 @@ final class UnreadCounter {
     this.feed = feed;
   }
 
-  /** A measure of the work done so far: the bytes of events, times the rules tried on them. */
+  /** A measure of the work done so far: the events read, and their bytes times the rules tried on them. */
   long workDone() {
     return workDone;
   }
@@ -229,6 +232,7 @@ final class UnreadCounter {
     /** Takes in an event that no receipt covers. */
     private void add(Entry entry, RoomView view) {
       Placed placed = entry.placed();
+      workDone += READ_WORK;
       String thread = threadOf(placed);
       if (!entry.verdict().isAccepted() || placed.key().compareTo(joined) <= 0) return;
       if (isOwn(placed)) {

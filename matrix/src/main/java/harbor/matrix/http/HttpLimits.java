@@ -21,6 +21,10 @@ public record HttpLimits(
 
   static final int BODY_BYTES_MAX = 65_536;
   static final int HEAD_BYTES_MAX = 8_192;
+
+  /** The id of the largest filter, and the longest sync token beside it. */
+  static final int LINE_BYTES_MAX = 12_288;
+
   static final int HEADERS_MAX = 64;
   static final int QUERY_PARAMETERS_MAX = 64;
 

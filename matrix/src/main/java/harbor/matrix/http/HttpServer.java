@@ -139,7 +139,7 @@ public final class HttpServer implements AutoCloseable {
 
     private static HttpDecoderConfig decoding() {
       return new HttpDecoderConfig()
-          .setMaxInitialLineLength(HttpLimits.HEAD_BYTES_MAX)
+          .setMaxInitialLineLength(HttpLimits.LINE_BYTES_MAX)
           .setMaxHeaderSize(HttpLimits.HEAD_BYTES_MAX)
           .setHeadersFactory(BoundedHeaders.FACTORY)
           .setTrailersFactory(BoundedHeaders.FACTORY);
