@@ -1,5 +1,7 @@
 package harbor.matrix.http;
 
+import harbor.node.link.CheapGroups;
+import harbor.node.link.TlsRecordLimit;
 import harbor.node.Clock;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -108,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
         return;
       }
       connections.add(channel);
-      if (https != null) channel.pipeline().addLast(tls(https, channel, peer));
+      if (https != null) addTls(https, channel, peer);
       channel
           .pipeline()
           .addLast(
@@ -123,7 +125,7 @@ public final class HttpServer implements AutoCloseable {
       return served.isAtLimit(peer) ? idle.closeOldestOf(peer) : idle.closeOldest();
     }
 
-    private SslHandler tls(SslContext https, Channel channel, InetAddress peer) {
+    private void addTls(SslContext https, Channel channel, InetAddress peer) {
       Executor queue = handshakes.forCaller(peer);
       SslHandler handler =
           https.newHandler(
@@ -134,7 +136,10 @@ public final class HttpServer implements AutoCloseable {
                         if (channel.isOpen()) step.run();
                       }));
       CheapGroups.imposeOn(handler.engine());
-      return handler;
+      // One record of TLS 1.3 can hold 3,000 key updates, and the JDK works them all out at once.
+      handler.engine().setEnabledProtocols(new String[] {"TLSv1.2"});
+      channel.pipeline().addLast(handler);
+      TlsRecordLimit.imposeOn(handler, channel.pipeline());
     }
 
     private static HttpDecoderConfig decoding() {

@@ -1,5 +1,7 @@
 package harbor.matrix.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.net.SocketTimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -83,6 +85,40 @@ class HttpsTest {
       socket.startHandshake();
 
       assertThat(workers).isNotEmpty().noneMatch(loops.next()::inEventLoop);
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  @Test
+  void aClientIsServedButCannotUpdateItsKeysOrShakeHandsWithoutEnd() throws Exception {
+    KeyStore made = selfSigned("EC");
+    SslContext https =
+        SslContextBuilder.forServer(
+                (PrivateKey) made.getKey("mykey", PASSWORD.toCharArray()),
+                (X509Certificate) made.getCertificate("mykey"))
+            .build();
+    SSLContext client = SSLContext.getInstance("TLS");
+    client.init(null, new TrustManager[] {trustingAll(() -> {})}, null);
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (HttpServer server =
+            new HttpServer(any, https, new Routes(), HttpLimits.forHeap(1 << 28), loops);
+        SSLSocket socket = (SSLSocket) client.getSocketFactory().createSocket()) {
+      socket.connect(server.address());
+      socket.setSoTimeout(30_000);
+      // Each byte is a record of its own.
+      String request = "PUT /none HTTP/1.1\r\nContent-Length: 900\r\n\r\n" + "x".repeat(900);
+      for (byte each : request.getBytes(US_ASCII)) socket.getOutputStream().write(each);
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 404");
+      assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.2");
+      try {
+        for (int i = 0; i < 100; i++) socket.startHandshake();
+        socket.getInputStream().readAllBytes();
+      } catch (IOException e) {
+        assertThat(e).as("a reset or an alert").isNotInstanceOf(SocketTimeoutException.class);
+      }
     } finally {
       loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }

@@ -1,5 +1,6 @@
 package harbor.node.link.internet;
 
+import harbor.node.link.TlsRecordLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -117,6 +118,7 @@ public final class HomeListener extends InternetLink {
         handler,
         () -> admit(channel, Origin.of(address), tls.enrolmentBehind(handler)),
         cause -> LOG.debug("turned away {}: {}", address, cause.getClass().getSimpleName()));
+    TlsRecordLimit.imposeOn(handler, channel.pipeline());
     channel.config().setAutoRead(true);
   }
 

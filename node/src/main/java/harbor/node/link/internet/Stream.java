@@ -1,5 +1,6 @@
 package harbor.node.link.internet;
 
+import harbor.node.link.TlsRecordLimit;
 import harbor.node.link.Inbox;
 import harbor.room.identity.DeviceId;
 import harbor.sync.link.Link;
@@ -53,7 +54,7 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
     channel
         .pipeline()
         .addAfter(
-            channel.pipeline().context(SslHandler.class).name(),
+            TlsRecordLimit.sourceOfPlaintext(channel.pipeline()),
             "frames",
             new LengthFieldBasedFrameDecoder(
                 Link.STREAM_MTU + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES))

@@ -1,5 +1,6 @@
 package harbor.node.link.internet;
 
+import harbor.node.link.CheapGroups;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.Venue;
@@ -69,6 +70,7 @@ final class Tls {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(false);
     engine.setNeedClientAuth(true);
+    CheapGroups.imposeOn(engine);
     return handler(engine);
   }
 

@@ -1,5 +1,12 @@
 package harbor.node.link.internet;
 
+import java.util.Set;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.security.CryptoPrimitive;
+import java.security.AlgorithmConstraints;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -109,6 +116,47 @@ class HomeListenerTest {
     }
     for (Socket socket : sockets) assertHungUp(socket);
     assertThat(node.unread()).isEmpty();
+  }
+
+  /** Under TLS 1.3, each further handshake of the client is a key update. */
+  @Test
+  void aPeerThatKeepsUpdatingItsKeysIsDropped() throws Exception {
+    SSLSocket socket = (SSLSocket) dial(Impostor.honestAs(ana), TLS);
+    for (int i = 0; i < 3; i++) socket.startHandshake();
+    send(socket, "hello".getBytes(UTF_8));
+    assertThat(List.of(node.next(), node.next())).containsExactly("0 came", "0: hello");
+
+    try {
+      for (int i = 0; i < 100; i++) socket.startHandshake();
+      send(socket, "still here".getBytes(UTF_8));
+    } catch (IOException droppedAlready) {
+      // It may learn of it at any of them.
+    }
+
+    assertThat(node.next()).isEqualTo("0 left");
+  }
+
+  /** Anyone may ask for one, and it is worked out on the thread that serves all links. */
+  @ParameterizedTest
+  @ValueSource(strings = {"secp521r1", "ffdhe8192"})
+  void aCostlyKeyExchangeIsRefused(String group) throws Exception {
+    SSLSocket socket = (SSLSocket) dial(Impostor.honestAs(ana), TLS);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setAlgorithmConstraints(offeringOnly(group));
+    socket.setSSLParameters(parameters);
+
+    assertThatIOException().isThrownBy(socket::startHandshake);
+  }
+
+  private static AlgorithmConstraints offeringOnly(String group) {
+    InvocationHandler permits =
+        (proxy, method, arguments) ->
+            !Set.of(CryptoPrimitive.KEY_AGREEMENT).equals(arguments[0])
+                || !(arguments[1] instanceof String name)
+                || !name.matches("x25519|x448|secp.*|ffdhe.*")
+                || name.equals(group);
+    return (AlgorithmConstraints)
+        Proxy.newProxyInstance(null, new Class<?>[] {AlgorithmConstraints.class}, permits);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package harbor.matrix.http;
+package harbor.node.link;
 
 import java.security.AlgorithmConstraints;
 import java.security.AlgorithmParameters;
@@ -12,10 +12,10 @@ import javax.net.ssl.SSLParameters;
  * Keeps a TLS client from choosing a key exchange that costs the server ten or a hundred times the
  * usual. Every browser offers X25519 or P-256.
  */
-final class CheapGroups implements AlgorithmConstraints {
+public final class CheapGroups implements AlgorithmConstraints {
   private CheapGroups() {}
 
-  static void imposeOn(SSLEngine engine) {
+  public static void imposeOn(SSLEngine engine) {
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setAlgorithmConstraints(new CheapGroups());
     engine.setSSLParameters(parameters);

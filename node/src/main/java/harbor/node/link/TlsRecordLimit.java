@@ -1,0 +1,92 @@
+package harbor.node.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+
+/**
+ * Closes a connection whose client sends many TLS records that carry no data. No other limit sees
+ * them. Yet each key update costs a derivation and an answer, which is kept until the client reads
+ * it, and whatever comes during a handshake is kept until that has had its turn.
+ */
+public final class TlsRecordLimit extends ByteToMessageDecoder {
+  private static final String WATCH = "plaintext";
+  private static final int HEADER_BYTES = 5;
+  private static final int FIRST_TYPE = 20;
+  private static final int LAST_TYPE = 23;
+  private static final int HANDSHAKE_BYTES_MAX = 32 << 10;
+
+  /** A goodbye, and a dozen key updates. An honest client needs one for many gigabytes. */
+  private static final int LATER_BYTES_MAX = 512;
+
+  private final SslHandler tls;
+  private int handshakeBytes;
+  private int laterBytes;
+  private boolean gaveData;
+
+  private TlsRecordLimit(SslHandler tls) {
+    this.tls = tls;
+  }
+
+  /** The handler must be in the pipeline. */
+  public static void imposeOn(SslHandler tls, ChannelPipeline pipeline) {
+    TlsRecordLimit limit = new TlsRecordLimit(tls);
+    String name = pipeline.context(tls).name();
+    pipeline.addBefore(name, null, limit).addAfter(name, WATCH, limit.dataWatch());
+  }
+
+  /** The name of the handler after which a pipeline's decrypted bytes are to be taken. */
+  public static String sourceOfPlaintext(ChannelPipeline pipeline) {
+    return pipeline.get(WATCH) != null ? WATCH : pipeline.context(SslHandler.class).name();
+  }
+
+  private ChannelHandler dataWatch() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object data) {
+        gaveData = true;
+        context.fireChannelRead(data);
+      }
+    };
+  }
+
+  /** Passes on one record at a time, to see what comes of each. */
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    if (isExceeded()) {
+      in.skipBytes(in.readableBytes());
+      return;
+    }
+    if (in.readableBytes() < HEADER_BYTES) return;
+    int type = in.getUnsignedByte(in.readerIndex());
+    int bytes = HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
+    // What is no record is for TLS to refuse.
+    if (type < FIRST_TYPE || type > LAST_TYPE) bytes = in.readableBytes();
+    if (in.readableBytes() < bytes) return;
+    boolean shaking = !tls.handshakeFuture().isDone();
+    gaveData = false;
+    context.fireChannelRead(in.readRetainedSlice(bytes));
+    if (gaveData) return;
+    if (shaking) handshakeBytes += bytes;
+    else laterBytes += bytes;
+    if (isExceeded()) {
+      var unused = context.close();
+    }
+  }
+
+  /** The inherited one would ask for more, having seen no output, though reading is paused. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    context.fireChannelReadComplete();
+  }
+
+  private boolean isExceeded() {
+    return handshakeBytes > HANDSHAKE_BYTES_MAX || laterBytes > LATER_BYTES_MAX;
+  }
+}
