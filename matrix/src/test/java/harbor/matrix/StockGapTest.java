@@ -231,6 +231,7 @@ class StockGapTest {
     for (int i = 0; i < 10; i++) {
       JsonNode sync = ana.get("/sync?since=" + since);
       since = sync.path("next_batch").asText();
+      assertThat(since).hasSizeLessThan(4_000);
       for (JsonNode news : sync.at("/rooms/join"))
         heard.addAll(Client.bodies(news.at("/timeline/events")));
     }

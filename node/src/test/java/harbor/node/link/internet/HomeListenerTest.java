@@ -1,15 +1,10 @@
 package harbor.node.link.internet;
 
+import java.util.HexFormat;
 import java.util.Set;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.security.CryptoPrimitive;
-import java.security.AlgorithmConstraints;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import harbor.node.link.Network;
 import harbor.node.link.Organiser;
@@ -137,26 +132,23 @@ class HomeListenerTest {
   }
 
   /** Anyone may ask for one, and it is worked out on the thread that serves all links. */
-  @ParameterizedTest
-  @ValueSource(strings = {"secp521r1", "ffdhe8192"})
-  void aCostlyKeyExchangeIsRefused(String group) throws Exception {
-    SSLSocket socket = (SSLSocket) dial(Impostor.honestAs(ana), TLS);
-    SSLParameters parameters = socket.getSSLParameters();
-    parameters.setAlgorithmConstraints(offeringOnly(group));
-    socket.setSSLParameters(parameters);
-
-    assertThatIOException().isThrownBy(socket::startHandshake);
+  @Test
+  void aCostlyKeyExchangeIsRefused() throws Exception {
+    int handshake = 22;
+    int alert = 21;
+    assertThat(answerToAHelloFor("001d")).as("X25519").isEqualTo(handshake);
+    assertThat(answerToAHelloFor("0019")).as("P-521").isIn(alert, -1);
+    assertThat(answerToAHelloFor("0104")).as("ffdhe8192").isIn(alert, -1);
   }
 
-  private static AlgorithmConstraints offeringOnly(String group) {
-    InvocationHandler permits =
-        (proxy, method, arguments) ->
-            !Set.of(CryptoPrimitive.KEY_AGREEMENT).equals(arguments[0])
-                || !(arguments[1] instanceof String name)
-                || !name.matches("x25519|x448|secp.*|ffdhe.*")
-                || name.equals(group);
-    return (AlgorithmConstraints)
-        Proxy.newProxyInstance(null, new Class<?>[] {AlgorithmConstraints.class}, permits);
+  /** The type of the first record. The hello is of TLS 1.3, with one group and no key share. */
+  private int answerToAHelloFor(String group) throws IOException {
+    String extensions =
+        "002b0003020304" + "000d000400020403" + "000a00040002" + group + "003300020000";
+    String hello = "0303" + "00".repeat(32) + "00" + "00021301" + "0100" + "001d" + extensions;
+    Socket socket = connect(HERE);
+    socket.getOutputStream().write(HexFormat.of().parseHex("160301004c" + "01000048" + hello));
+    return socket.getInputStream().read();
   }
 
   @Test
