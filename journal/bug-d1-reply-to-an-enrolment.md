@@ -12,3 +12,5 @@ showed "Harbor cannot run".
 **Fix.** It compares the author in the target's id. And a listener's fault no longer stops a node: see R1.
 
 `HostileNoticesTest`, a fuzzer, finds the bug in the old code. The reproduction fails as it is written, before it reaches the phone: a ban from the venue no longer makes an enrolment void, and the attacker's own node refuses the reply with 403. So the test uses an overdraft, which still makes one void.
+
+**Review.** With the fix taken out of today's code, the fuzzer passed: since a ban no longer makes an enrolment void, chance did not find the case. `HostileEvents` now ends by aiming replies, threads, reactions and redactions at each kind of event of each badge that is shut out, and finds it again.

@@ -12,3 +12,5 @@
 refuses the costliest key exchanges.
 
 In the reproduction the slowest message now takes 0.6 s.
+
+**Review.** P-521 and finite-field groups were asked for under TLS 1.2 and 1.3, and none was agreed to. Two other shapes got round the fix, and are mended: [key updates](bug-m55-tls-key-updates.md), and [handshakes on the port for nodes](bug-m56-handshakes-on-the-home-link.md).

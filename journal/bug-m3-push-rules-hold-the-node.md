@@ -13,3 +13,5 @@ and each rule put the text in lower case again.
 counts stay exact. The events that a filter may pass over are shared out among a sync's rooms, as its bytes were.
 
 In the reproduction another guest's send now takes 0.2 s.
+
+**Review.** Messages that meet no rule got round the count of work: [M60](bug-m60-counting-without-rules.md), which is mended. So did [a made-up number in a token](bug-m52-forged-token-reads-every-room.md).

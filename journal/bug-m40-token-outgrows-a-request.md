@@ -9,3 +9,5 @@
 **Cause.** The fix of [H9](bug-h9-bot-misses-a-late-message.md) listed each room that was behind in the token, which outgrew the 8 KiB of a request line.
 
 **Fix.** `RoomPositions` lists 64 rooms, and gives the rest one number. Rooms catch up in that order.
+
+**Review.** Two other lists in the token had no bound: [M58](bug-m58-marks-outgrow-a-request.md), which is mended. The test passed without the limit of 64 listed rooms, and now holds the token's length too.

@@ -9,3 +9,5 @@
 **Cause.** The feed has nothing of an event that is rejected as it arrives, or of a delivery that was recorded on the lost disk. And only the latest arrival number in a token was checked against the disk.
 
 **Fix.** For such a client the node redacts each rejected event that arrives, and takes the mark off each of the user's messages that comes back. Every number in a token is checked.
+
+**Review.** The test of the mark fails without its part of the fix. The check of every number in a token was costly: [M52](bug-m52-forged-token-reads-every-room.md), which is mended. No other attack was run.

@@ -12,3 +12,5 @@
 pass a megabyte.
 
 The reproduction passes.
+
+**Review.** The test fails without the end of the page. The same long messages made syncs and catch-ups too large: [M50](bug-m50-sync-grows-with-its-rooms.md), which is mended.

@@ -15,4 +15,4 @@ has had its share. Sign-ins are charged to the badge once it is proved, and wron
 
 The reproduction passes: none of 3,000 browsers was turned away, and a guest was served beside the stranger.
 
-**Review.** A reading of the fix found no way round it. Nothing new was run against it.
+**Review.** Wrong passwords still shut one user out at a shared address: [M51](bug-m51-guesses-lock-a-user-out.md), which is mended.

@@ -18,4 +18,4 @@ on, and a listener that missed a change is told to read that room again. A long 
 
 Both reproductions pass: no gateway stopped, and the sync was answered after a restart. `HostileEventsTest`, a fuzzer, finds the bug in the old code.
 
-**Review.** 1,500 random and hostile sync tokens, some naming a private room, gave no error and no leak.
+**Review.** 1,500 random and hostile sync tokens, some naming a private room, gave no error and no leak. With the fix taken out of today's code, three of the six seeds of `HostileEventsTest` fail.

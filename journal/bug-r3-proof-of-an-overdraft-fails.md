@@ -10,3 +10,5 @@
 
 **Fix.** A node that offers a proof sends unasked those of its events whose hint it knows to be shared. That covers chance, since the other event is then an ordinary one, which it holds too.
 A flooder can instead give the other event to the asker alone. So every fourth pass sends all the events. The reproduction passes. Its case of 40,000 messages was not run again.
+
+**Review.** Connections that keep breaking got round the fourth pass: [M59](bug-m59-proof-restarts-with-each-connection.md), which is mended.

@@ -18,4 +18,4 @@ start-time fair queueing. A stream loses nothing, and only waits.
 
 The reproduction passes: both nodes took a message at once. The fuzzer in `FrameCostTest` fails on the old code.
 
-**Review.** Frames of forged events got round the slices: see [M43](bug-m43-forged-signatures.md), which is mended.
+**Review.** Frames of forged events got round the slices: see [M43](bug-m43-forged-signatures.md), which is mended. `FrameFuzzTest`, which has a whole node, finds the empty listings on the old code, and on today's without `FrameAllowance`.

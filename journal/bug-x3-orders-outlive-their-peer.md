@@ -15,3 +15,5 @@ streams.
 
 A closed lane's ledger is dropped too, since open claims can refer to a thousand such lanes for good: 5 KB is kept of each, and 53 KB was. The reproduction
 passes.
+
+**Review.** `FrameFuzzTest` now sends frames full of each kind of item to a whole node with an SQLite store, from crowds that come and go, and bounds the work of each frame and the memory during and after. It finds this bug on the old code, and on today's with either `QueueLimit.enforce` or `release` taken out. With the fix, three seeds found no way round.

@@ -9,3 +9,5 @@
 **Cause.** Only the peer's own word or its restart took the claim back, and a peer that never failed says nothing.
 
 **Fix.** A true failure is repeated every minute, so a claim now lapses after five. The test fails without that.
+
+**Review.** The test fails if the claim does not lapse. `FrameFuzzTest` sends frames full of such claims, which cost nothing lasting. A forger who repeats one every five minutes is still believed.

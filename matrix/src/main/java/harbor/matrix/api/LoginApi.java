@@ -10,7 +10,7 @@ import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.http.RateLimit;
-import harbor.matrix.http.StrangersQueue;
+import harbor.node.link.StrangersQueue;
 import harbor.matrix.session.Reception;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;

@@ -1,5 +1,6 @@
 package harbor.matrix.http;
 
+import harbor.node.link.StrangersQueue;
 import harbor.node.link.CheapGroups;
 import harbor.node.link.TlsRecordLimit;
 import harbor.node.Clock;
@@ -126,15 +127,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void addTls(SslContext https, Channel channel, InetAddress peer) {
-      Executor queue = handshakes.forCaller(peer);
-      SslHandler handler =
-          https.newHandler(
-              channel.alloc(),
-              step ->
-                  queue.execute(
-                      () -> {
-                        if (channel.isOpen()) step.run();
-                      }));
+      SslHandler handler = https.newHandler(channel.alloc(), handshakes.forConnection(channel, peer));
       CheapGroups.imposeOn(handler.engine());
       // One record of TLS 1.3 can hold 3,000 key updates, and the JDK works them all out at once.
       handler.engine().setEnabledProtocols(new String[] {"TLSv1.2"});

@@ -1,5 +1,6 @@
 package harbor.node.link.internet;
 
+import harbor.node.link.StrangersQueue;
 import harbor.node.link.TlsRecordLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -47,6 +48,7 @@ public final class HomeListener extends InternetLink {
   private final Channel socket;
   private final Turnstile<SocketChannel> turnstile =
       new Turnstile<>(new SecureRandom(), Stream::cut);
+  private final StrangersQueue handshakes = new StrangersQueue("harbor-link-handshakes");
   private final Crowd<UserId> guests = new Crowd<>();
 
   /** Handshakes under way, the oldest first. */
@@ -110,7 +112,7 @@ public final class HomeListener extends InternetLink {
     greeting.add(channel);
     channel.closeFuture().addListener(closed -> greeting.remove(channel));
     InetAddress address = channel.remoteAddress().getAddress();
-    SslHandler handler = tls.server();
+    SslHandler handler = tls.server(handshakes.forConnection(channel, address));
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS_MAX);
     channel.pipeline().addLast(new FirstBytes(HELLO_MILLIS_MAX));
     Handshake.begin(

@@ -1,5 +1,6 @@
 package harbor.node.link.internet;
 
+import java.util.concurrent.Executor;
 import harbor.node.link.CheapGroups;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
@@ -63,15 +64,18 @@ final class Tls {
   SslHandler client() {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(true);
-    return handler(engine);
+    return new SslHandler(restricted(engine));
   }
 
-  SslHandler server() {
+  /**
+   * @param handshakes runs the costly steps, which any stranger can call for
+   */
+  SslHandler server(Executor handshakes) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(false);
     engine.setNeedClientAuth(true);
     CheapGroups.imposeOn(engine);
-    return handler(engine);
+    return new SslHandler(restricted(engine), handshakes);
   }
 
   /** Who is at the other end, once the handshake has succeeded. */
@@ -85,10 +89,10 @@ final class Tls {
     }
   }
 
-  private static SslHandler handler(SSLEngine engine) {
+  private static SSLEngine restricted(SSLEngine engine) {
     engine.setEnabledProtocols(among(engine.getSupportedProtocols(), PROTOCOLS));
     engine.setEnabledCipherSuites(among(engine.getSupportedCipherSuites(), CIPHERS));
-    return new SslHandler(engine);
+    return engine;
   }
 
   private static String[] among(String[] supported, List<String> wanted) {

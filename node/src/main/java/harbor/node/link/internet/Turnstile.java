@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says who may begin a TLS handshake, which costs the network's thread milliseconds and a stranger
+ * Says who may begin a TLS handshake, which costs the server milliseconds and a stranger
  * next to nothing. There is one rate for all, and none for an address: a whole venue may be behind
  * one. Callers from where a gateway last was get every second turn, so that no number of other
  * addresses can keep a hall offline.

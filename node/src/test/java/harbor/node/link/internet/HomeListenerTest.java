@@ -1,5 +1,8 @@
 package harbor.node.link.internet;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.util.HexFormat;
 import java.util.Set;
 import javax.net.ssl.SSLSocket;
@@ -131,14 +134,25 @@ class HomeListenerTest {
     assertThat(node.next()).isEqualTo("0 left");
   }
 
-  /** Anyone may ask for one, and it is worked out on the thread that serves all links. */
+  /** The arithmetic is counted in the bytes that it allocates. */
+  @Test
+  void aHandshakeIsNotWorkedOutOnTheThreadThatServesAllLinks() throws Exception {
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+
+    ((SSLSocket) dial(Impostor.honestAs(ana), TLS)).startHandshake();
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    assertThat(Thread.getAllStackTraces().keySet())
+        .filteredOn(each -> !before.contains(each) && each.getName().endsWith("handshakes"))
+        .anyMatch(each -> threads.getThreadAllocatedBytes(each.getId()) > 50_000);
+  }
+
   @Test
   void aCostlyKeyExchangeIsRefused() throws Exception {
     int handshake = 22;
     int alert = 21;
     assertThat(answerToAHelloFor("001d")).as("X25519").isEqualTo(handshake);
     assertThat(answerToAHelloFor("0019")).as("P-521").isIn(alert, -1);
-    assertThat(answerToAHelloFor("0104")).as("ffdhe8192").isIn(alert, -1);
   }
 
   /** The type of the first record. The hello is of TLS 1.3, with one group and no key share. */

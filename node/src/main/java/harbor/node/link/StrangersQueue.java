@@ -1,5 +1,6 @@
-package harbor.matrix.http;
+package harbor.node.link;
 
+import io.netty.channel.Channel;
 import static java.util.Objects.requireNonNull;
 
 import java.net.InetAddress;
@@ -50,6 +51,16 @@ public final class StrangersQueue {
       add(address, task);
       worker.execute(() -> next().run());
     };
+  }
+
+  /** As {@link #forCaller}, for the steps of a handshake. Those of a closed connection are skipped. */
+  public Executor forConnection(Channel channel, InetAddress address) {
+    Executor queue = forCaller(address);
+    return step ->
+        queue.execute(
+            () -> {
+              if (channel.isOpen()) step.run();
+            });
   }
 
   private synchronized void add(InetAddress address, Runnable task) {

@@ -1,4 +1,4 @@
-package harbor.matrix.http;
+package harbor.node.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,11 @@
+# M59. Over connections that kept breaking, the proof of an overdraft could still fail for ever
+
+- **Status:** fixed
+- **Test:** `HeldUpTalkTest.soItDoesThoughNoStreamLastsLong`
+- **Cost:** none measured
+
+**How it showed.** A gateway held another event with the hint of one in a proof, as in [R3](bug-r3-proof-of-an-overdraft-fails.md), and each of its streams lasted 2 s. After a hundred of them it still did not know of the overdraft. Streams of 20 s were enough for that short proof, but a long one takes 20 times as many requests.
+
+**Cause.** Only every fourth pass over a proof sends its events, and each connection counted the passes from nought.
+
+**Fix.** The count goes on from that of the same device's last connection.
