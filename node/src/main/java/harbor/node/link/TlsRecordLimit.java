@@ -1,5 +1,6 @@
 package harbor.node.link;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,14 +13,17 @@ import java.util.List;
 /**
  * Closes a connection whose client sends many TLS records that carry no data. No other limit sees
  * them. Yet each key update costs a derivation and an answer, which is kept until the client reads
- * it, and whatever comes during a handshake is kept until that has had its turn.
+ * it. TLS also keeps whatever comes while a handshake waits for its turn, so reading is paused
+ * then.
  */
 public final class TlsRecordLimit extends ByteToMessageDecoder {
   private static final String WATCH = "plaintext";
   private static final int HEADER_BYTES = 5;
   private static final int FIRST_TYPE = 20;
   private static final int LAST_TYPE = 23;
-  private static final int HANDSHAKE_BYTES_MAX = 32 << 10;
+
+  /** Several times an honest handshake. */
+  private static final int HANDSHAKE_BYTES_MAX = 8 << 10;
 
   /** A goodbye, and a dozen key updates. An honest client needs one for many gigabytes. */
   private static final int LATER_BYTES_MAX = 512;
@@ -28,6 +32,7 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
   private int handshakeBytes;
   private int laterBytes;
   private boolean gaveData;
+  private boolean paused;
 
   private TlsRecordLimit(SslHandler tls) {
     this.tls = tls;
@@ -69,6 +74,10 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
     if (type < FIRST_TYPE || type > LAST_TYPE) bytes = in.readableBytes();
     if (in.readableBytes() < bytes) return;
     boolean shaking = !tls.handshakeFuture().isDone();
+    if (shaking && handshakeBytes > HANDSHAKE_BYTES_MAX) {
+      pause(context);
+      return;
+    }
     gaveData = false;
     context.fireChannelRead(in.readRetainedSlice(bytes));
     if (gaveData) return;
@@ -79,14 +88,31 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
     }
   }
 
+  /** Until the handshake is over, which has a time limit. */
+  private void pause(ChannelHandlerContext context) {
+    if (paused) return;
+    paused = true;
+    context.channel().config().setAutoRead(false);
+    tls.handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (!handshake.isSuccess()) return;
+              paused = false;
+              context.channel().config().setAutoRead(true);
+              // Not from within TLS, and not only when more arrives.
+              context.executor().execute(() -> context.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete());
+            });
+  }
+
   /** The inherited one would ask for more, having seen no output, though reading is paused. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
-    context.fireChannelReadComplete();
+    // So would TLS, for as long as its handshake lasts.
+    if (!paused) context.fireChannelReadComplete();
   }
 
   private boolean isExceeded() {
-    return handshakeBytes > HANDSHAKE_BYTES_MAX || laterBytes > LATER_BYTES_MAX;
+    return laterBytes > LATER_BYTES_MAX;
   }
 }
