@@ -19,4 +19,19 @@ public final class Clocks {
       }
     };
   }
+
+  /** Both readings, or the node would take a change of the lag for a jump of its wall clock. */
+  static Clock behindBy(LongSupplier millis) {
+    return new Clock() {
+      @Override
+      public long steadyMillis() {
+        return Clock.SYSTEM.steadyMillis() - millis.getAsLong();
+      }
+
+      @Override
+      public long wallMillis() {
+        return System.currentTimeMillis() - millis.getAsLong();
+      }
+    };
+  }
 }

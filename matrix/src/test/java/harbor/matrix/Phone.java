@@ -62,7 +62,7 @@ final class Phone implements AutoCloseable {
   private void start() {
     // A node that has just started holds its sends, so this one is told that it started long ago.
     AtomicLong agoMillis = new AtomicLong(60_000);
-    Clock clock = Clocks.reading(() -> Clock.SYSTEM.steadyMillis() - agoMillis.get());
+    Clock clock = Clocks.behindBy(agoMillis::get);
     replica = new Replica(device, disk, Notary.PLAIN, clock, new Random(user().number()));
     node = new Node(replica);
     agoMillis.set(0);

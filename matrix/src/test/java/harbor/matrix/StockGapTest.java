@@ -1,9 +1,6 @@
 package harbor.matrix;
 
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,7 +10,10 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.identity.Role;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

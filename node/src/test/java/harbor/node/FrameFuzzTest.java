@@ -1,8 +1,5 @@
 package harbor.node;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -33,10 +30,13 @@ import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -50,8 +50,9 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * A fuzzer of well-formed hostile frames, for a whole node: its sync, its history and an SQLite
  * store, on a virtual clock. For each kind of item, a crowd of peers comes and sends frames full of
- * it, and then leaves. If the node keeps events in memory for them, a larger crowd follows. Work is counted in reads of the store and in bytes allocated, and includes
- * what the frame leaves to timers. Memory is the heap after a collection.
+ * it, and then leaves. If the node keeps events in memory for them, a larger crowd follows. Work is
+ * counted in reads of the store and in bytes allocated, and includes what the frame leaves to
+ * timers. Memory is the heap after a collection.
  */
 class FrameFuzzTest implements Clock {
   private static final long SEED = Long.getLong("fuzz.seed", 1);
@@ -139,7 +140,8 @@ class FrameFuzzTest implements Clock {
     replica = new Replica(gateway, counting(store), Notary.PLAIN, this, random);
     replica.limitQueuesTo(QUEUE_BYTES_MAX);
     History history =
-        new History(author.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
+        new History(
+            author.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
     history.add(author.enrolment());
     events.add(author.enrolment());
     EventId room = EventId.VENUE;

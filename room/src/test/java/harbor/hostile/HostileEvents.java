@@ -1,8 +1,5 @@
 package harbor.hostile;
 
-import harbor.room.event.RoomEvent;
-import java.util.EnumMap;
-import java.util.Map;
 import harbor.room.Action;
 import harbor.room.Admission;
 import harbor.room.History;
@@ -20,6 +17,7 @@ import harbor.room.event.MessageOptions;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.graph.Placed;
 import harbor.room.identity.PrintedBadge;
@@ -29,7 +27,9 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,8 @@ public final class HostileEvents {
       for (Event event : events)
         if (author.user().equals(event.author())) targets.put(event.kind(), event.id());
       for (EventId target : targets.values()) {
-        MessageOptions thread = new MessageOptions(MessageOptions.Type.TEXT, target, List.of(), false);
+        MessageOptions thread =
+            new MessageOptions(MessageOptions.Type.TEXT, target, List.of(), false);
         for (EventId room : rooms.subList(0, 2)) {
           forge(staff, room, target, new Body.Message("hello"));
           forge(staff, room, null, new Body.Message("hello", thread));
@@ -124,7 +125,14 @@ public final class HostileEvents {
       RoomEvent next = history.compose(author, room, new Action.Post("", null), nowMillis++);
       Draft draft =
           new Draft(
-              room, next.sequence(), next.previous(), next.clock(), target, next.citations(), List.of(), body);
+              room,
+              next.sequence(),
+              next.previous(),
+              next.clock(),
+              target,
+              next.citations(),
+              List.of(),
+              body);
       add(author.sign(draft.advancedBy(next.advance())));
     } catch (Refused byTheRules) {
       // It has been thrown out of that room.

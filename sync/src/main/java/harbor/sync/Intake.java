@@ -1,7 +1,5 @@
 package harbor.sync;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
@@ -10,8 +8,10 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Events that have come and are not stored yet. */

@@ -16,7 +16,8 @@ class OrphansTest {
     Rig rig = new Rig(Samples.CY, List.of());
     Tap tap = rig.attach(Link.Medium.WIFI, Link.Mode.BROADCAST, 1_400);
     for (int i = 0; i < 6_000; i++) {
-      rig.hear(tap, Samples.BEN, new Item.Slice(null, Samples.numbered(i).bytes(), false, false, 0));
+      rig.hear(
+          tap, Samples.BEN, new Item.Slice(null, Samples.numbered(i).bytes(), false, false, 0));
       rig.sync.takeArrivals().forEach(rig.sync::orphaned);
     }
 

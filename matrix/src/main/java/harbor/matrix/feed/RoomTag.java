@@ -14,7 +14,9 @@ enum RoomTag {
 
   static final int ROOM_DIGITS = 8;
 
-  /** The token must fit in a request, so this name stands in for too many: any room may be meant. */
+  /**
+   * The token must fit in a request, so this name stands in for too many: any room may be meant.
+   */
   static final String ANY = "z";
 
   private static final int LISTED_MAX = 64;

@@ -84,7 +84,10 @@ final class UnreadCounter {
     this.feed = feed;
   }
 
-  /** A measure of the work done so far: the events read, and their bytes times the rules tried on them. */
+  /**
+   * A measure of the work done so far: the events read, and their bytes times the rules tried on
+   * them.
+   */
   long workDone() {
     return workDone;
   }

@@ -1,9 +1,9 @@
 package harbor.matrix.http;
 
-import harbor.node.link.StrangersQueue;
-import harbor.node.link.CheapGroups;
-import harbor.node.link.TlsRecordLimit;
 import harbor.node.Clock;
+import harbor.node.link.CheapGroups;
+import harbor.node.link.StrangersQueue;
+import harbor.node.link.TlsRecordLimit;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -23,7 +23,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Serves routes on one address, within limits. */
@@ -127,7 +126,8 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void addTls(SslContext https, Channel channel, InetAddress peer) {
-      SslHandler handler = https.newHandler(channel.alloc(), handshakes.forConnection(channel, peer));
+      SslHandler handler =
+          https.newHandler(channel.alloc(), handshakes.forConnection(channel, peer));
       CheapGroups.imposeOn(handler.engine());
       // One record of TLS 1.3 can hold 3,000 key updates, and the JDK works them all out at once.
       handler.engine().setEnabledProtocols(new String[] {"TLSv1.2"});

@@ -1,8 +1,8 @@
 package harbor.node.link;
 
-import io.netty.channel.Channel;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +53,9 @@ public final class StrangersQueue {
     };
   }
 
-  /** As {@link #forCaller}, for the steps of a handshake. Those of a closed connection are skipped. */
+  /**
+   * As {@link #forCaller}, for the steps of a handshake. Those of a closed connection are skipped.
+   */
   public Executor forConnection(Channel channel, InetAddress address) {
     Executor queue = forCaller(address);
     return step ->

@@ -1,7 +1,7 @@
 package harbor.node.link;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -100,7 +100,14 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
               paused = false;
               context.channel().config().setAutoRead(true);
               // Not from within TLS, and not only when more arrives.
-              context.executor().execute(() -> context.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete());
+              context
+                  .executor()
+                  .execute(
+                      () ->
+                          context
+                              .pipeline()
+                              .fireChannelRead(Unpooled.EMPTY_BUFFER)
+                              .fireChannelReadComplete());
             });
   }
 

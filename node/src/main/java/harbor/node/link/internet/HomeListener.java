@@ -1,12 +1,12 @@
 package harbor.node.link.internet;
 
-import harbor.node.link.StrangersQueue;
-import harbor.node.link.TlsRecordLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
+import harbor.node.link.StrangersQueue;
+import harbor.node.link.TlsRecordLimit;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.DeviceId;

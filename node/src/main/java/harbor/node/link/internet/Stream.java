@@ -1,7 +1,7 @@
 package harbor.node.link.internet;
 
-import harbor.node.link.TlsRecordLimit;
 import harbor.node.link.Inbox;
+import harbor.node.link.TlsRecordLimit;
 import harbor.room.identity.DeviceId;
 import harbor.sync.link.Link;
 import io.netty.buffer.ByteBuf;

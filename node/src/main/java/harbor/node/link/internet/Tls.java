@@ -1,6 +1,5 @@
 package harbor.node.link.internet;
 
-import java.util.concurrent.Executor;
 import harbor.node.link.CheapGroups;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
@@ -15,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;

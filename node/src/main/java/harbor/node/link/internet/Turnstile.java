@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says who may begin a TLS handshake, which costs the server milliseconds and a stranger
- * next to nothing. There is one rate for all, and none for an address: a whole venue may be behind
- * one. Callers from where a gateway last was get every second turn, so that no number of other
- * addresses can keep a hall offline.
+ * Says who may begin a TLS handshake, which costs the server milliseconds and a stranger next to
+ * nothing. There is one rate for all, and none for an address: a whole venue may be behind one.
+ * Callers from where a gateway last was get every second turn, so that no number of other addresses
+ * can keep a hall offline.
  */
 final class Turnstile<T> {
   static final long TURN_MILLIS = 10;

@@ -1,14 +1,10 @@
 package harbor.node.link.internet;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import java.util.HexFormat;
-import java.util.Set;
-import javax.net.ssl.SSLSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.management.ThreadMXBean;
 import harbor.node.link.Network;
 import harbor.node.link.Organiser;
 import harbor.node.link.Recorder;
@@ -21,6 +17,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -28,9 +25,12 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
