@@ -12,6 +12,8 @@ Two costs also grew with the number of honest users who relied on a flood. Each 
 **Fix.** Ids are numbered once, in `IdNumbers`, and all that is known of them is kept in arrays of ints. A retained event now takes under 80 bytes, so a whole budget takes at most 6 MiB. That is the bound for each accomplice, and no more than
 [other hostile graphs](../docs/protocol.md#32-what-a-badge-can-cost) take for each badge. A retainer's own bits cover only the pages that it reaches, and the proof that one is over budget is listed only when it is asked for.
 
+The benchmark's graph `retained-flood` now leaves 54 MiB live, of which 14 are there in peace. That is less than some graphs without any retention take.
+
 The table cannot be slowed by ids that are made to collide, since each bucket is a tree of the ids' bits. The second test uses such ids.
 
 Keeping the retained set in the store would take the last 80 bytes off the heap too. But every verdict asks whether ids are void, and every arrival of a retained event changes counts, so each would read the disk. It was not built.

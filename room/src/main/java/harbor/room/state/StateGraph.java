@@ -146,12 +146,13 @@ final class StateGraph {
     return new LevelChange(from, body.levels());
   }
 
-  /** The {@code SET_POWER} events of this room that an event names in {@code after}. */
+  /** The levels of this room that an event names in {@code after}: changes, or the creation. */
   List<Placed> powersNamedBy(Placed event) {
     List<Placed> named = new ArrayList<>();
     for (EventId id : event.roomEvent().citations().after()) {
       Placed other = events.get(id);
-      if (other != null && other.kind() == Kind.SET_POWER) named.add(other);
+      if (other != null && (other.kind() == Kind.SET_POWER || other.kind() == Kind.CREATE))
+        named.add(other);
     }
     return named;
   }

@@ -189,7 +189,7 @@ final class Walk {
     return history.levelAfter(step.position() - 1, user);
   }
 
-  /** The standing {@code SET_POWER} events that an event names in {@code after}. */
+  /** The standing levels that an event names in {@code after}. */
   private List<Step> powersNamedBy(Placed event) {
     List<Step> steps = new ArrayList<>();
     for (Placed named : graph.powersNamedBy(event)) if (stands(named)) steps.add(footing(named));

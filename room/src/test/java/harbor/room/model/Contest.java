@@ -41,6 +41,7 @@ final class Contest {
   }
 
   private boolean isEntitled(Placed event) {
+    if (event.kind() == CREATE) return true;
     Placed power = room.power(event);
     if (!is(room.membership(event), JOIN, CREATE)) return false;
     if (power.kind() != CREATE && !isEntitled(power)) return false;

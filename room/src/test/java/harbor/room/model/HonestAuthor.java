@@ -84,6 +84,9 @@ final class HonestAuthor {
   /** However the levels in force came about, whoever they allow to act must be able to. */
   private static boolean hasLevelFor(Action action, UserId user, History history, EventId id) {
     Room room = requireNonNull(history.room(id));
+    // The demotion check comes first, so it may name the refusal of someone who is no member
+    // anyway.
+    if (room.membership(user) != Membership.JOINED) return false;
     PowerLevels levels = room.levels();
     UserId creator = room.creation().roomEvent().sender();
     int own = user.equals(creator) ? Integer.MAX_VALUE : levels.of(user);

@@ -160,11 +160,11 @@ final class Terms {
     return merged;
   }
 
-  /** The changes of the levels that an event names in {@code after}. */
+  /** The levels that an event names in {@code after}. */
   Stream<Placed> namedPowers(Placed event) {
     return event.roomEvent().citations().after().stream()
         .map(this::inRoom)
-        .filter(named -> is(named, SET_POWER));
+        .filter(named -> is(named, SET_POWER, CREATE));
   }
 
   static JoinRule rule(Placed event) {

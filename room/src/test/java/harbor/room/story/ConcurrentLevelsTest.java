@@ -148,6 +148,18 @@ class ConcurrentLevelsTest extends Story {
   }
 
   @Test
+  void aRaiseThatIsStruckDoesNotBindWhoeverWasPromotedOnTopOfIt() throws Refused {
+    Site garden = hall.split();
+    garden.act(admin, new Action.SetPower(levels.requiring(Right.SETTINGS, 100)));
+    garden.setLevel(ana, ben, 60);
+    hall.actAt(0, ana, new Action.Ban(admin.user()));
+    hall.meet(garden);
+    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 60));
+
+    hall.act(ben, new Action.Configure("topic", "Ben's"));
+  }
+
+  @Test
   void aRaisedRightOutlastsAPromotion() throws Refused {
     Site garden = hall.split();
     hall.act(admin, new Action.SetPower(levels.requiring(Right.POST, 50)));
