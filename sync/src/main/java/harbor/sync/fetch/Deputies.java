@@ -1,9 +1,11 @@
 package harbor.sync.fetch;
 
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Scramble;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -20,6 +22,7 @@ final class Deputies {
   private final Lane lane;
   private final Local local;
   private final Consumer<Order> takeBack;
+  private int turn;
 
   Deputies(Lane lane, Local local, Consumer<Order> takeBack) {
     this.lane = lane;
@@ -28,7 +31,7 @@ final class Deputies {
   }
 
   /**
-   * Returns false if there is nobody to ask.
+   * Returns false if this node is to send them itself.
    *
    * @param source the lane that the events came by
    */
@@ -38,9 +41,11 @@ final class Deputies {
             CANDIDATES_MAX,
             each -> each.silentMillis() < SILENT_MAX_MILLIS && source.crowd.has(each.device));
     if (candidates.isEmpty() || lane.isCongested()) return false;
-    WantList list =
-        new WantList(
-            candidates.get(local.random.nextInt(candidates.size())), true, Item.Manner.PLAIN);
+    // The catch-up lasts as long as the longest share, so all take turns, and this node too.
+    candidates.sort(Comparator.comparingLong(each -> Scramble.of(each.device)));
+    turn = (turn + 1) % (candidates.size() + 1);
+    if (turn == 0) return false;
+    WantList list = new WantList(candidates.get(turn - 1), true, Item.Manner.PLAIN);
     for (Order order : orders) list.add(order.event.id().hint());
     list.send();
     local
