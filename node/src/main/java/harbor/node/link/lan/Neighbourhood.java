@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Neighbourhood {
   static final long TICK_MILLIS = 500;
 
-  /** A probe with a forged source may have been broadcast, and then every node would answer it. */
-  private static final long PROBE_ANSWER_GAP_MILLIS = 1_000;
-
   private final int self;
   private final Wire wire;
   private final Peers.Observer observer;
@@ -35,11 +32,11 @@ final class Neighbourhood {
   private final Seeker seeker;
   private final Search search;
   private final LargeFrames largeFrames;
+  private final ProbeAnswers probeAnswers;
 
   /** The address from which a configured one answers, where that is another, and which it is. */
   private final Map<InetSocketAddress, InetSocketAddress> aliases = new HashMap<>();
 
-  private long answersProbesFromMillis = Long.MIN_VALUE;
   private boolean heardMulticast;
   private boolean sentFrame;
 
@@ -58,6 +55,7 @@ final class Neighbourhood {
     log = new AnnouncementLog(self);
     announcer = new Announcer(wire, log, random);
     largeFrames = new LargeFrames(wire);
+    probeAnswers = new ProbeAnswers(wire, random);
     candidates = new Candidates(random);
     peers = new Peers(capacity, wire, observer);
     search = new Search(wire, cookies, nowMillis);
@@ -88,6 +86,7 @@ final class Neighbourhood {
     if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
     heardMulticast = earshot.hearsAnyone();
     largeFrames.tick(nowMillis);
+    probeAnswers.tick(nowMillis);
     for (InetSocketAddress gone : peers.tick(nowMillis)) {
       aliases.values().remove(gone);
       search.miss(gone);
@@ -138,7 +137,7 @@ final class Neighbourhood {
           seeker.heardAnotherGroup(nowMillis);
         announcer.heardAnother(earshot.hearsAnyone(), nowMillis);
       }
-      case PROBE -> answerProbe(from, packet.body(), nowMillis);
+      case PROBE -> probeAnswers.heard(from, packet.body(), nowMillis);
       default -> {}
     }
   }
@@ -163,7 +162,7 @@ final class Neighbourhood {
           wire.send(from, Kind.BYE, new byte[0]);
       }
       case BYE -> seeker.saidBye(from, nowMillis);
-      case PROBE -> answerProbe(from, packet.body(), nowMillis);
+      case PROBE -> probeAnswers.heard(from, packet.body(), nowMillis);
       case HERE -> {
         if (Arrays.equals(packet.body(), cookies.ofHost(from))) seeker.found(from, nowMillis);
       }
@@ -191,12 +190,6 @@ final class Neighbourhood {
       return asked;
     }
     return null;
-  }
-
-  private void answerProbe(InetSocketAddress from, byte[] cookie, long nowMillis) {
-    if (cookie.length != Cookies.BYTES || nowMillis < answersProbesFromMillis) return;
-    answersProbesFromMillis = nowMillis + PROBE_ANSWER_GAP_MILLIS;
-    wire.send(from, Kind.HERE, cookie);
   }
 
   private void ask(Contact contact, long nowMillis) {

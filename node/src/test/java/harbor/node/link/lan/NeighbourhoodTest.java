@@ -335,6 +335,22 @@ class NeighbourhoodTest {
   }
 
   @Test
+  void aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther() {
+    blockMulticast();
+    hall.broadcastWorks = false;
+    hall.startCrowd(2, Hall.address(0));
+
+    Packet probe = new Packet(Kind.PROBE, 5, new byte[Cookies.BYTES]);
+    for (int second = 0; second < 900 && hall.mostPeers() == 0; second++) {
+      for (Phone each : hall.phones.values())
+        each.node.heardInCommon(Hall.address(666), probe, hall.nowMillis);
+      hall.pass(1);
+    }
+
+    assertThat(hall.mostPeers()).isOne();
+  }
+
+  @Test
   void forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes() {
     hall.startCrowd(10);
     hall.pass(60);
