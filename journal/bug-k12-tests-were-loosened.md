@@ -15,11 +15,20 @@
 | `Promises.followsWhatItAnswers` | Only honest replies | All replies: [K2](bug-k2-r8-reply-before-its-target.md) |
 | The promise that an accepted act is a member's | A wider excuse | [The excuse is gone](bug-k12-membership-promise-was-widened.md) |
 | `AllowanceTest`, `OverdraftTest` | A guest's talk was erased; two rounds, not eight | The talk stays, and there are eight rounds and more: [K1](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) |
-| `FullPresenceTest` | Under 12 beacons a minute, not under half of those in another case | Unchanged. The usual pace is about nine, so it still forbids repeats, but it no longer checks that the other case has them |
+| `FullPresenceTest` | Under 12 beacons a minute, not under half of those in another case | Both: under 12, and under half of those beside an orphan, which is the case in which a hub now repeats itself |
 | `RelayTest`, `StreamTest`, `DamagedNameTest`, `CustodyCheck`, `FollowingTest`, `LazyMembersTest`, `StockClientStoriesIT` | Each followed a change of design, or gave its reason | Not put back |
 
-**Cause.** `BasinTest`'s limits were [set to what was reached](members-first.md). Its channel carries two thirds of a copy of the talk for each phone. On seed 1 the p90 over all rooms is 7.5 s, and one room of twelve has 89% in time.
-Why that room is late was not traced.
+**Cause.** `BasinTest`'s limits were [set to what was reached](members-first.md). Its channel carries two thirds of a copy of the talk for each phone. The p90 over all rooms is 7.5 to 8.2 s, and on four of eight seeds a room or two of the twelve have 87 to 89% in time.
+Four in five of the late messages are from the first twelve seconds of the talk. Under light talk every child asks its feeder for everything. When heavy talk begins at once, it takes five or six seconds
+for the children to notice and for their new wishes to arrive. Meanwhile a copy for each overruns the channel, and lost messages and their repairs queue behind each other. After that, 99% are in time.
 
-**Fix.** No change to sync was tried for it. Left to try: follow the late messages of that room, and see whether they wait in a feeder's queue or for a repair.
+**Fix.** Three changes to sync were tried, each on twelve seeds, and none was kept.
+
+| Tried | Result |
+| --- | --- |
+| A feeder stops sending other rooms as soon as its own talk is heavy | Every seed missed, with rooms at 69 to 89%. Its children then see too little to notice the heavy talk themselves |
+| The same, and it tells its children so | Every seed missed, and one ended with views that differ. Not traced |
+| Stands that were told before the overload are not repeated as it begins | Six of twelve still missed, by a point or less |
+
+Left to try: send fewer tallies to a peer that is about to be sent more, since they are a third of the frames in those seconds; and take phones two connections from a well into its basin before the talk is heavy.
 `BasinTest`'s limits on catching up, 100 s after a rush and 90 s after feeders are lost, are also what was reached, and have no strict form.

@@ -9,6 +9,17 @@
 
 **Cause.** Every phone traded a peer each minute, in case another group had formed apart, and each trade changed routes all over the crowd.
 
-**Fix.** A phone trades on a sign of another group, and otherwise once in 20 minutes. Each announcement repeats the numbers of the last five that its sender heard, and one with none in common is that sign (`AnnouncementLog`). With 100 processes, in two runs, silence then took 2.3 to 8.4 kB/s, and talk 2.46 and 2.39 times for each receiver. But only 82 and 87% arrived within 1 s, with a p90 of 1.8 and 1.3 s. The machine was busy both times; the same mesh in the simulator has a p90 of 0.76 s, and so gives no failing test. Left to do: run it on an idle machine. The talk alone fills 60% of that channel, so if it still misses, the phones must form a star round one of themselves.
+**Fix.** A phone trades on a sign of another group, and otherwise once in 20 minutes. Each announcement repeats the numbers of the last five that its sender heard, and one with none in common is that sign (`AnnouncementLog`). With 100 processes, in two runs, silence then took 2.3 to 8.4 kB/s, and talk 2.46 and 2.39 times for each receiver. But only 82 and 87% arrived within 1 s, with a p90 of 1.8 and 1.3 s. The machine was busy both times.
 
-**Review.** Two more simulated seeds had a p90 of 0.59 and 0.64 s, so there is still no failing test.
+**What is left** is a queue, and no difference in behaviour was found. One message is 99 copies, which take a third of a second of that channel, so messages that come close together wait for each other.
+The simulator, with the same 100 phones and 120 messages:
+
+| Talk | Share of the channel in use | Within 1 s |
+| --- | --- | --- |
+| evenly spaced, one seed | 53% | 99% |
+| at random times, five seeds | 53% | 97 to 98% |
+| at random times, on 800 kbit/s, four seeds | 66% | 88 to 94% |
+
+The processes used about 66% of their channel, and the last row shows that the promise is marginal at that load even with no shortage of CPU. They sent about a quarter more than the simulator for each message.
+Longer texts and ARP, which the simulator lacks, account for less than half of that by estimate. The rest was not traced, and may be repeats for answers that a busy machine delayed.
+Left to do: run it on an idle machine. If it still misses, the phones must form a star round one of themselves, which took 1.94 times the message bytes round a gateway.
