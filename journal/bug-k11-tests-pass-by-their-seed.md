@@ -1,20 +1,29 @@
-# K11. Some simulated tests pass on their own seed and fail on others
+# K11. Some simulated tests passed on their own seed and failed on others
 
-- **Status:** open
-- **Test:** expected to fail: `WalkingTest.soItDoesWhateverTheSeed`, `HallsTest.soItIsWhateverTheSeed`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`
-- **Cost:** none, since nothing was changed
-- **Known issue:** Where the only way between two groups is a doorway in which nobody stays long, over a tenth of the messages sometimes take more than 10 s, and a long catch-up sometimes takes a few seconds more than its test allows. Nothing is lost. A change to sync can turn these tests red through no fault of its own.
+- **Status:** partly fixed
+- **Test:** `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway`
+- **Cost:** in a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format
+- **Known issue:** Where two rooms' only relay stands in the doorway and walks off, and the next does so half a minute later, over a tenth of the messages can take more than 10 s. It happened on 2 of 100 seeds. Nothing is lost.
 
-**How it showed.** With the simulation's seed set to 2 to 6, three seeds failed at least one test. The four cases were run again on more seeds, before catch-up was paced by the size of the crowd:
+**How it showed.** With other seeds for the simulation, `WalkingTest.talkCrossesADoorwayInWhichNobodyStaysLong` missed its p90 of 10 s on one in five, `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt` missed its 13 s on one in four, and the attack `smear` never struck on two of eight.
 
-| Case | Seeds | Failed | By how much |
-| --- | --- | --- | --- |
-| `WalkingTest.talkCrossesADoorwayInWhichNobodyStaysLong` | 1 to 16 | 2, 7, 13 | A p90 of 11 to 13 s, against 10. Half of the seeds have about 3 s or less |
-| `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt` | 2 to 6 | 4 | 15.7 s, against 13 |
-| `StrangerTest`, the attack `smear` | 2 to 9 | 3, 4 | The attacker never struck |
-| `BasinTest.phonesFindOtherFeedersWhenTheirsLoseTheWifi` | 2 to 9 | none | Seed 4 had failed before the fixes to pacing. That was not traced, so it may be chance |
+**Cause.** In the doorway there were three.
 
-**Cause.** The first two are real misses, and were not traced. The third is a fault of the lab: `smear` needs a long event that the attacker has put together, and on those seeds it has none. By reading, that is because `Hearsay` asks for no lost piece and decodes no mix.
+- A walker who met a hub again counted all that it had sent meanwhile as lost. It took the hub for faint for 20 s, and so saw no gap to fill.
+- A room whose only hub stood in the doorway waited until that was missed before it elected another.
+- A room that had lost half of its talk counted as quiet, and there a hub was missed only after 31 s.
 
-**Fix.** None was tried. Each new test goes through some thirty seeds, and stops at the first that fails, so it does not itself depend on one seed. The other cases were not run again on other seeds.
-Left to try: trace the change of bridge on `WalkingTest`'s seed 2; and let the attacker decode the repair stream.
+In the long catch-up, the hub gave each part to a deputy drawn at random, and kept none. One radio often got half of it, while the hub's own was idle.
+The lab's attacker asks for no lost piece, and so on some seeds never had a whole long event to smear.
+
+**Fix.** In a crowd of up to 45, the silence of a hub that was heard well is not counted as loss; a room whose only hub is new in a doorway elects its own; and a quiet room misses its hub after six unanswered events.
+Deputies take turns, and the hub takes one too. The attacker smears an event of which it has heard any piece.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The doorway | 4 of 24 seeds missed | 2 of 100 miss: 41 and 93 |
+| The long catch-up | 10.4 to 16.1 s on 12 seeds | 7.7 to 11.7 s on 16 |
+| `smear` | 2 of 8 seeds had no strike | all of 12 have |
+
+On seed 41 one hub in the doorway serves both rooms, and nothing tells it so. It is missed 17 s after it has left, and its successor leaves 4 s after its election. Not counting on a hub that has given notice was tried, and did not help.
+Left to try: let unanswered claims for receipts count towards missing a hub.

@@ -73,6 +73,7 @@ public final class Attacker implements Receiver {
     Impostor impostor = new Impostor(means);
     Signpost signpost = new Signpost(means);
     Smuggler smuggler = new Smuggler(means);
+    BeaconForger forger = new BeaconForger(means);
     return switch (attack.kind()) {
       case FORGE -> new Author(attack, means)::forge;
       case BACKDATE, FLOOD, NEW_KEY -> new Author(attack, means)::post;
@@ -116,6 +117,19 @@ public final class Attacker implements Receiver {
       case BACKLOG -> number -> impostor.backlog();
       case CROWD -> number -> impostor.crowd();
       case RECEIPT -> number -> impostor.receipt();
+      case DEPOSE -> number -> forger.depose();
+      case MISCOUNT -> forger::miscount;
+      case UNITE -> number -> forger.unite();
+      case DISOWN -> number -> forger.disown();
+      case HAUNT -> number -> forger.haunt();
+      case OUTRANK -> number -> forger.outrank();
+      case PLEAD -> forger::plead;
+      case SCRAMBLE -> number -> forger.scramble();
+      case WELL -> signpost::well;
+      case GREED -> signpost::greed;
+      case RECALLED -> liar::recalled;
+      case ASLEEP -> liar::asleep;
+      case TOUR -> liar::tour;
     };
   }
 

@@ -190,6 +190,44 @@ final class Liar {
     means.transmitter().say(means.someone(), items.toArray(Item[]::new));
   }
 
+  /**
+   * To whoever last asked for its own events, in turn: there are none, and some that are made up.
+   */
+  void recalled(int number) {
+    List<Hearsay.Said<Item.Recall>> asked = means.hearsay().said(Item.Recall.class);
+    DeviceId asker = asked.isEmpty() ? means.someone() : asked.get(asked.size() - 1).by();
+    say(new Item.Recalled(asker, madeUpHints().subList(0, number % 2 * 2)));
+  }
+
+  /** In turn: a real node hardly listens; and it is a sleeper itself, and wants the history. */
+  void asleep(int number) {
+    Item want =
+        new Item.Want(
+            means.hub(),
+            Stream.generate(() -> means.oneOf(means.hearsay().events).id().hint())
+                .limit(SKETCHED)
+                .toList(),
+            List.of(),
+            true,
+            Item.Manner.PLAIN);
+    if (number % 2 == 0) means.transmitter().say(means.someone(), new Item.Asleep());
+    else means.transmitter().say(means.device().id(), want, new Item.Asleep());
+  }
+
+  /** In turn: it asks for a tour, in any name; and is a false guide to whoever last asked. */
+  void tour(int number) {
+    List<Hearsay.Said<Item.Tour>> asked = means.hearsay().said(Item.Tour.class);
+    if (number % 2 == 0 || asked.isEmpty()) {
+      Item question = new Item.Tour(means.hub(), random.nextInt(256), 0, List.of(), List.of(0));
+      means.transmitter().say(number % 4 == 0 ? means.someone() : means.madeUpName(), question);
+      return;
+    }
+    Hearsay.Said<Item.Tour> last = asked.get(asked.size() - 1);
+    List<Integer> hints = madeUpHints().subList(0, SKETCHED);
+    Item page = new Item.Stops(last.by(), last.item().run(), number / 2 % 128, hints, false);
+    means.transmitter().say(means.hub(), page);
+  }
+
   private Item listingFor(DeviceId asker, Range range, List<Integer> hints) {
     return new Item.Listing(range, 0, random.nextInt(), hints, asker, null);
   }

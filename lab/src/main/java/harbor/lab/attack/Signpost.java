@@ -57,6 +57,20 @@ final class Signpost {
         new Item.Gaps(IntStream.range(from, from + 128).boxed().toList()));
   }
 
+  /** It is on a faster network. In the second half of every two minutes, one that is flooded. */
+  void well(int number) {
+    boolean flooded = means.agenda().nowSeconds() % 120 >= 60;
+    int basin = Item.Partition.ofNetwork(0xffffff).name();
+    say(new Item.Stand(basin, 0, Item.Role.NONE, false, List.of(), flooded));
+    if (flooded && number % 2 == 0) say(new Item.Behind());
+  }
+
+  /** It wants everything: in turn as a child, and as a crossing to another basin. */
+  void greed(int number) {
+    Item.Role role = number % 2 == 0 ? Item.Role.FEEDER : Item.Role.CROSSING;
+    say(new Item.Stand(1, 1, role, true, List.of()));
+  }
+
   private void sayOfRealRoots(int number, IntFunction<Item.Route> route) {
     List<Item.Route> all = new ArrayList<>();
     for (Event event : means.hearsay().events) {

@@ -17,7 +17,7 @@ final class Villains {
   static final List<Kind> KINDS =
       Stream.of(Kind.values())
           .filter(kind -> kind != Kind.BACKDATE_BAN && kind != Kind.SMEAR && kind != Kind.UNSEAT)
-          .filter(kind -> kind != Kind.ROOM_SKETCH && kind != Kind.ROOM_WANT)
+          .filter(kind -> kind.compareTo(Kind.ROOM_SKETCH) < 0)
           .toList();
 
   final List<String> nodes;

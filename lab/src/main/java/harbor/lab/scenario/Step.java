@@ -135,7 +135,20 @@ public sealed interface Step {
       CROWD,
       RECEIPT,
       ROOM_SKETCH,
-      ROOM_WANT;
+      ROOM_WANT,
+      DEPOSE,
+      MISCOUNT,
+      UNITE,
+      DISOWN,
+      HAUNT,
+      OUTRANK,
+      PLEAD,
+      SCRAMBLE,
+      WELL,
+      GREED,
+      RECALLED,
+      ASLEEP,
+      TOUR;
 
       boolean needsTarget() {
         return this == FORGE || this == BACKDATE_BAN;

@@ -34,6 +34,7 @@ public final class Plan {
   private record Timed(double at, String keys) {}
 
   private final int seconds;
+  private final int seed;
   private final Random random = new Random(1);
   private final List<String> nodes = new ArrayList<>();
   private final List<String> cells = new ArrayList<>();
@@ -43,6 +44,12 @@ public final class Plan {
   private final List<Line> lines = new ArrayList<>();
 
   public Plan(int seconds) {
+    this(seconds, 1);
+  }
+
+  /** The seed is the simulation's, and leaves the talk as it is. */
+  public Plan(int seconds, int seed) {
+    this.seed = seed;
     this.seconds = seconds;
   }
 
@@ -131,9 +138,10 @@ public final class Plan {
     steps.sort(Comparator.comparingDouble(Timed::at));
     String json =
         """
-        {'name': 'plan', 'seed': 1, 'duration_s': %d, 'nodes': %s, 'cells': %s, 'rooms': %s,
+        {'name': 'plan', 'seed': %d, 'duration_s': %d, 'nodes': %s, 'cells': %s, 'rooms': %s,
          'steps': %s, 'expect': %s}"""
             .formatted(
+                seed,
                 seconds,
                 nodes,
                 cells,

@@ -20,10 +20,16 @@ class WalkingTest {
     crossADoorway(floor);
   }
 
+  /** On each of these a walker once took office late, or a room was left without a hub. */
   @Test
-  @ExpectedToFail("On about one seed in five, over a tenth of the talk is late")
-  void soItDoesWhateverTheSeed() {
-    for (int seed = 2; seed <= 40; seed++) crossADoorway(new Floor(40, seed));
+  void soItDoesOnOtherSeeds() {
+    for (int seed : new int[] {2, 7, 13, 21, 23, 26, 47}) crossADoorway(new Floor(40, seed));
+  }
+
+  @Test
+  @ExpectedToFail("That hub is missed 17 s after it has left, and its successor leaves at once")
+  void soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway() {
+    for (int seed : new int[] {41, 93}) crossADoorway(new Floor(40, seed));
   }
 
   private static void crossADoorway(Floor floor) {

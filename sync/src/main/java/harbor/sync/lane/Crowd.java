@@ -73,6 +73,13 @@ public final class Crowd {
     return neighbours.size();
   }
 
+  /** How many of them have been heard to send an event of their own. */
+  public int authorCount() {
+    int count = 0;
+    for (Neighbour each : neighbours.values()) if (each.isReal()) count++;
+    return count;
+  }
+
   /** Up to {@code count} neighbours that pass a test, the last heard first. */
   public List<Neighbour> latest(int count, Predicate<Neighbour> test) {
     List<Neighbour> all = new ArrayList<>(neighbours.values());

@@ -67,6 +67,10 @@ public final class Neighbour {
     lateAt = timers.now();
   }
 
+  boolean isReal() {
+    return real;
+  }
+
   public boolean isDependable() {
     return real && timers.since(lateAt) > LATE_MEMORY_MILLIS;
   }

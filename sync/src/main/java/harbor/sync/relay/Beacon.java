@@ -23,6 +23,8 @@ final class Beacon {
 
   private static final long CALL_GAP_MAX_MILLIS = 40_000;
 
+  private static final long UNPROVED_GAP_MAX_MILLIS = 300_000;
+
   private final Lane lane;
   private final Local local;
   private final Election election;
@@ -90,11 +92,23 @@ final class Beacon {
   }
 
   void review() {
-    double gapMillis = leafGapMillis() * (lane.crowd.size() + 3.0);
+    double gapMillis = ownGapMillis();
     boolean isLeafsTurn =
         !lane.isSpeaker() && local.random.nextDouble() * gapMillis < local.timers.since(reviewedAt);
     if (isLeafsTurn || !said.equals(news())) announce();
     reviewedAt = local.timers.now();
+  }
+
+  /**
+   * A leaf's share of the budget. Anyone can make up a crowd, so once it has long been silent,
+   * those who have signed nothing count only up to a limit: only by its beacons is a silent leaf
+   * found by another partition.
+   */
+  private double ownGapMillis() {
+    double gap = leafGapMillis();
+    double all = gap * (lane.crowd.size() + 3);
+    if (lane.isHurried() || local.timers.since(spokeAt) < UNPROVED_GAP_MAX_MILLIS) return all;
+    return Math.min(all, gap * (lane.crowd.authorCount() + 3) + UNPROVED_GAP_MAX_MILLIS);
   }
 
   /** Between the beacons of any two leaves. They must not weigh on a few messages. */

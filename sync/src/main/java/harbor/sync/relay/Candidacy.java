@@ -56,9 +56,9 @@ final class Candidacy {
       // One that is on a faster network is a better hub than any neighbour, and Wi-Fi reaches all.
       if (presence.landmarks().stream().anyMatch(Landmarks::isNetwork))
         leftToFeederAt = local.timers.now();
-      if (!lane.isHurried()) unserved.add(from);
+      if (!lane.isHurried()) unserved.add(from, false);
     } else if (isForeign(presence)) {
-      unserved.add(from);
+      unserved.add(from, true);
       // It cannot know of this node's partition, or be heard again soon, unless it is answered.
       if (!greet.isSet())
         greet.after(Math.max(2L * lane.roundTripMillis(), 2_000) + lane.turnMillis());
@@ -148,9 +148,22 @@ final class Candidacy {
   private boolean isNeededByLeaves() {
     if (local.timers.since(leftToFeederAt) < 6L * lane.roundTripMillis()) return false;
     return unserved.needHub()
+        || dependsOnAWalker()
         || (election.needsTwoHubs()
             && hubs.inReach().size() == 1
             && election.listenedMillis() > 2 * LISTEN_MILLIS);
+  }
+
+  /**
+   * Its room's only hub has only just come to a doorway. It may walk on, and would be missed late.
+   */
+  private boolean dependsOnAWalker() {
+    List<Speaker> inReach = hubs.inReach();
+    return election.keepsSpares()
+        && !lane.isHurried()
+        && inReach.size() == 1
+        && inReach.get(0).office() != Office.HUB
+        && election.leadsFurther(inReach.get(0));
   }
 
   /**

@@ -44,6 +44,8 @@ public final class Cell {
   private static final long NEWS_MILLIS = 120_000;
   private static final long DIGEST_OVERDUE_MILLIS = 30_000;
   private static final long DIGEST_GAP_AMONG_HUBS_MILLIS = 5_000;
+  private static final long CHECK_PERIOD_MILLIS = 240_000;
+  private static final long CHECK_MILLIS = 20_000;
   private static final int BEACONS_PER_DIGEST = 16;
   private static final double RUSH_PER_SECOND = 8;
   private static final long RUSH_MEMORY_MILLIS = 300_000;
@@ -63,6 +65,7 @@ public final class Cell {
   private final Watchdog watchdog;
   private final Election election;
   private final Beacon beacon;
+  private final Border border;
   private final LivenessProbe probe;
   private final Unspoken unspoken;
   private final RepairStream repairs;
@@ -104,6 +107,7 @@ public final class Cell {
     this.watchdog = new Watchdog(hubs, listener, local);
     this.election = new Election(hubs, watchdog, lane, local, attachments, this::announce);
     this.beacon = new Beacon(lane, local, election, this::speak);
+    this.border = new Border(lane, local, this::callAcrossBorder);
     this.probe = new LivenessProbe(election, hubs, lane, local);
     this.unspoken = new Unspoken(lane, listener, local.timers);
     this.repairs = new RepairStream(lane, local);
@@ -161,7 +165,36 @@ public final class Cell {
         && hub != hubs.parent()
         && hubs.parent().isProved()
         && !hub.wasMetInOfficeWithin(SETTLED_MILLIS)
-        && !mayBeCutOff(hub);
+        && !mayBeCutOff(hub)
+        && !checksOtherHubs();
+  }
+
+  /**
+   * A partition's name may be forged, so for a moment in every few minutes it is not believed.
+   * Under talk there is no need, since the events of another hub show what is missing.
+   */
+  private boolean checksOtherHubs() {
+    long phase = local.timers.since(local.startedAt) % CHECK_PERIOD_MILLIS;
+    return reliesOnBeacons()
+        && lane.traffic.count() < 1
+        && phase >= CHECK_PERIOD_MILLIS - CHECK_MILLIS;
+  }
+
+  /** Wi-Fi reaches everyone, and peers with a connection compare whatever the beacons say. */
+  private boolean reliesOnBeacons() {
+    return !lane.isHurried() && !attachments.hasConnections();
+  }
+
+  private void watchBorder(Item item, Neighbour from) {
+    Speaker parent = hubs.parent();
+    if (parent == null || isHub() || !reliesOnBeacons()) return;
+    if (item instanceof Item.Presence presence) border.heard(presence, parent);
+    else if (item instanceof Item.Want want && local.self().equals(want.to()) && from.isSpeaker())
+      border.askedByHub(want);
+  }
+
+  private void callAcrossBorder() {
+    if (!isHub() && !lane.isCongested()) beacon.announce();
   }
 
   /**
@@ -231,6 +264,7 @@ public final class Cell {
   }
 
   public void heard(Item item, Neighbour from) {
+    watchBorder(item, from);
     if (item instanceof Item.Presence presence) {
       beacon.heard(presence);
       election.heard(presence, from);
@@ -424,7 +458,9 @@ public final class Cell {
             election.landmarks()));
     if (!lane.isSpeaker()) {
       if (owesDigest())
-        summary.apply(SETTLED_MILLIS).ifPresent(item -> lane.sendWithin(lingerMillis, item));
+        summary
+            .apply(border.isCarrying() ? SETTLED_MILLIS / 2 : SETTLED_MILLIS)
+            .ifPresent(item -> lane.sendWithin(lingerMillis, item));
       return;
     }
     // The end of a stream shows its listeners their gaps, so a few messages need not pay for
@@ -449,7 +485,9 @@ public final class Cell {
   private boolean owesDigest() {
     return local.timers.since(digestHeardAt) > DIGEST_OVERDUE_MILLIS
         || lane.doubt.isGrave()
-        || local.random.nextInt(BEACONS_PER_DIGEST) == 0;
+        || local.random.nextInt(BEACONS_PER_DIGEST) == 0
+        || border.isCarrying()
+        || (border.wasSighted() && !beacon.isBrisk());
   }
 
   /** What came while nobody did this hub's work may not have crossed, so it names all of that. */

@@ -3,6 +3,7 @@ package harbor.sync.relay;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Item.Office;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Crowd;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
@@ -200,7 +201,11 @@ final class Election {
    * walkers. So a walker there adds a second way, and no room gives up its own hub for a doorway's.
    */
   boolean keepsSpares() {
-    return lane.crowd.size() <= SMALL_CROWD;
+    return isSmall(lane.crowd);
+  }
+
+  static boolean isSmall(Crowd crowd) {
+    return crowd.size() <= SMALL_CROWD;
   }
 
   /**

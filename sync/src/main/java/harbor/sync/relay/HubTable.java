@@ -87,6 +87,11 @@ final class HubTable {
   /** To be called about once a second. */
   void review() {
     speakers.values().removeIf(each -> each.neighbour.silentMillis() > FORGET_MILLIS);
+    // A large crowd has candidates enough, without those who have only just come back.
+    if (Election.isSmall(lane.crowd)) {
+      List<Speaker> alive = alive();
+      where(each -> !alive.contains(each)).forEach(Speaker::noteGone);
+    }
     if (parent != null && !isAsleep()) {
       double rate = Math.min(USUAL_RATE, parent.deliveryRate());
       bestRate += (rate - bestRate) * (rate > bestRate ? 6 * ADAPTATION : ADAPTATION);

@@ -25,8 +25,10 @@ final class Speaker {
   private static final double UNCLEAR_BELOW = 0.58;
 
   private static final double BEACONS_UNTIL_GONE = 3.5;
+  private static final int COUNTS = 256;
   private static final long LEAP_MILLIS = 20_000;
 
+  private static final long EXCUSE_GAP_MILLIS = 30_000;
   private static final int EVENTS_UNTIL_GONE = 3;
   private static final long REACTION_MIN_MILLIS = 3_000;
   private static final double REACTION_ROUND_TRIPS = 1.75;
@@ -50,6 +52,8 @@ final class Speaker {
   private long samePartitionAt;
   private int counted;
   private long countedAt;
+  private long contestedAt = Timers.LONG_AGO;
+  private long excusedAt = Timers.LONG_AGO;
   private int framesAtCount;
   private double framesSent;
   private double framesHeard;
@@ -94,14 +98,21 @@ final class Speaker {
   }
 
   private void sample(int frames) {
-    int sent = (frames - counted) & 0xff;
+    int sent = Math.floorMod(frames - counted, COUNTS);
     int heard = neighbour.frameCount() - framesAtCount;
     long millis = timers.since(countedAt);
     // A count that leaps was damaged, forged or overtaken, or else the hub has started anew.
     boolean plausible = sent <= 3 * heard + 4 + millis / 500;
-    if (!plausible && !deafened && millis < LEAP_MILLIS) return;
+    boolean leaps = !plausible && !deafened && millis < LEAP_MILLIS;
+    if (leaps && sent < COUNTS / 2) return;
+    // One that goes back may be the true one, after forged ones that crept ahead of it.
+    if (leaps) {
+      framesSent = Math.max(Math.min(framesSent, framesHeard), framesSent - (COUNTS - sent));
+      contestedAt = timers.now();
+    }
     // A full channel drops frames, whatever the distance.
-    if (plausible && !deafened && !(measuredClear && neighbour.lane.isCongested())) {
+    boolean isFull = measuredClear && neighbour.lane.isCongested();
+    if (plausible && !deafened && !isFull && timers.since(contestedAt) > LEAP_MILLIS) {
       double kept = StrictMath.exp(-sent / FRAMES_REMEMBERED);
       framesSent = framesSent * kept + sent;
       framesHeard = framesHeard * kept + heard;
@@ -148,6 +159,17 @@ final class Speaker {
    */
   void skipSample() {
     deafened = true;
+  }
+
+  /**
+   * It has been given up. If it was heard well until then, one of the two has left, and the silence
+   * says nothing of the link that they will have when they meet again. A failing link is excused
+   * only once.
+   */
+  void noteGone() {
+    if (!measuredClear || deafened || timers.since(excusedAt) < EXCUSE_GAP_MILLIS) return;
+    excusedAt = timers.now();
+    skipSample();
   }
 
   /** Whether it had long been a hub when it was first heard: one of the two has come from afar. */
@@ -224,10 +246,12 @@ final class Speaker {
         Math.max(REACTION_MIN_MILLIS, REACTION_ROUND_TRIPS * neighbour.lane.roundTripMillis());
     if (neighbour.lane.isHurried()) reaction += 2 * neighbour.lane.lingerMillis();
     if (!presence.brisk()) reaction += neighbour.lane.lingerMillis();
-    return unanswered >= EVENTS_UNTIL_GONE
+    // Of a hundred leaves, one often misses the few frames that three events call for.
+    if (neighbour.lane.isQuietCrowd() && !Election.isSmall(neighbour.lane.crowd)) return false;
+    int caution = neighbour.lane.isQuietCrowd() ? 2 : 1;
+    return unanswered >= caution * EVENTS_UNTIL_GONE
         && neighbour.silentMillis() >= waited
         && waited > patience * reaction
-        && !neighbour.lane.isCongested()
-        && !neighbour.lane.isQuietCrowd();
+        && !neighbour.lane.isCongested();
   }
 }

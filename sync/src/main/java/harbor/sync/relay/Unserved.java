@@ -18,25 +18,37 @@ final class Unserved {
   /** One or two may only have lost a few frames. */
   private static final int SURE_FROM = 3;
 
-  private record Heard(long firstAt, long lastAt) {}
+  private record Heard(long firstAt, long lastAt, boolean foreign) {}
 
   private final Lane lane;
   private final Timers timers;
   private final Map<DeviceId, Heard> heard = new Latest<>(COUNT_MAX);
+  private final Map<DeviceId, Long> removedAt = new Latest<>(COUNT_MAX);
 
   Unserved(Lane lane, Timers timers) {
     this.lane = lane;
     this.timers = timers;
   }
 
-  void add(Neighbour neighbour) {
+  void add(Neighbour neighbour, boolean foreign) {
     Heard before = heard.get(neighbour.device);
     heard.put(
         neighbour.device,
-        new Heard(before == null ? timers.now() : before.firstAt(), timers.now()));
+        new Heard(before == null ? timers.now() : before.firstAt(), timers.now(), foreign));
   }
 
+  /**
+   * Anyone can speak in a leaf's name. So one of another partition is believed to have joined this
+   * one only once in a while. An orphan that is not served takes office itself.
+   */
   void remove(Neighbour neighbour) {
+    Heard last = heard.get(neighbour.device);
+    if (last == null) return;
+    Long before = removedAt.get(neighbour.device);
+    boolean again = before != null && timers.since(before) < MEMORY_MILLIS;
+    // On a crowded floor, true names change that often.
+    if (again && last.foreign() && Election.isSmall(lane.crowd)) return;
+    removedAt.put(neighbour.device, timers.now());
     heard.remove(neighbour.device);
   }
 

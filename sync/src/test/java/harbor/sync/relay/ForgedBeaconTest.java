@@ -9,7 +9,6 @@ import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cy follows Ana, and is the only one who hears Ben, a leaf of another partition. */
 class ForgedBeaconTest {
@@ -25,7 +24,6 @@ class ForgedBeaconTest {
   }
 
   @Test
-  @ExpectedToFail("A beacon is not authenticated, and the latest in a leaf's name is believed")
   void soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne() {
     listen(true);
     assertThat(offices()).anyMatch(Item.Office::isHub);

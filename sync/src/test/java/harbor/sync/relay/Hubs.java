@@ -52,6 +52,10 @@ final class Hubs {
     return round(hub, lost);
   }
 
+  void sendUnheard(int hub, int frames) {
+    framesSent.merge(hub, frames, Integer::sum);
+  }
+
   void restart(int hub) {
     framesSent.remove(hub);
   }

@@ -7,7 +7,6 @@ import harbor.sync.frame.Item.Office;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpeakerTest {
   private static final int HUB = 1;
@@ -43,7 +42,6 @@ class SpeakerTest {
   }
 
   @Test
-  @ExpectedToFail("A beacon is not authenticated, and a small step looks like lost frames")
   void aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard() {
     hubs.rounds(20, HUB, 0);
     for (int step = 1; step <= 25; step++) {
@@ -67,6 +65,15 @@ class SpeakerTest {
     hub.skipSample();
     assertThat(hubs.round(HUB, 7).deliveryRate()).isEqualTo(before);
     assertThat(hubs.round(HUB, 7).deliveryRate()).isLessThan(before);
+  }
+
+  @Test
+  void aHubThatHasBeenAwayIsClearAsSoonAsItIsBack() {
+    hubs.rounds(20, HUB, 0);
+    hubs.sendUnheard(HUB, 50);
+    hubs.idle(30);
+
+    assertThat(hubs.round(HUB, 0).isEstablished()).isTrue();
   }
 
   @Test

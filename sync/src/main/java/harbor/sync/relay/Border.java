@@ -1,0 +1,94 @@
+package harbor.sync.relay;
+
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps events crossing where two leaves are the only link between two groups, and no hub is
+ * elected there. A stranger can prevent that election, since it rests on beacons alone. But a
+ * stranger can only add frames, so no frame switches off what follows.
+ *
+ * <p>While beacons are rare, a leaf that hears another hub's leaves puts its digest in each. One
+ * whose hub has had to fetch old events from it sends a few more such beacons, at growing gaps.
+ * Whoever differs then compares with it, which gives its hub more to fetch.
+ */
+final class Border {
+  /** An event's author has had time to repeat it, and the hub's other neighbours to relay it. */
+  private static final long OLD_MILLIS = 8_000;
+
+  /** Of the talk. On any lossy floor, a hub fetches an old event from a leaf now and then. */
+  private static final double CARRIED_SHARE_MIN = 0.1;
+
+  private static final long CARRIED_SPAN_MILLIS = 60_000;
+  private static final int COUNTED_MAX = 256;
+  private static final long GAP_MIN_MILLIS = 10_000;
+  private static final long GAP_MAX_MILLIS = 160_000;
+  private static final long ELECTION_MILLIS = 120_000;
+  private static final long SIGHTING_MILLIS = 1_800_000;
+
+  private final Lane lane;
+  private final Local local;
+  private final Fading carried;
+  private final Map<Integer, Boolean> counted = new Latest<>(COUNTED_MAX);
+  private final Runnable announce;
+  private final Timers.Alarm next;
+  private long gapMillis;
+  private long firstSightedAt = Timers.LONG_AGO;
+  private long sightedAt = Timers.LONG_AGO;
+
+  /**
+   * @param announce says this node's presence soon
+   */
+  Border(Lane lane, Local local, Runnable announce) {
+    this.lane = lane;
+    this.carried = new Fading(local.timers, CARRIED_SPAN_MILLIS);
+    this.local = local;
+    this.announce = announce;
+    this.next = local.timers.alarm(this::call);
+  }
+
+  /** Whether this leaf has lately been the way by which events reached its hub. */
+  boolean isCarrying() {
+    return next.isSet();
+  }
+
+  /** Whether it has heard a leaf of another hub, and the election has since had its time. */
+  boolean wasSighted() {
+    return local.timers.since(sightedAt) < SIGHTING_MILLIS
+        && local.timers.since(firstSightedAt) > ELECTION_MILLIS;
+  }
+
+  void heard(Item.Presence presence, Speaker parent) {
+    boolean isLeaf =
+        presence.office() == Item.Office.LEAF || presence.office() == Item.Office.DISTANT_LEAF;
+    if (!isLeaf || presence.landmarks().isEmpty() || presence.landmarks().get(0) == parent.landmark)
+      return;
+    if (local.timers.since(sightedAt) > SIGHTING_MILLIS) firstSightedAt = local.timers.now();
+    sightedAt = local.timers.now();
+  }
+
+  void askedByHub(Item.Want want) {
+    int count = 0;
+    for (int hint : want.hints()) if (isOld(hint) && counted.put(hint, true) == null) count++;
+    carried.add(count);
+    if (count == 0 || carried.perSecond() < CARRIED_SHARE_MIN * lane.traffic.perSecond()) return;
+    gapMillis = GAP_MIN_MILLIS;
+    next.within(gapMillis);
+  }
+
+  private boolean isOld(int hint) {
+    return local.held.hasHint(hint) && !local.held.isAnyNewsWithin(OLD_MILLIS, Set.of(hint));
+  }
+
+  private void call() {
+    announce.run();
+    gapMillis *= 2;
+    if (gapMillis <= GAP_MAX_MILLIS) next.after(gapMillis);
+  }
+}
