@@ -8,8 +8,8 @@
 
 | What was admitted | Now |
 | --- | --- |
-| A browser's reply to a lost message never shows, nor do its later messages | Partly fixed: [W3](bug-w3-p1-lost-target-strands-messages.md) |
-| The browser signs whatever a host drafts | Partly fixed: [W6](bug-w6-other-host-signs-anything.md) |
+| A browser's reply to a lost message never shows, nor do its later messages | Fixed: [W3](bug-w3-p1-lost-target-strands-messages.md) |
+| The browser signs whatever a host drafts | Fixed: [W6](bug-w6-other-host-signs-anything.md) |
 | A stock client skips a message for a moment after a wipe (the audit's seed 20106) | Fixed: [M8](bug-m8-stock-client-is-not-told-to-read-again.md). The last case of seed 9302 looks like the held-back news that M8 also mends, but was not traced |
 | Hydrogen and nio miss a late message after a restart; matrix-js-sdk lacks one while a mark is held | Fixed: [H9](bug-h9-bot-misses-a-late-message.md), [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) |
 | An honest step in delay makes catch-up crawl | Fixed: [T1](bug-t1-longer-delay-stops-wifi.md). So is a gateway that jitter stalled: [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) |
@@ -20,7 +20,7 @@
 | 500 keys with one tag multiply signature checks | Fixed: [M54](bug-m54-keys-with-one-tag.md) |
 | A stolen token outlasts a logout | [Fixed](bug-k10-stolen-token-outlasts-a-logout.md) |
 | A banned or revoked device still reads by radio | A missing feature, and no bug: rooms are not encrypted, so [anyone in range can read them](../SECURITY.md#rooms-are-signed-but-not-yet-encrypted), with or without a badge |
-| Unsent messages in a damaged store; damage after a power cut; a stuck holder's lease; half a `createRoom` | [Partly fixed](bug-k10-stores-and-leases.md) |
+| Unsent messages in a damaged store; damage after a power cut; a stuck holder's lease; half a `createRoom` | [Fixed](bug-k10-stores-and-leases.md) |
 | A standby, or a restored host that is alone, forks a guest's chain | It still does. Both branches are kept, and [K7](bug-k7-p6-order-after-a-lost-disk.md) says when their order holds |
 | 33 removals or demotions lose earlier talk | Fixed: [R21](bug-r21-limits-of-32.md), which also says why the limits on closings and on a room's clock stay |
 | Airtime is over 3× under light talk, heavy loss or bursts; six to eight hops miss 10 s; a channel of 20 kbit/s collapses | Light talk is [P10](bug-p10-traffic-under-light-talk.md), and thin Wi-Fi [X20](bug-x20-thin-wifi-collapses.md). [The sweeps](../docs/scale.md) were not run again |

@@ -13,7 +13,7 @@
 
 | The statement | Now |
 | --- | --- |
-| guarantees.md listed "the only exceptions" to "never dropped", and left two out | [K5](bug-k5-p3-r6-venue-ban-erases-bystanders.md) is fixed, and what is left of [W3](bug-w3-p1-lost-target-strands-messages.md) is listed. The list was checked again against the protocol |
+| guarantees.md listed "the only exceptions" to "never dropped", and left two out | [K5](bug-k5-p3-r6-venue-ban-erases-bystanders.md) and [W3](bug-w3-p1-lost-target-strands-messages.md) are fixed. The list was checked again against the protocol |
 | The limit of a phone in a pocket was narrower than what happened | [The bug is fixed](bug-k4-y8-pocket-without-connections.md), and the limit is gone |
 | 500 and 3,000 phones were listed as held | guarantees.md says on which radios, and which scenarios miss |
 | "None lost a message", of fuzz seeds | It says which seeds, and that others did |
