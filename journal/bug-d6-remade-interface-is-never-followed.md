@@ -9,3 +9,5 @@
 **Cause.** Leaving a group on an interface that is gone throws an `AssertionError`, which ended the timer that follows interfaces. With equal addresses, the new interface was not even noticed.
 
 **Fix.** Interfaces are told apart by their index too. When one goes, the shared socket is opened anew, so no group is ever left. A timer survives an `AssertionError`. The reproduction passes.
+
+**Review.** The test passes. A join that the system refuses left a node deaf in the same way: [M61](bug-m61-refused-group-is-never-joined.md), which is mended.

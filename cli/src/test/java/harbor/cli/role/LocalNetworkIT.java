@@ -80,6 +80,25 @@ class LocalNetworkIT {
     }
   }
 
+  @Test
+  void aNodeListensOnceTheSystemLetsItJoinTheGroup() throws Exception {
+    String limit = "echo %d > /proc/sys/net/ipv4/igmp_max_memberships";
+    try (Namespaces hall = new Namespaces(folder)) {
+      Shell host = hall.host(1);
+      Namespaces.sh(host, limit.formatted(0));
+      venue.start(host, SmallVenue.ANA);
+      Callable<Boolean> listens =
+          () -> Namespaces.sh(host, "ip maddress show").contains("239.255.72.66");
+      // Long enough for its first try.
+      Thread.sleep(2_000);
+      assertThat(listens.call()).isFalse();
+
+      Namespaces.sh(host, limit.formatted(20));
+
+      Shell.await("it listens", listens);
+    }
+  }
+
   /** Only the gateway is told of the room. All talk, and the last phone comes late. */
   private void converge(Namespaces hall, String phoneOptions, String... blocked) throws Exception {
     for (int number = 1; number <= 4; number++) hosts.add(hall.host(number, blocked));

@@ -107,9 +107,9 @@ public final class UdpSocket {
     send(group, datagram);
   }
 
-  /** Where this fails, multicast is simply not heard. */
-  public void join(InetSocketAddress group, NetworkInterface on) {
-    var unused = channel.joinGroup(group, on);
+  /** Returns whether the system has allowed it. */
+  public boolean join(InetSocketAddress group, NetworkInterface on) {
+    return channel.joinGroup(group, on).isSuccess();
   }
 
   /** Only for a socket that must go before its network does. */

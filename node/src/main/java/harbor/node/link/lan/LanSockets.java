@@ -38,6 +38,11 @@ final class LanSockets implements Datagrams {
   private BiConsumer<InetSocketAddress, byte[]> commonReceiver = (from, bytes) -> {};
   private final List<NetworkInterface> joined = new ArrayList<>();
 
+  /**
+   * Those of them on which the system has so far refused the group, as when it is short of room.
+   */
+  private final List<NetworkInterface> toJoin = new ArrayList<>();
+
   LanSockets(Network network, LocalNetwork.Settings settings) throws IOException {
     this.interfaceNames = settings.interfaces();
     scope.configure(settings.peers());
@@ -86,7 +91,8 @@ final class LanSockets implements Datagrams {
     if (!joined.stream().allMatch(each -> isAmong(interfaces.all(), each))) reopenCommon();
     List<NetworkInterface> added = new ArrayList<>(interfaces.all());
     added.removeIf(each -> isAmong(joined, each));
-    for (NetworkInterface each : added) common.join(GROUP, each);
+    toJoin.addAll(added);
+    toJoin.removeIf(each -> common.join(GROUP, each));
     joined.addAll(added);
     return !added.isEmpty();
   }
@@ -104,6 +110,7 @@ final class LanSockets implements Datagrams {
       old.close();
       common.listen(commonReceiver);
       joined.clear();
+      toJoin.clear();
     } catch (IOException e) {
       LOG.warn("cannot listen for multicast anew, and will try again", e);
     }
