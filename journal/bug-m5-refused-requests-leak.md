@@ -11,3 +11,5 @@
 **Fix.** There is a clock only for a room that is held, and the last 1,024 creations are remembered.
 
 The reproduction now finds 1 byte for each request, as its control does.
+
+**Review.** 67,000 requests for made-up rooms, events and users were sent to 25 endpoints. Between two histograms of the heap only the table of display names grew, which holds 8,192 at most.

@@ -9,3 +9,5 @@
 **Cause.** A node that compares room by room ignored every comparison of whole histories, since it lacks other people's rooms on purpose. But a listing does not say whose rooms its events are of.
 
 **Fix.** What a listing names is always noted as a gap. The seed passes.
+
+**Review.** Seeds 5 to 10 with all extras pass too. But with the fix taken out, seeds 1 to 4 now pass as well, since other changes have altered their course. So the test above no longer guards this fix. One that does would need a node that is level and in a flood, and a listing of events that it lacks.
