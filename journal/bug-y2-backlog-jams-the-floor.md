@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd`
-- **Cost:** in a crowd, rooms that a phone has not joined come at 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more; `real-phones` caught up in 194 s, against 147 s
+- **Cost:** in a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more
 
 **How it showed.** Thirty seconds after a flood, every feeder sent every child all the other rooms. In `summit-floor` 2,554 members lacked a message at the end.
 
@@ -17,6 +17,4 @@
 | Members that lack a message | 2,554 | none; views equal |
 | Caught up (the scenario's limit is 45 s) | not in 780 s | 152 s |
 
-That run came before two last changes: the limit after a rush, and the rooms that a hub names on Wi-Fi. One hall of another seed, stopped 40 s early, left one phone of 700 with a different view, both before and after them. `summit-links` was not run to its end.
-
-**Review.** In `lab fuzz --endless --seeds 770023`, members showed all their messages in time, but some phones in a hall of 17 lacked 1,500 events of other rooms three minutes after the talk. That is the stated cost. The large reproduction was not run again.
+[K3](bug-k3-scenarios-left-out-of-ci.md) has later runs of both Summits. The share was at first too small for a small crowd: see [Y50](bug-y50-small-crowd-falls-behind.md).

@@ -1,14 +1,13 @@
-# Y20. At the end of a row of Android phones, messages can be minutes late under heavy talk
+# Y20. At the end of a row of Android phones, messages were minutes late under heavy talk
 
-- **Status:** open
-- **Test:** `ExtrasTest.theEndOfARowOfPhonesKeepsUp`
+- **Status:** fixed
+- **Test:** `ExtrasTest.messagesAreShownWhileTheTalkGoesOn`
 - **Cost:** none measured
-- **Known issue:** Three or four phones away from a gateway, in a row with nobody else near, messages can take two to four minutes while the venue says about two a second. They do arrive. This came with the pacing of catch-up by the size of the crowd. Moving nearer to others helps.
 
-**How it showed.** Seed 20 of `lab fuzz --endless` caught up in 250 s, against a limit of 180 s. It passed before catch-up was paced by the crowd, and another run of the same venue took 149 s.
+**How it showed.** Seed 20 of `lab fuzz --endless` caught up in 250 s, against a limit of 180 s.
 
-**Cause.** Not traced. The nearer phones count their broadcasts as swamped and take feeders. The last two seem to get too little talk to notice, and go on relying on a full radio.
+**Cause.** The third phone of four heard both its neighbours repeat the talk, and found its broadcasts swamped. The fourth heard less, and so still offered itself as a well. The third took it for its feeder and stopped listening. It was the fourth's only relay, so both were cut off for 30 s, again and again.
 
-**Fix.** None was tried. A listener could take a swamped peer that is nearer to a network for its feeder.
+**Fix.** A well that only listens tells a swamped peer that it is three connections from a network, which is what that peer counts for itself. The peer therefore goes on relaying, and dials others. Only the peer that claims to be swamped is told so, and a false claim harms nobody else.
 
-**Review.** The seed was moved from a passing test to a marked one, so nothing else is checked on it now. The test was not wrong, and the pacing must be mended so that it passes again. The pacing stays meanwhile, since it is part of the fix of a collapse that lasted 12 minutes ([Y4](bug-y4-keynote-with-pockets.md)).
+Seed 20 now catches up in 21 s. On eight seeds of the same venue the worst case fell from 250 s to 62 s, and no message was late in the 51 venues with a floor among seeds 1 to 150.

@@ -1,12 +1,11 @@
-# Y21. Under heavy talk, what a phone has carried for others can be slow to leave it
+# Y21. Under heavy talk, what a phone had carried for others was slow to leave it
 
-- **Status:** open
+- **Status:** fixed
 - **Test:** `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried`
-- **Cost:** none measured
-- **Known issue:** While the venue is busy, messages that a phone carries in from a room that it has not joined can take a minute and a half to reach the members. They do arrive.
+- **Cost:** four bytes for each event of a child's room, when a phone enters another basin
 
-**How it showed.** The test passed at first, and took 92 s, against its limit of 60 s, after later changes to sync. Before rooms were compared, those messages were lost.
+**How it showed.** A phone carried messages in from a room that it had not joined. They reached the members after 92 s, against a limit of 60 s.
 
-**Cause.** Not found. The time fits the slow round through all carried rooms, so naming them to the feeder (`Unreported`) may have failed.
+**Cause.** A phone names to its next feeder what it has carried (`Unreported`), except in rooms that it wants, since those are compared anyway. But it also wants its children's rooms. The author had been its child, and once the author had gone, that room was neither named nor compared, except in the slow round through all carried rooms.
 
-**Fix.** Naming them again after each change of the basin's name made no difference, and was not kept. Next, trace when the phone gets its feeder, and what becomes of the names.
+**Fix.** Only the phone's own rooms are left out. The messages now arrive in 24 s.

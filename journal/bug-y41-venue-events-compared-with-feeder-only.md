@@ -1,12 +1,11 @@
-# Y41. Under heavy talk, revocations and new rooms are not compared with a second opinion or across a crossing
+# Y41. Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour
 
-- **Status:** open
-- **Test:** `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`
-- **Cost:** none measured
-- **Known issue:** While the venue is very busy, a revocation or a new room that a group of phones on Bluetooth connections has missed may not reach it from a neighbouring group until the talk eases, or until one of them is near a gateway.
+- **Status:** fixed
+- **Test:** `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof`
+- **Cost:** a node of an earlier version leaves the markers out of its sketch, and is told of them again in each round
 
-**How it showed.** A phone did not answer a peer's sketch of the venue's own events. This was shown on one node only, and not in a whole venue, so the delay that it causes has not been measured.
+**How it showed.** A phone did not answer a peer's sketch of the venue's own events. And no sketch of a room showed that a node had missed an overdraft. Both were shown on one node, and not in a whole venue.
 
-**Cause.** `RoomRounds.compareWanted` opens that comparison with crossings and second opinions. But `accepts` goes on only for a child, on a faster network, or for a wanted room, and `HeldRooms.VENUE` is never among the wanted rooms.
+**Cause.** `RoomRounds.accepts` went on only for a child, on a faster network, or for a wanted room, and the venue's own events were never among the wanted rooms. The markers of overdrawn badges were only in the comparison of everything, which a flooded node does not make.
 
-**Fix.** Tried: `accepts` also goes on for `HeldRooms.VENUE`, with which the test passes. Left to do: run the scenarios with it.
+**Fix.** Every neighbour's sketch of the venue's events is answered, from the usual rations. The markers count among those events. One that the neighbour lacks is named to it, and it then asks for the proof as it would after a digest.

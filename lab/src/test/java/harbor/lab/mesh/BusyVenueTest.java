@@ -4,7 +4,11 @@ import static harbor.lab.mesh.Plan.all;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.record.Line;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 
@@ -148,6 +152,33 @@ class BusyVenueTest {
     plan.talk("session", online, 10, 100, 1.5);
     plan.expect("'check': 'airtime', 'cell': 'hall', 'max_ratio': 3, 'from': 10, 'to': 130");
     plan.assertHolds();
+  }
+
+  @Test
+  void talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell() {
+    begin(260);
+    List<String> ring = plan.nodes("p", "phone", 11);
+    List<List<String>> pairs = new ArrayList<>(List.of(all(gateway, ring.subList(0, 1))));
+    for (int i = 0; i < ring.size(); i++)
+      pairs.add(List.of(ring.get(i), ring.get((i + 1) % ring.size())));
+    plan.cell("hall", Plan.CONNECTIONS + ", 'pairs': " + pairs, all(gateway, ring));
+    plan.otherRooms(online, 10, 40, 3);
+    // The way to the gateway leads each of these two away from the other.
+    List<String> members = List.of(ring.get(4), ring.get(7));
+    plan.room("session", members);
+    plan.talk("session", members, 180, 240, 0.3);
+    plan.assertHolds();
+
+    Map<String, Double> sentAt = new HashMap<>();
+    plan.lines(Line.Sent.class).forEach(sent -> sentAt.put(sent.id(), sent.t()));
+    double meanWait =
+        plan.lines(Line.Shown.class)
+            .filter(shown -> shown.t() > 180)
+            .mapToDouble(shown -> shown.t() - sentAt.getOrDefault(shown.id(), 0.0))
+            .filter(wait -> wait > 0.5)
+            .average()
+            .orElseThrow();
+    assertThat(meanWait).isLessThan(5);
   }
 
   private void begin(int seconds) {

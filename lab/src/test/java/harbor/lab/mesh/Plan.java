@@ -23,6 +23,7 @@ public final class Plan {
   private static final String FLOOR = RADIO + ", 'mode': 'both', 'range_m': 15, 'fringe_m': 20";
 
   public static final String BROADCASTS = RADIO + ", 'mode': 'broadcast', 'rtt_ms': 2000";
+  public static final String CONNECTIONS = RADIO + ", 'mode': 'unicast', 'rtt_ms': 2000";
   public static final String QUICK_BROADCASTER = FLOOR + ", 'rtt_ms': 2000";
   public static final String ANDROID = FLOOR + ", 'rtt_ms': 300, 'broadcast_kbit': 18";
   public static final String GUEST_WIFI =

@@ -366,6 +366,9 @@ final class Basin {
   }
 
   private void review() {
+    if (local.held.hasJustCaughtUp()
+        || partners.stream().anyMatch(partner -> partner.queue.lag() > Flood.BACKLOG_MIN))
+      topics.noteBacklog();
     findPlace();
     adoptedAt.values().removeIf(at -> local.timers.since(at) > ADOPTION_MILLIS);
     List<Partner> crossings = chooseCrossings();
@@ -495,7 +498,13 @@ final class Basin {
   }
 
   private @Nullable Partner nearestPeer(int ownDepth) {
-    int deepest = hasTrees() && !topics.isHeavy() ? 1 : Item.Stand.NO_DEPTH - 1;
+    // A basin comes apart from its edge, so that no child loses its feed before it has had the
+    // rest.
+    boolean isNeeded =
+        topics.isHeavy()
+            || (topics.mayHaveLeftBacklog()
+                && partners.stream().anyMatch(partner -> partner.tie.isChild()));
+    int deepest = hasTrees() && !isNeeded ? 1 : Item.Stand.NO_DEPTH - 1;
     Partner best = null;
     for (Partner partner : partners) {
       Item.Stand stand = partner.tie.heard();

@@ -28,8 +28,11 @@ final class Topics {
   /** Six connections a phone carry this much for everyone in a hall, and not much more. */
   private static final double HEAVY_PER_SECOND = 1.5;
 
-  /** Long enough for the slowest to have had the rest, so that all part as equals. */
-  private static final long HEAVY_MILLIS = 900_000;
+  /** After the heavy talk, or after the backlog that it has left. */
+  private static final long HEAVY_MILLIS = 60_000;
+
+  /** A peer can feign a backlog, so none counts for longer. */
+  private static final long BACKLOG_MAX_MILLIS = 900_000;
 
   /** With its repairs, this is about half of what a phone can broadcast. */
   private static final double SWAMPED_PER_SECOND = 3.5;
@@ -64,6 +67,7 @@ final class Topics {
   private @Nullable Set<Integer> own;
   private long crowdsRushAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
+  private long backlogAt = Timers.LONG_AGO;
   private long swampedAt = Timers.LONG_AGO;
 
   Topics(Local local) {
@@ -136,9 +140,18 @@ final class Topics {
     return own;
   }
 
-  /** Whether much has lately been said that this node only carries. */
+  /** Whether much has lately been said that this node only carries, or is still being sent. */
   boolean isHeavy() {
-    return local.timers.since(heavyAt) < HEAVY_MILLIS;
+    return mayHaveLeftBacklog() && local.timers.since(Math.max(heavyAt, backlogAt)) < HEAVY_MILLIS;
+  }
+
+  boolean mayHaveLeftBacklog() {
+    return local.timers.since(heavyAt) < BACKLOG_MAX_MILLIS;
+  }
+
+  /** The node is still taking in a backlog, or passing one on. */
+  void noteBacklog() {
+    if (isHeavy()) backlogAt = local.timers.now();
   }
 
   /** Whether one room has lately had more talk than any but a whole crowd makes. */
