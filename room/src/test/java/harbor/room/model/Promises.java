@@ -265,8 +265,8 @@ final class Promises {
 
   /**
    * Among honest people, a message is withdrawn only by a standing cut whose author had not seen
-   * it. The cut may strike the message, or the join, invitation or promotion that it rests on. The
-   * one other way is that such a grant was overruled by a rival made at the same time.
+   * it. The cut may strike the message, or the join, invitation or levels that it rests on. The one
+   * other way is that such a grant was overruled by a rival made at the same time.
    */
   static boolean isExcused(Outcome outcome, Placed event) {
     Predicate<Placed> blindCut = act -> outcome.isAccepted(act) && !outcome.hadSeen(act, event);
@@ -287,7 +287,9 @@ final class Promises {
                           levels(act).of(sender(event))
                               < levels(outcome.get(event.power())).of(sender(event)))
               || lost.test(outcome.get(event.power()));
-      case LEVEL_TOO_LOW -> lost.test(outcome.get(event.power()));
+      case LEVEL_TOO_LOW ->
+          lost.test(outcome.get(event.power()))
+              || outcome.roomOf(event).namedPowers(event).anyMatch(lost);
       case NOT_JOINED -> lost.test(outcome.get(event.membership()));
       case NOT_INVITED ->
           outcome
