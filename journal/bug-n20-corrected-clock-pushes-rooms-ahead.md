@@ -12,6 +12,6 @@
 
 - When the venue time is put forward, every lead shrinks by as much. The leads are kept beside the keys with the correction, and the store has only a copy, so a failed commit or an old store brings none back (`RoomLeads`). Leads from a confirmed time stay, if the correction only mends what a reboot did.
 - A restart of the process is timed by the machine's steady clock (`Clock.steadyEpoch`), so a change of the wall clock in between is an ordinary jump.
-- Nothing times a reboot. There the node drops an unconfirmed lead, and a correction of over ten minutes, if the wall clock has leapt by at least as much. It also drops a correction by which the time would go back.
+- Nothing times a reboot. There the node drops an unconfirmed lead, and a correction of over ten minutes, if the wall clock has leapt by at least as much. If it was told that its clock is slow, it takes the whole leap off a longer lead. It also drops a correction by which the time would go back.
 
 The last rule is a choice between two cases that look the same, until someone can be asked: see [where P4 has no fix](bug-p4-order-across-hosts.md). It takes the earlier time, since the next event mends a late clock, while an early one moves everybody's.

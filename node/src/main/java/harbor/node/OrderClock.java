@@ -41,6 +41,10 @@ final class OrderClock implements RoomTimeExchange.Source {
 
   private static final int UNJUDGED_ROOMS_MAX = 1_024;
 
+  // The values of OrderMarks.LEADS_UNCONFIRMED, besides zero.
+  private static final long UNCONFIRMED = 1;
+  private static final long OF_A_SLOW_CLOCK = 2;
+
   /** An event from the future, and its time less the steady clock's when it came. */
   private record Unjudged(EventId event, long offset) {}
 
@@ -87,7 +91,9 @@ final class OrderClock implements RoomTimeExchange.Source {
         !venueClock.ranOn() && marks.has(OrderMarks.TIME_BASIS) && !hasUnconfirmedLeads();
     // Such a lead may only have made up for a slow clock, which was set right during the stop.
     long stop = venueClock.untimedStopMillis();
-    if (hasUnconfirmedLeads() && stop > 0) changeLeads(lead -> lead <= stop ? 0 : lead);
+    // A clock that was known to be slow may also have been set only part of the way.
+    long gained = marks.get(OrderMarks.LEADS_UNCONFIRMED) == OF_A_SLOW_CLOCK ? stop : 0;
+    if (hasUnconfirmedLeads() && stop > 0) changeLeads(lead -> lead <= stop ? 0 : lead - gained);
   }
 
   private long steadyMillis() {
@@ -126,6 +132,8 @@ final class OrderClock implements RoomTimeExchange.Source {
     venueMillis();
     if (venueClock.agreesWithOthers() && hasUnconfirmedLeads())
       marks.put(OrderMarks.LEADS_UNCONFIRMED, 0);
+    if (venueClock.seemsSlow() && marks.get(OrderMarks.LEADS_UNCONFIRMED) == UNCONFIRMED)
+      marks.put(OrderMarks.LEADS_UNCONFIRMED, OF_A_SLOW_CLOCK);
     changedSinceSync |= venueClock.save(hasUnconfirmedLeads());
     if (changedSinceSync) timeNote.markStale();
     syncMarks();
@@ -214,7 +222,8 @@ final class OrderClock implements RoomTimeExchange.Source {
     if (lead > leads.of(room)) {
       leaps++;
       leadsOutlastCorrection = false;
-      if (!venueClock.agreesWithOthers()) marks.put(OrderMarks.LEADS_UNCONFIRMED, 1);
+      if (!venueClock.agreesWithOthers() && !hasUnconfirmedLeads())
+        marks.put(OrderMarks.LEADS_UNCONFIRMED, UNCONFIRMED);
     }
     leads.set(room, lead);
     changedSinceSync = true;

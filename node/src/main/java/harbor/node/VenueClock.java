@@ -42,7 +42,7 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   /** The bounds of another's time, less {@link #elapsedMillis}. */
-  private record Vote(long from, long to) {
+  private record Vote(long from, long to, Weight weight) {
     boolean agreesWith(Vote other) {
       return from <= other.to + TOLERANCE_MILLIS && other.from <= to + TOLERANCE_MILLIS;
     }
@@ -55,9 +55,7 @@ final class VenueClock implements TimeExchange.Source {
   private final boolean ranOn;
   private final long stoppedMillis;
 
-  /** It is a home server whose wall clock may not be the one that the venue has gone by. */
-  private final boolean succeeds;
-
+  private final boolean rebooted;
   private long correction;
 
   /** This clock less the steady one, when it was last read. */
@@ -65,6 +63,7 @@ final class VenueClock implements TimeExchange.Source {
 
   private long epoch;
   private long sleptMillis;
+  private boolean seemsSlow;
   private Basis basis = Basis.NOTHING;
   private long doubtedAt = Timers.LONG_AGO;
   private long doubtGapMillis = DOUBT_GAP_MILLIS_MIN;
@@ -91,7 +90,7 @@ final class VenueClock implements TimeExchange.Source {
       offset = wall + correction - clock.steadyMillis();
     }
     stoppedMillis = ranOn ? 0 : wall + correction - last;
-    succeeds = role == Role.HOME && !ranOn && last != 0;
+    rebooted = !ranOn && last != 0;
   }
 
   /**
@@ -161,14 +160,33 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   @Override
+  public boolean hasRebooted() {
+    return rebooted;
+  }
+
+  @Override
   public void told(long millis, long roundTripMillis, boolean byHome) {
     long now = nowMillis();
     long wall = now - correction;
     long chosen = choose(millis, roundTripMillis, now);
     if (!byHome) chosen = Math.min(chosen, Math.max(now, wall));
     correctTo(chosen, wall);
+    seemsSlow = chosen < millis - TOLERANCE_MILLIS;
     if (!isWithin(chosen, millis, roundTripMillis)) basis = Basis.NOTHING;
     else basis = byHome ? Basis.HOME : Basis.NEIGHBOURS;
+  }
+
+  /** Whether the last answer was later than a neighbour's word may take it. */
+  boolean seemsSlow() {
+    return seemsSlow;
+  }
+
+  /** Whether phones have answered a gateway's poll, and nobody has borne out its time. */
+  boolean isContradicted() {
+    if (role != Role.GATEWAY || isConfirmed()) return false;
+    long own = nowMillis() - elapsedMillis();
+    return votes.values().stream().anyMatch(vote -> vote.weight() == Weight.PHONE)
+        && votes.values().stream().noneMatch(new Vote(own, own, Weight.GATEWAY)::agreesWith);
   }
 
   /** Of the times that an answer allows, the wall clock's, or else the nearest to this clock's. */
@@ -191,7 +209,7 @@ final class VenueClock implements TimeExchange.Source {
 
   @Override
   public boolean needsVotes() {
-    return !agreesWithOthers() && (role == Role.GATEWAY || succeeds);
+    return !agreesWithOthers() && (role == Role.GATEWAY || (role == Role.HOME && rebooted));
   }
 
   @Override
@@ -203,7 +221,7 @@ final class VenueClock implements TimeExchange.Source {
   public void voted(UserId user, long millis, long roundTripMillis, Weight weight) {
     long now = nowMillis();
     long wall = now - correction;
-    Vote vote = new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis());
+    Vote vote = new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis(), weight);
     votes.remove(user);
     boolean decides =
         weight == Weight.CONFIRMED_GATEWAY || votes.values().stream().anyMatch(vote::agreesWith);

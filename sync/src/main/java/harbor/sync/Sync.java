@@ -505,7 +505,8 @@ public final class Sync {
 
   /** Until when own sends must wait after the start. It may move nearer. */
   public long holdsSendsUntil() {
-    return recall.holdsUntil();
+    long forTime = timeExchange == null ? Timers.LONG_AGO : timeExchange.holdsUntil();
+    return Math.max(recall.holdsUntil(), forTime);
   }
 
   public void holdNoSends() {

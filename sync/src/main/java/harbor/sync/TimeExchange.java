@@ -4,6 +4,7 @@ import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.sync.custody.Recall;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
@@ -36,6 +37,9 @@ public final class TimeExchange {
     boolean isConfirmed();
 
     boolean differsFromWallClock();
+
+    /** Whether the wall clock may have changed unnoticed since the last run. */
+    boolean hasRebooted();
 
     /**
      * Another node's time was {@code millis} at some moment in the last {@code roundTripMillis}.
@@ -77,6 +81,7 @@ public final class TimeExchange {
   private long askedAt = Timers.LONG_AGO;
   private int tries;
   private boolean hasSigned;
+  private boolean prefersGateway;
 
   TimeExchange(Local local, Outlook outlook, Source source) {
     this.outlook = outlook;
@@ -125,14 +130,33 @@ public final class TimeExchange {
     hasSigned =
         hasSigned
             || local.holdings.latestOf(local.self()).stream().anyMatch(RoomEvent.class::isInstance);
-    return !hasSigned || source.differsFromWallClock() || outlook.hasGateway();
+    return !hasSigned || source.differsFromWallClock() || isUrgent();
+  }
+
+  /** Its clock is in doubt, or there is a gateway, which always answers and has guests. */
+  private boolean isUrgent() {
+    return source.hasRebooted() || outlook.hasGateway();
+  }
+
+  /**
+   * The hold after a start lasts its full length while an answer can be expected, since one event
+   * by a fast clock puts its room ahead for good.
+   */
+  long holdsUntil() {
+    long end = local.startedAt + Recall.HOLD_MAX_MILLIS;
+    if (local.timers.now() >= end || source.isConfirmed()) return Timers.LONG_AGO;
+    boolean expects = isGateway ? source.hasRebooted() : isUrgent();
+    return expects ? end : Timers.LONG_AGO;
   }
 
   private void takeTurn() {
     if (toAsk == null || source.isConfirmed()) return;
-    tries++;
-    // A phone that differs from its wall clock may have been lied to, and so may its neighbours.
-    ask(source.differsFromWallClock() && tries % 2 == 1 ? gatewayBeside(toAsk) : toAsk);
+    // A quiet hall may send no frame that would prompt another try in time.
+    if (holdsUntil() == Timers.LONG_AGO) tries++;
+    else turn.after(GAP_MILLIS_MIN);
+    // Another phone may not know, or may have been lied to. But the gateway may have gone.
+    prefersGateway = !prefersGateway;
+    ask(prefersGateway ? gatewayBeside(toAsk) : toAsk);
   }
 
   private Neighbour gatewayBeside(Neighbour other) {
@@ -161,6 +185,7 @@ public final class TimeExchange {
   }
 
   private long gapMillis(Lane lane) {
+    if (holdsUntil() != Timers.LONG_AGO) return GAP_MILLIS_MIN;
     long gap = Math.max(GAP_MILLIS_MIN, 2L * lane.roundTripMillis());
     for (int i = QUICK_TRIES; i <= tries && gap < GAP_MILLIS_MAX; i++) gap *= 8;
     return Math.min(gap, GAP_MILLIS_MAX);

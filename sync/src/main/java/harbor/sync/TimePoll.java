@@ -9,12 +9,15 @@ import harbor.sync.TimeExchange.Source.Weight;
 import harbor.sync.custody.Seals;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway that the home server has not told the time asks one user after another for theirs. All
@@ -37,13 +40,16 @@ final class TimePoll {
   private final Local local;
   private final TimeExchange.Source source;
   private final Seals seals;
+  private final Timers.Alarm retry;
   private final Map<Long, Question> questions = new Latest<>(QUESTIONS_KEPT);
   private long askedAt = Timers.LONG_AGO;
   private int unanswered;
+  private @Nullable Lane lastLane;
 
   TimePoll(Local local, TimeExchange.Source source) {
     this.local = local;
     this.source = source;
+    this.retry = local.timers.alarm(this::retry);
     this.seals = new Seals(local.device);
   }
 
@@ -53,6 +59,18 @@ final class TimePoll {
     if (source.needsVotes()
         && local.timers.since(askedAt) >= Math.min(gap, GAP_MILLIS_MAX)
         && !from.lane.isCongested()) ask(from);
+    lastLane = from.lane;
+    if (source.needsVotes() && source.hasRebooted() && !retry.isSet()) retry.after(GAP_MILLIS_MIN);
+  }
+
+  /** A quiet hall may send no frame that would prompt another question in time. */
+  private void retry() {
+    if (lastLane == null || !source.needsVotes() || unanswered >= QUICK_TRIES) return;
+    List<Neighbour> unheard = new ArrayList<>();
+    for (Neighbour each : Census.nearOn(lastLane))
+      if (!source.hasVoteOf(each.device.user())) unheard.add(each);
+    if (!unheard.isEmpty() && ask(unheard.get(unanswered % unheard.size())))
+      retry.after(GAP_MILLIS_MIN);
   }
 
   /** Returns whether there was anything to ask. */

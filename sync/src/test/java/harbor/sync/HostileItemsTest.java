@@ -55,6 +55,11 @@ class HostileItemsTest {
     }
 
     @Override
+    public boolean hasRebooted() {
+      return false;
+    }
+
+    @Override
     public boolean needsVotes() {
       return false;
     }

@@ -23,10 +23,13 @@ import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -423,6 +426,62 @@ class RoamingOrderTest {
     victim.tell(each -> each.submit(rename, reply));
     venue.within(10_000, reply::hasCome);
     assertThat(reply.event().advance()).isZero();
+  }
+
+  static IntStream seeds() {
+    // On the last four, a phone that had rebooted signed before it had been told the time.
+    return IntStream.of(1, 2, 3, 4, 5, 6, 7, 8, 61, 67, 72, 80);
+  }
+
+  /** Every node has company, and the internet fails at some point or is never there. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whicheverOneClockGoesWrongAndWheneverARoamingGuestKeepsHerOrder(int seed) {
+    Random dice = new Random(seed * 7_919L);
+    List<Peer> hosts = List.of(venue.gateway("east"), venue.gateway("west"), home);
+    List<Peer> nodes = new ArrayList<>(hosts);
+    List<Peer> phones = new ArrayList<>();
+    int cutAt = dice.nextInt(3) == 0 ? 0 : dice.nextInt(60);
+    for (Peer gateway : hosts.subList(0, 2)) {
+      Set<Peer> hall = venue.air.hall(gateway);
+      for (int i = 0; i < 3; i++) hall.add(venue.member("phone"));
+      hall.stream().skip(1).forEach(phones::add);
+      if (cutAt > 0) venue.internet.connect(gateway);
+    }
+    nodes.addAll(phones);
+    Peer wrong = nodes.get(dice.nextInt(dice.nextBoolean() ? 3 : nodes.size()));
+    venue.pass(60_000);
+    List<Device> guests = new ArrayList<>();
+    for (Peer host : hosts) {
+      Device guest = Device.enrol(badge, SigningKey.generate(venue.random));
+      host.tell(each -> each.host(guest.enrolment(), refusal -> assertThat(refusal).isNull()));
+      ask(host, guest, new Action.Join());
+      guests.add(guest);
+    }
+
+    List<Long> times = new ArrayList<>();
+    for (int step = 0; step < 60; step++) {
+      if (step == cutAt) venue.internet.cut();
+      int fault = dice.nextInt(20);
+      if (fault < 3) wrong.skewMillis = (dice.nextInt(9) - 4L) * HOUR / 4;
+      if (fault == 1) wrong.restart();
+      // A home server that is cut off has nobody to ask.
+      if (fault == 2 && (wrong != home || step < cutAt - 10)) wrong.reboot();
+      if (fault == 3) nodes.get(dice.nextInt(nodes.size())).restart();
+      for (Peer phone : List.of(phones.get(dice.nextInt(6)), wrong))
+        if (phones.contains(phone)) phone.ask(new Action.Post("Talk", null), null);
+      int at = dice.nextInt(3);
+      Peer host = hosts.get(at);
+      Reply reply = new Reply();
+      Action post = new Action.Post("Step " + step, null);
+      host.tell(
+          each -> each.submit(new Request(guests.get(at), venue.creation.id(), post, null), reply));
+      venue.within(10_000, reply::hasCome);
+      if (reply.refusals.isEmpty())
+        times.add(requireNonNull(host.disk.events().placed(reply.event().id())).time());
+      venue.pass(5_000);
+    }
+    assertThat(times).hasSizeGreaterThan(30).isSorted();
   }
 
   private RoomEvent rename(Peer phone) {

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * latest events, and holds its sends until it has the answer or has found itself alone.
  */
 public final class Recall {
-  private static final long HOLD_MAX_MILLIS = 9_500;
+  public static final long HOLD_MAX_MILLIS = 9_500;
   private static final long TRUST_MILLIS = 40_000;
   private static final long PERSISTENT_GAP_MILLIS = 8_000;
   private static final int FEW_LANES = 16;
