@@ -39,7 +39,9 @@ public final class TimeExchange {
     boolean differsFromWallClock();
 
     /** Whether the wall clock may have changed unnoticed since the last run. */
-    boolean hasRebooted();
+    default boolean hasRebooted() {
+      return false;
+    }
 
     /**
      * Another node's time was {@code millis} at some moment in the last {@code roundTripMillis}.

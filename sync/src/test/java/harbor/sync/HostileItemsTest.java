@@ -55,11 +55,6 @@ class HostileItemsTest {
     }
 
     @Override
-    public boolean hasRebooted() {
-      return false;
-    }
-
-    @Override
     public boolean needsVotes() {
       return false;
     }
