@@ -10,4 +10,4 @@
 
 **Fix.** The home server is unready for catching up only while it still doubts its store after a start, and for a minute at most. Gateways, which have no balancer, are as before. In the reproduction it was ready within 1 s.
 
-**Review.** The test fails without the fix.
+**Review.** The test fails without the fix, and the reproduction passed again. No other attack was run.

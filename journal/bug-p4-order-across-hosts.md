@@ -35,4 +35,4 @@ X and "second" are the same bytes in both runs, so one run breaks a rule. If "fi
 
 *A host whose own clock is wrong, and that has had nobody to ask.* Take one that first starts alone, or whose clock changed during a reboot. If it reads 11:00 when it is 10:00, its disk, its clocks and all that it hears are those of a right host that was started an hour later. The same two runs apply, with "first" as X. One neighbour that disagrees does not settle it either, since either clock may be the wrong one.
 
-**Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md). A test now gives one node a clock that jumps at random, also during restarts and reboots, with and without a home server. At first it failed on 4 of 80 seeds, where a node that had rebooted signed before it was answered. With the hold above, 200 seeds pass. An answer that takes longer than the hold still leaves a node with nobody to ask.
+**Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md). A test now gives one node a clock that jumps at random, also during restarts and reboots, with and without a home server. At first it failed on 4 of 80 seeds, where a node that had rebooted signed before it was answered. With the hold above, 200 seeds passed, and twelve are kept. An answer that takes longer than the hold still leaves a node with nobody to ask.

@@ -83,8 +83,7 @@ public final class Replica {
     sync.share(archive.venueClock);
     sync.shareRoomTimes(archive.orderClock);
     recovery = new Recovery(store, clock);
-    readiness =
-        new Readiness(sync, device.id(), clock, recovery, marks, archive.venueClock);
+    readiness = new Readiness(sync, device.id(), clock, recovery, marks, archive.venueClock);
     deliveries = new Deliveries(archive, isHome(device));
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     for (OwnEvent own : store.ownUnderway()) track(own);

@@ -221,7 +221,8 @@ final class VenueClock implements TimeExchange.Source {
   public void voted(UserId user, long millis, long roundTripMillis, Weight weight) {
     long now = nowMillis();
     long wall = now - correction;
-    Vote vote = new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis(), weight);
+    Vote vote =
+        new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis(), weight);
     votes.remove(user);
     boolean decides =
         weight == Weight.CONFIRMED_GATEWAY || votes.values().stream().anyMatch(vote::agreesWith);

@@ -286,7 +286,8 @@ class BoundedWaitTest {
       refusedMillis += Math.max(0, venue.steadyMillis() - refusedSince);
       refusedSince = venue.steadyMillis();
       assertThat(refusedMillis)
-          .isLessThanOrEqualTo(device.equals(host.device) || !lost.isEmpty() ? BOUND_MILLIS : MINUTE);
+          .isLessThanOrEqualTo(
+              device.equals(host.device) || !lost.isEmpty() ? BOUND_MILLIS : MINUTE);
     }
   }
 
