@@ -11,6 +11,7 @@ import harbor.sync.custody.Custodian;
 import harbor.sync.custody.Recall;
 import harbor.sync.custody.Receipted;
 import harbor.sync.custody.Reminder;
+import harbor.sync.fetch.Listener;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
@@ -248,9 +249,12 @@ public final class Sync {
   }
 
   /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */
-  private static boolean isLeftToOthers(Item item, Neighbour from, Station station) {
+  private boolean isLeftToOthers(Item item, Neighbour from, Station station) {
     if (item instanceof Item.Slice || item instanceof Item.Receipt) return false;
     if (from.isAsleep() || from.lane.isAsleep()) return false;
+    // It would only ask again. In a crowd, where all would act on one answer, that costs less.
+    if (from.lane.crowd.size() < Listener.SMALL_CROWD && gatherer.reconciler.isInquiringOf(from))
+      return false;
     boolean offers = item instanceof Item.Have have && have.tone() == Item.Tone.BULK;
     return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
   }

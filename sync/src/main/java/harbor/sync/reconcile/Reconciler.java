@@ -422,6 +422,12 @@ public final class Reconciler {
     return false;
   }
 
+  /** Whether this node has a question open with the neighbour. */
+  public boolean isInquiringOf(Neighbour neighbour) {
+    Inquiry inquiry = inquiries.get(neighbour);
+    return inquiry != null && inquiry.isOpen();
+  }
+
   private boolean isInquiring() {
     for (Inquiry inquiry : inquiries.values()) if (inquiry.isOpen()) return true;
     return false;
