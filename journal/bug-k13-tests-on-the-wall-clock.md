@@ -1,18 +1,21 @@
-# K13. Some tests depend on the wall clock or on chance, and can fail a sound build
+# K13. Some tests depended on the wall clock or on chance, and could fail a sound build
 
-- **Status:** open
-- **Test:** none that is expected to fail, since the fault is that these fail only now and then
-- **Cost:** none, since nothing was changed
-- **Known issue:** `ProcessesIT` should fail about one build in a hundred, and it, `FailoverIT`, `SummitIT` and `MirrorTest` can fail on an overloaded machine. This concerns only those who build Harbor: read the failure before running it again.
+- **Status:** partly fixed
+- **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then
+- **Cost:** none measured
+- **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 300 by a run of losses. It, `FailoverIT` and `SummitIT` measure promises about real time, and can fail on an overloaded machine. This concerns only those who build Harbor: read the failure before running it again.
 
 **How it showed.** It was found by reading the tests, after a build had failed and nothing recorded why. Two races that may have been the cause were closed then, in `StockClientStoriesIT` (a8e80ff) and `BluezIT` (c21eaab).
 
-**Cause.**
+**Cause and fix.** No limit was moved.
 
-- `ProcessesIT` holds three real-time runs of `tiny` to that scenario's limits, which 2 of 500 simulated seeds missed at 6803a93. It allows a fixed 45 s for the start.
-- `FailoverIT` allows 10 s for a takeover, and `SummitIT` 600 s for its run.
-- `MirrorTest.aClockThatIsBehindKeepsUpWithItsPeers` gives two labs 2.2 s to start and connect. It has failed once, on a machine of 32 cores at a load of 150.
-- Ports are drawn, and released before they are used.
-- `RoundTripTest` has no fixed seed. A failure there would be a real bug, but would show in only some builds.
+| Cause | Fix |
+| --- | --- |
+| The simulated `tiny` missed its 20 s of catch-up on 3 of 1,000 seeds. Each time, leaves asked the newly elected gateway for a sketch, and ignored five answers, since it had become "another hub" of their own partition meanwhile | In a crowd of under ten, a leaf heeds a hub with which it has a question open. One seed of the 1,000 still misses, by 0.2 s: one phone's requests or their answers are lost several times in a row |
+| `ProcessesIT` gave the lab's shares a fixed 45 s to start | Each share says when its nodes are up. If that leaves less than 20 s to settle, the test agrees a later zero, before any step has run |
+| `MirrorTest` gave two labs 2.2 s to meet | It waits until the clock that is behind has gained half of the other's lead |
+| Ports were drawn, and released before use | A TCP port stays bound, by a socket that does not listen. `MirrorTest` has an address of its own, and `DesugaredIT` takes a port that the system never hands out |
+| `RoundTripTest` drew a new seed in each build | Its seed is fixed |
 
-**Fix.** None was tried, and no limit was moved. Left to try: find the seeds on which the simulated `tiny` misses, and mend their cause; and have the lab's shares start when all are ready, not at a fixed time.
+`FailoverIT`'s 10 s for a takeover and `SummitIT`'s 600 s are promises about real time, which no virtual clock can check.
+Left to try: heed such answers in larger crowds too, where the same questions go unheeded. That needs the large scenarios on several seeds.
