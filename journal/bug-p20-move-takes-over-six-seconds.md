@@ -9,3 +9,5 @@
 **Cause.** The sum of 3 s to the next probe, 3 s of patience, and the half second by which the host in use is asked first.
 
 **Fix.** The probe comes every 2 s, which leaves half a second for signing in. The patience stays, for slow links. The test now allows 6 s.
+
+**Review.** The sum left out the time that the page spends asking other hosts, which is mended ([W64](bug-w64-probe-waits-for-other-hosts.md)).

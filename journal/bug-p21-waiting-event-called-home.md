@@ -9,3 +9,5 @@
 **Cause.** At the home server any neighbour's receipt meant "reached home", since its own events are otherwise always placed there.
 
 **Fix.** A receipt for an event that still waits there is kept, and counts once the event is placed. After a restart the home server asks for one again.
+
+**Review.** By reading only: an upload, an early receipt and a failed commit were followed, and none gives `reached_home` before the event is placed.

@@ -11,3 +11,5 @@
 **Fix.** The browser works out each draft's time itself, and signs none that is too early. It mostly need not wait, since it brings the missing events along (W3). The reproduction passed when it was run again.
 
 A hostile host can draft a time that no honest one can follow, which would silence her. An honest host can follow any event that it can place, so such an event waits there too. After two minutes of that at hosts that are in touch with the home server, the browser [sends it again](bug-w6-other-host-signs-anything.md) at a time within reach, and then goes on. The first copy is deleted wherever it shows, so the order holds. It does this unasked only for times beyond 2⁵⁰, which no clock gives. At first the browser gave up the order instead.
+
+**Review.** By reading only. The order is given up nowhere, and a kept place is never beyond the times that any host can draft.

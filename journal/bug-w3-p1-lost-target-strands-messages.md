@@ -12,6 +12,8 @@
 
 So an event waits for good only if the home server is lost too, with every other holder, or if its needs pass 32 MB, which takes two badges that spend their whole allowance. Even then the message is not lost: the writer can [send it again](bug-w6-other-host-signs-anything.md), without what it needed.
 
-**Who may read a need.** At first `/needs` answered for any id. It now takes only what this host has offered to this device, which a tag proves. Each event is given only to someone who may read its room, since an event can cite one in any room. A deleted or withdrawn text is given only to a member of its room, as a need of that member's own draft, and only until the home server is known to hold it. That much cannot be avoided: a node refuses an event without its text, and the draft cannot be placed without the event. Any member can also read such a text by running a node, since a deletion does not erase.
+**Who may read a need.** At first `/needs` answered for any id. It now takes only what this host has offered to this device, which a tag proves. Each event is given only to someone who may read its room, since an event can cite one in any room. A deleted or withdrawn text is given only to someone who is in its room or may join it, as a need of that user's own draft, and only until the home server is known to hold it. That much cannot be avoided: a node refuses an event without its text, and the draft cannot be placed without the event. Any member can also read such a text by running a node, since a deletion does not erase.
 
 W3's reproduction passed when it was run again. `RandomFaultsIT` passed on 40 fresh seeds: 5000 to 5019 and 5100 to 5119. P1's has its own model of the old browser, and so still fails as it is; with that model taught to carry `needs`, it passed. The audit's models carry them too, and `browsers_lose_nothing` excuses no reply.
+
+**Review.** A join that needs a deleted text broke the fix, which is mended ([W61](bug-w61-join-lacks-a-deleted-need.md)). By reading, no way was found to get an event of a room that the user may not read.

@@ -15,3 +15,5 @@
 - **Its citations.** The host can cite something that does not exist, or the wrong membership, and call the event accepted and safe. So each event is offered to other hosts until one has accepted it, and the end of each branch to the same address too. The outbox forgets a message only once the browser itself has signed it, whatever a host echoes. Later messages do not wait for it: an honest host continues the chain from the last event that it can place. One that is rejected is shown as withdrawn, with its text. For one that waits the app offers *Send again*, which signs a copy with the same place in the order. The hostile host may yet release what the first one needs, so the browser also signs a deletion of it, which is placed just when both copies are.
 
 **What cannot be done.** *Send again* cannot be automatic. Say that host A drafted a message and called it safe, and host B says that it waits. Either A spoilt it, or B lies, and the browser is given the same bytes in both stories: what A left out of `needs` is what an honest host leaves out once it has reached the home server. A browser that replaced the message by itself would, in the second story, give any impostor a deletion of all that its user ever wrote. Only a browser that held and judged the whole room could tell, and that is a node. For the same reason a cut cannot be made to keep events that the page was never shown: a host that hides them looks just like one across a split.
+
+**Review.** *Send again* after a sign-out showed a message twice, which is mended ([W62](bug-w62-sent-again-after-a-sign-out.md)). A hostile host could also have a reply deleted by drafting a copy that is rejected ([W65](bug-w65-rejected-copy-deletes-the-original.md)). The argument that *Send again* cannot be automatic holds, though an impostor would gain the replacement of her messages by copies, and not a plain deletion.

@@ -68,6 +68,8 @@ export class Gateway {
   delivery = "only_on_this_device";
   /** The latest time in the order that it can give a draft, or place an event at. */
   timeMax = Infinity;
+  /** The earliest time that it gives a draft which has no kept place. */
+  now = () => 0;
   online = false;
   /** What it makes of each draft before it offers it. */
   tamper = (fields: Fields) => fields;
@@ -76,6 +78,8 @@ export class Gateway {
   extraNeeds: string[] = [];
   /** Whether it can read an event. One that it cannot fails the whole request. */
   reads = (_event: string) => true;
+  /** What a request waits for, before it is served. */
+  delay = (_path: string): Promise<void> | undefined => undefined;
   /** Its answer to a signature. */
   signed = (): [status: number, json: unknown] => [200, {}];
   /** The least time that each request for a draft has named. */
@@ -137,7 +141,8 @@ export class Gateway {
     if (!/^[0-9]{1,18}$/.test(asked)) return [400, { errcode: "M_INVALID_PARAM" }];
     const notBefore = Number(asked);
     this.notBefores.push(notBefore);
-    const time = Math.min(notBefore, this.timeMax);
+    const now = searchParams.has("chat.harbor.at") ? 0 : this.now();
+    const time = Math.min(Math.max(notBefore, now), this.timeMax);
     const target = request["m.relates_to"]?.["m.in_reply_to"]?.event_id;
     if (target && !this.others.has(target)) return [404, { errcode: "M_NOT_FOUND" }];
     const fields = path.includes("/join")

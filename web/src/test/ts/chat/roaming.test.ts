@@ -3,7 +3,7 @@ import { test, type TestContext } from "node:test";
 import { Outbox } from "../../../main/ts/chat/model/Outbox";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
-import { Unconfirmed } from "../../../main/ts/chat/model/requests";
+import { pause, Unconfirmed } from "../../../main/ts/chat/model/requests";
 import { VENUE } from "../../../main/ts/chat/roaming/intents";
 import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
@@ -21,6 +21,7 @@ function venue(context: TestContext) {
     if (gateway.power === "off") {
       return new Promise((_, fail) => request.signal.addEventListener("abort", fail));
     }
+    await gateway.delay(url);
     const hasToken = "Authorization" in request.headers;
     const [status, json] = gateway.answer(url, hasToken, JSON.parse(request.body ?? "{}"));
     return { ok: status === 200, status, json: async () => json };
@@ -68,6 +69,23 @@ for (const phase of [50, 1_000, 1_950]) {
     assert.deepEqual([...west.events.values()], ["one", "two"]);
   });
 }
+
+test("so is one that loses power while the page asks a silent one how fit it is", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const { hosts } = openTab();
+  void hosts.request("GET", "/status");
+  east.fitness = 3;
+  west.delay = (path) => {
+    if (!path.endsWith("/fitness")) return undefined;
+    east.power = "off";
+    west.fitness = 0;
+    return pause(3_000);
+  };
+  while (east.power === "on") await pass(50);
+  await pass(6_000);
+
+  assert.equal(hosts.current.value?.name, "West");
+});
 
 test("two tabs that get different drafts of one message sign only one", async (context) => {
   const { east, openTab, pass } = venue(context);
@@ -229,6 +247,24 @@ test("a message that its host spoilt and called safe is found, and sent again in
   assert.deepEqual(west.shownTexts(), ["one", "spoilt", "three", "four"]);
 });
 
+test("a host that is asked for a copy cannot draft it before the time of the first", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  east.now = () => 5_000;
+  const tab = openTab();
+  tab.say("answer", talkAt(east, 1));
+  await pass(500);
+  // It takes no needs, so the reply waits. A copy before its target would be rejected.
+  const answer = west.answer.bind(west);
+  west.answer = (path, hasToken, body) => answer(path, hasToken, { ...body, needs: [] });
+  west.tamper = (fields) => ({ ...fields, time: 0 });
+  east.power = "off";
+  await pass(10_000);
+
+  await Promise.all([tab.hosts.sendAgain().catch(() => {}), pass(500)]);
+
+  assert.deepEqual(west.texts(), ["answer"]);
+});
+
 test("a message that its host called safe and the room rejects is pointed out", async (context) => {
   const { east, west, openTab, pass } = venue(context);
   east.delivery = "reached_home";
@@ -308,6 +344,26 @@ for (const [choice, seconds, texts] of [
     assert.deepEqual(east.shownTexts(), texts);
   });
 }
+
+test("a reply that one tab puts aside keeps its place, though another tab's try succeeds", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const [first, second, question] = [openTab(), openTab(), talkAt(west, 1)];
+  east.now = Date.now;
+  east.delay = (path) => {
+    if (!path.includes("/send/")) return undefined;
+    east.delay = () => undefined;
+    // The question comes just before this slow try is served.
+    return pause(3_000).then(() => void east.others.set(question, west.others.get(question)!));
+  };
+  await first.say("yes", question);
+  await pass(100);
+  second.say("after");
+  await pass(2_000);
+  assert.deepEqual(east.shownTexts(), ["after"]);
+
+  await pass(10_000);
+  assert.deepEqual(east.shownTexts(), ["yes", "after"]);
+});
 
 test("what is stopped in one tab is signed in no other, until it is tried again", async (context) => {
   const { east, pass, heal, tab, reply, openTab } = await replyAcrossASplit(context);

@@ -147,6 +147,26 @@ class BrowserKeyTest {
   }
 
   @Test
+  void aJoinBringsAlongADeletedTextThatItNeeds() {
+    Attendee cy = new Attendee(19, "Cy");
+    String room = cy.creates(JoinRule.INVITE);
+    cy.does(room, new Action.Redact(Ids.parseEvent(cy.says(room, "a slip"))));
+    cy.does(room, new Action.SetJoinRule(JoinRule.PUBLIC));
+    cy.tells(east);
+    Client atEast = logIn(east, ana);
+    JsonNode join = atEast.call("POST", "/join/" + room, "{}").json();
+    confirm(atEast, join, ana).ok();
+    JsonNode hello = draft(atEast, room, "hello", 0);
+
+    Client atWest = logIn(west, ana);
+    carry(join, atEast, atWest);
+    carry(hello, atEast, atWest);
+    upload(atWest, join, ana);
+
+    assertThat(upload(atWest, hello, ana).path("verdict").asText()).isEqualTo("accepted");
+  }
+
+  @Test
   void whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted() {
     Attendee cy = new Attendee(19, "Cy");
     String room = cy.creates(JoinRule.PUBLIC);

@@ -22,6 +22,9 @@ import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
 
+/** An order key begins with the time. */
+const timeOf = (order: string) => parseInt(order.slice(0, 16), 16);
+
 /** One room, as the user knows it. */
 export class Room {
   readonly membership = signal<Membership>("join");
@@ -125,9 +128,20 @@ export class Room {
   send(deed: Deed): Promise<boolean> {
     const { outbox, user } = this.session;
     const last = this.timeline.events.value.slice(-1)[0];
-    // An order key begins with the time.
-    const after = last && parseInt(orderOf(last).slice(0, 16), 16);
+    const isReply = deed.kind === "post" && deed.replyTo !== undefined;
+    const after = Math.max(last ? timeOf(orderOf(last)) : 0, isReply ? this.answeredTime() : 0);
     return outbox.add(this.id, deed, this.state.idsThatEntitle(user), after);
+  }
+
+  /** The reply may be sent at a host that lacks the message, and must still be placed after it. */
+  beginReply({ id, order }: Message) {
+    this.shelf.put("answered", Math.max(timeOf(order), this.answeredTime()));
+    this.draft.reply(id);
+  }
+
+  /** The latest time in the order of any message that the user has begun to answer. */
+  private answeredTime(): number {
+    return this.shelf.get("answered") ?? 0;
   }
 
   /** The tips that keep what has been shown of someone, even if the present host lacks it. */

@@ -77,6 +77,8 @@ export class Hosts {
   private last: Connection | undefined;
   /** Undefined before the first request. It fails while no host can be reached. */
   private connection: Promise<Connection> | undefined;
+  /** The connection for which `tend` is under way. */
+  private tended: Connection | undefined;
   private searching = false;
   private stopped = false;
   /** Since when the host in use has not been well, or since the others were last asked. */
@@ -147,13 +149,26 @@ export class Hosts {
         const info = await this.probe(connection.address, connection.token, PROBE_PATIENCE_MILLIS);
         if (connection !== this.last) continue;
         this.current.value = info;
-        const fitter = await this.fitterThan(connection, info.fitness ?? WELL);
-        if (connection !== this.last) continue;
-        if (fitter !== undefined) this.search({ preferred: fitter, askedLast: connection.address });
-        else await this.signer.followUp(joining(connection)).catch(unlessDiskFull);
+        // That can take seconds, and the next probe must not wait for it.
+        if (this.tended !== connection) void this.tend(connection, info.fitness ?? WELL);
       } catch {
         if (connection === this.last) this.search();
       }
+    }
+  }
+
+  /** Leaves a host that answers for a fitter one, or else gives it what it has missed. */
+  private async tend(connection: Connection, fitness: number) {
+    this.tended = connection;
+    try {
+      const fitter = await this.fitterThan(connection, fitness);
+      if (connection !== this.last) return;
+      if (fitter !== undefined) this.search({ preferred: fitter, askedLast: connection.address });
+      else await this.signer.followUp(joining(connection)).catch(unlessDiskFull);
+    } catch {
+      if (connection === this.last) this.search();
+    } finally {
+      if (this.tended === connection) this.tended = undefined;
     }
   }
 

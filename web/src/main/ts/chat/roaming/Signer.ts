@@ -155,7 +155,9 @@ export class Signer {
     // A room's last event is shown only if all before it are held, back to the user's join.
     const lastOfRoom = new Map(events.filter(isInOrder).map((event) => [event.room, event]));
     // So is the end of each branch. Another machine may answer at its drafter's address by now.
-    const continued = new Set(events.map((each) => each.upload && draftOf(each).previous));
+    const continued = new Set(
+      events.filter(isInOrder).map((each) => each.upload && draftOf(each).previous),
+    );
     const offered = events.filter(
       (each) =>
         !each.delivery ||
@@ -214,9 +216,10 @@ export class Signer {
       const failure = await ask(place).catch((refusal) => refusal);
       const draft = draftIn(failure);
       // Another tab may have signed it meanwhile, and then a refusal here is not the last word.
-      signed = draft
-        ? await this.keep([await this.sign(send, draft, intent, intent.room!, place)], name)
-        : await logged();
+      const event = draft && (await this.sign(send, draft, intent, intent.room!, place));
+      if (event && intent.kind === "message" && intent.target && place.at === undefined)
+        await this.claimPlace(name, event.signed);
+      signed = event ? await this.keep([event], name) : await logged();
       if (!signed) throw failure;
       if (!isEvent(signed)) throw new Refusal(403, "M_FORBIDDEN", "It was stopped.");
     }
@@ -228,6 +231,15 @@ export class Signer {
     const verdict = verdicts.get(signed.name);
     if (verdict === "accepted" || verdict === "waiting") return signed;
     throw new Rejected(verdict);
+  }
+
+  /** While a reply was drafted, another tab may have kept a place for it and signed later messages. */
+  private async claimPlace(name: string, { room, time }: Signed) {
+    if (time > FREE_TIME_MAX) return;
+    const kept = await this.log.events
+      .addIfAbsent({ name: PLACE + name, eventId: "", room, time })
+      .catch(() => Promise.reject(browserIsFull()));
+    if (kept.time !== time) throw new Error("It must be drafted again, in its place.");
   }
 
   /**
@@ -357,10 +369,10 @@ export class Signer {
     const draft = draftOf(event);
     const later = log.filter(({ time }) => time > event.time).map(draftOf);
     const isLast = timeAfter(others) <= event.time;
-    const place =
-      event.time > FREE_TIME_MAX && isLast
-        ? { notBefore: timeAfter(others) }
-        : placeAt(event, others);
+    // An earlier copy could precede its target. It would be rejected, and the event deleted.
+    let place: Place = { notBefore: event.time, at: event.time };
+    if (event.time > FREE_TIME_MAX)
+      place = isLast ? { notBefore: timeAfter(others) } : placeAt(event, others);
     const isDeleted = later.some(
       ({ kind, target }) => kind === "redaction" && target === hexOf(event.eventId!),
     );
@@ -375,8 +387,8 @@ export class Signer {
       const copy = await this.copy(send, event, latestCopy(draft.target, log), place);
       // If an earlier version shows after all, so does its deletion, and the text is there once.
       for (const old of copy && draft.kind === "message" ? versionsOf(event, log) : []) {
-        const bytes = deletionOf(draftOf(old), hexOf(old.eventId!), hexOf(copy!.eventId!));
-        givenUp.push(this.signed(parse(bytes), toBase64(bytes), room, old.time + 1));
+        const bytes = deletionOf(hexOf(old.eventId!), draftOf(copy!), hexOf(copy!.eventId!));
+        givenUp.push(this.signed(parse(bytes), toBase64(bytes), room, copy!.time + 1));
       }
     }
     const marked = givenUp.map((each) => ({ ...each, isGivenUp: true }));

@@ -139,19 +139,19 @@ export function parse(event: Uint8Array): Parsed {
 
 /**
  * The draft of a deletion that needs a message and its copy, and nothing else. No host can draft
- * it, since it is for a message that the host cannot place.
+ * it, since it is for a message that the host cannot place. It continues the copy's chain: the
+ * message may be of a device that has signed out, and if the copy cites a false membership, the
+ * deletion then does too.
  */
-export function deletionOf(message: Parsed, id: string, copy: string): Uint8Array {
-  const clock = Math.min(message.clock, message.declaredTime);
+export function deletionOf(messageId: string, copy: Parsed, copyId: string): Uint8Array {
+  const clock = Math.min(copy.clock, copy.declaredTime);
   return join(
-    [(VERSION << 5) | KINDS.indexOf("redaction"), HAS_TARGET | HAS_AFTER],
-    varint(message.user),
-    hexToBytes(message.device),
-    varint(message.sequence + 1),
+    [(VERSION << 5) | KINDS.indexOf("redaction"), HAS_TARGET],
+    varint(copy.user),
+    hexToBytes(copy.device),
+    varint(copy.sequence + 1),
     hexToBytes(Math.max(0, clock).toString(16).padStart(12, "0")),
-    hexToBytes(message.roomPrefix.slice(0, 2 * HINT_BYTES) + id + id),
-    [1],
-    hexToBytes(copy),
+    hexToBytes(copy.roomPrefix.slice(0, 2 * HINT_BYTES) + copyId + messageId),
     new Uint8Array(SIGNATURE_BYTES),
   );
 }

@@ -40,14 +40,7 @@ class MovingIT extends BrowserTest {
     assertThat(ana.tab().button("👍 1")).isVisible();
     ana.send("One");
     ana.awaitDelivery("One", "only_on_this_device", "Only on this gateway");
-    ana.page().evaluate("location.hash = '#/settings'");
-    ana.tab().button("Sign out").click();
-    assertThat(ana.page().getByText("1 message may not have been passed on yet")).isVisible();
-    ana.tab().button("Sign out").last().click();
-    assertThat(ana.page().getByText("Welcome to Harbor")).isVisible();
-    ana.page().navigate(linkOf(east, "u3"));
-    ana.tab().button("Start chatting").click();
-    ana.tab().find(LINK, "^Hall").click();
+    signOutAndIn(ana);
     ana.send("Two");
     ana.awaitDelivery("Two", "only_on_this_device", "Only on this gateway");
 
@@ -78,11 +71,59 @@ class MovingIT extends BrowserTest {
   }
 
   @Test
-  void whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce() throws Exception {
+  void aReplyThatIsBegunInOneHallAndSentInTheNextKeepsItsQuote() throws Exception {
     east.node().join(venue.room);
     Chat ana = arrive(east, "u3");
     west.leaveHall();
     east.say(venue.room, "A question");
+    ana.choose(ana.message("A question"), "Reply");
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+    assertThat(ana.message("A question")).hasCount(0);
+    ana.send("The answer");
+    assertThat(ana.row("The answer")).containsText("has not got what you answered");
+    ana.send("See you");
+    west.awaitText(venue.room, "See you");
+
+    west.enterHall();
+
+    west.node().awaitTexts(venue.room, "A question", "The answer", "See you");
+  }
+
+  @Test
+  void whatIsSentAgainAfterASignOutIsShownOnce() throws Exception {
+    east.node().join(venue.room);
+    Chat ana = arrive(east, "u3");
+    west.leaveHall();
+    east.say(venue.room, "A question");
+    withholdNeedsAtEast(ana);
+    ana.choose(ana.message("A question"), "Reply");
+    ana.send("One");
+    ana.awaitDelivery("One", "only_on_this_device", "Only on this gateway");
+    signOutAndIn(ana);
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+
+    ana.tab().button("^Send again$").click();
+    ana.tab().find(DIALOG, ".").locator(ana.tab().button("^Send again$")).click();
+
+    assertThat(ana.tab().button("^Send again$")).hasCount(0);
+    west.enterHall();
+    west.node().awaitTexts(venue.room, "A question", "One");
+  }
+
+  private void signOutAndIn(Chat ana) throws Exception {
+    ana.page().evaluate("location.hash = '#/settings'");
+    ana.tab().button("Sign out").click();
+    assertThat(ana.page().getByText("1 message may not have been passed on yet")).isVisible();
+    ana.tab().button("Sign out").last().click();
+    assertThat(ana.page().getByText("Welcome to Harbor")).isVisible();
+    ana.page().navigate(linkOf(east, "u3"));
+    ana.tab().button("Start chatting").click();
+    ana.tab().find(LINK, "^Hall").click();
+  }
+
+  private void withholdNeedsAtEast(Chat ana) throws Exception {
     String atEast = east.publicAddress();
     String direct = "//127.0.0.1:" + east.apiPort();
     ana.page()
@@ -94,6 +135,15 @@ class MovingIT extends BrowserTest {
               String withheld = draft.text().replace("\"needs\"", "\"withheld\"");
               route.fulfill(new Route.FulfillOptions().setResponse(draft).setBody(withheld));
             });
+  }
+
+  @Test
+  void whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce() throws Exception {
+    east.node().join(venue.room);
+    Chat ana = arrive(east, "u3");
+    west.leaveHall();
+    east.say(venue.room, "A question");
+    withholdNeedsAtEast(ana);
     ana.choose(ana.message("A question"), "Reply");
     ana.send("One");
     ana.send("Two");

@@ -103,14 +103,14 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     if (room == null) return false;
     Membership membership = room.membership(user);
     boolean isMember = membership == Membership.JOINED || membership == Membership.INVITED;
-    if (isMember && isAtRisk) return true;
     boolean mayRead =
         isMember || (room.joinRule() == JoinRule.PUBLIC && membership != Membership.BANNED);
-    return mayRead && !isHidden(replica.history(), placed);
+    return mayRead && (isAtRisk || !isHidden(replica.history(), placed));
   }
 
   /**
-   * A text that clients are no longer shown is handed only to a member, if that may save a message.
+   * A text that clients are no longer shown is handed over only if that may save a message. A join
+   * can need one, so it is not kept for members.
    */
   private static boolean isHidden(History history, Placed placed) {
     if (!placed.kind().isPost()) return false;
