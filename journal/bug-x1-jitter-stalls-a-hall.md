@@ -21,4 +21,4 @@ The pace still falls once before the delay is learnt. At a round trip of 5 s it 
 
 Both reproductions now hold on seeds 1 to 5: the hall showed all messages within 12 s, and the row of slow radios kept up.
 
-**Review.** The row of slow radios holds on a fresh seed, and `PacerTest` fails without the ceiling. But the same stall remains on connections, which have another controller: see [Y40](bug-y40-jitter-stalls-a-gateways-connections.md).
+**Review.** The row of slow radios holds on a fresh seed, and `PacerTest` fails without the ceiling. Connections have another controller, which had the same stall: see [Y40](bug-y40-jitter-stalls-a-gateways-connections.md).

@@ -1,13 +1,25 @@
-# Y40. A second of jitter on Bluetooth connections makes a gateway starve its hall
+# Y40. A second of jitter on Bluetooth connections made a gateway starve its hall
 
-- **Status:** open
-- **Test:** `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`
-- **Cost:** none measured
-- **Known issue:** Where a gateway feeds ten or more phones over Bluetooth connections whose delay varies by about a second, at three messages a second, the phones show few new messages for as long as that lasts. Wi-Fi avoids it.
+- **Status:** fixed
+- **Test:** `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting`
+- **Cost:** a node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path
 
-**How it showed.** `lab fuzz --endless --seeds 770014` ended with 20 views that differed, three minutes after the talk had stopped, on a channel that was mostly empty. Cut down to a gateway and ten phones, 795 of 945 messages had not reached everyone at the end. It holds with 300 and 600 ms of jitter, and fails with 970. The code before the fix to [X1](bug-x1-jitter-stalls-a-hall.md) fails it too.
+**How it showed.** `lab fuzz --endless --seeds 770014` ended with 20 views that differed, three minutes after the talk had stopped, on a channel that was mostly empty. Cut down to a gateway and ten phones, 795 of 945 messages had not reached everyone at the end.
 
-**Cause.** `PathDelay` learns a delay only while the node is not pressing on the channel, which `SharedChannel` takes to mean a rate under 1,000 bytes a second. With many peers waiting, the step for fairness alone keeps the rate between 1,000 and 3,300. So the delay is never learnt, and the channel counts as congested for good.
+A sweep showed more. It has 58 halls of 3 to 25 phones, on Bluetooth connections or on Wi-Fi without multicast, at three messages a second. At 30 s the jitter rises to between 0.4 and 2.3 s, or the round trip to between 0.9 and 5 s.
+All that was said by 150 s must be shown within a minute. 18 halls failed, and eight of those did not catch up at all.
 
-**Fix.** Tried: in `SharedChannel.measured`, compare the rate with `HARMLESS_RATE * Math.max(1, shares)`. The gateway then learns the delay in about 40 s, the small venue catches up in 3 s, and seed 770014 passes. So do `SharedChannelTest`, `OverloadTest`, `UnevenLinksTest` and the tests of `harbor.lab.mesh`.
-But with it `real-phones` ends with one phone's view still different, where it catches up in 194 s without. So the change was undone. It probably takes that scenario's true queue for the path's delay. Left to try: tell the two apart by whether the delay falls when the rate does.
+**Cause.** `PathDelay` learns a delay only while the node holds back, which `SharedChannel` takes to mean a rate under 1,000 bytes a second. But the controller's step for fairness balances its cuts, at a rate that grows with the number of peers and the round trip.
+So the node never held back, never learnt the delay, and took the channel to be congested for good. On Wi-Fi, a delay that had been learnt was also worn down, since one window of samples in many has no long one by chance.
+
+**Fix.** The node now makes the experiment that tells a queue from a path. When the mean delay has stood above one and a half times the aim for 15 s, it cuts its rate step by step to 1,000 bytes a second, whatever the number of its peers.
+Those who share a true queue see it too and do the same, so it drains, and the cuts end. A delay that stays is learnt as before. Four smaller changes go with it:
+
+- Once the delay has proved to be the path, the rate goes back to what was being sent before it rose.
+- Under jitter, the queue is read from the mean of the last few frames.
+- A window of samples lowers what was learnt only with a margin for its spread. What was learnt is dropped when the mean has fallen to a quarter of it.
+- Only a long delay that is steady, as an overflowing queue is, needs 60 s to be learnt instead of 30.
+
+Calling a higher rate harmless for a node with many peers was tried first. That takes a true queue for the path, and was dropped.
+
+SWEEP

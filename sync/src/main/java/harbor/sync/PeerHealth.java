@@ -79,7 +79,7 @@ final class PeerHealth {
   private void check() {
     if (!lane.isOpen()) return;
     lane.ping();
-    if (pings++ < PINGS_MAX) check.after(PING_GAP_MILLIS);
+    if (pings++ < PINGS_MAX) check.after(Math.max(PING_GAP_MILLIS, lane.roundTripMillis()));
     review();
   }
 

@@ -40,6 +40,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public int queuedBytes(long peer) {
+    return link.queuedBytes(peer);
+  }
+
+  @Override
   public int radiosInRange() {
     return link.radiosInRange();
   }

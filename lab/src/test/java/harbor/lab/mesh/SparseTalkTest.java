@@ -49,7 +49,6 @@ class SparseTalkTest {
   }
 
   @Test
-  @ExpectedToFail("Every phone changes its peers twice, and their repeats fill the channel")
   void thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway() {
     expectThinWifiToSettle(true);
   }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bluetooth connections whose delay varies, or that are slow and lose many frames. */
@@ -17,9 +19,14 @@ class StrainedConnectionsTest {
   }
 
   @Test
-  @ExpectedToFail("The gateway takes the jitter for a queue, and sends too little")
   void aGatewayFeedsItsHallThoughTheDelayVariesByASecond() {
     feedAHall(970);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bluetooth, 25, 300, 1500", "bluetooth, 10, 2000, 1500", "wifi, 20, 20, 700"})
+  void soItDoesForOtherCrowdsAndDelays(String kind, int phones, int roundTrip, int jitter) {
+    feedAHall(kind, phones, roundTrip, jitter);
   }
 
   /** A copy of everything for each phone fills the channel for under five minutes, with losses. */
@@ -41,15 +48,19 @@ class StrainedConnectionsTest {
   }
 
   private static void feedAHall(int jitterMillis) {
+    feedAHall("bluetooth", 10, 300, jitterMillis);
+  }
+
+  private static void feedAHall(String kind, int count, int roundTripMillis, int jitterMillis) {
     Plan plan = new Plan(260);
     plan.nodes("home", "home", 1);
     List<String> gateway = plan.nodes("g", "gateway", 1);
     List<String> online = plan.nodes("o", "phone", 1);
-    List<String> phones = plan.nodes("p", "phone", 10);
+    List<String> phones = plan.nodes("p", "phone", count);
     String radio =
         """
-        'kind': 'bluetooth', 'mode': 'unicast', 'channel_kbit': 1000, 'link_kbit': 100,
-        'rtt_ms': 300, 'loss': 0.1, 'mtu': 244""";
+        'kind': '%s', 'mode': 'unicast', 'channel_kbit': 1000, 'link_kbit': 100,
+        'rtt_ms': %d, 'loss': 0.1, 'mtu': 244""".formatted(kind, roundTripMillis);
     plan.cell("hall", radio, all(gateway, phones));
     plan.cell("net", Plan.INTERNET, all(gateway, online));
     plan.room("session", all(online, phones));

@@ -55,6 +55,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public int queuedBytes(long peer) {
+    return link.queuedBytes(peer);
+  }
+
+  @Override
   public int radiosInRange() {
     return link.radiosInRange();
   }

@@ -53,6 +53,17 @@ public final class Lane {
   /** A peer may have forgotten this node's name, or been told a false one. */
   private static final long NAME_GAP_MILLIS = 30_000;
 
+  /** Frames are dropped after 2 s in a queue, each way. */
+  private static final int OVERFLOW_ROUND_TRIP_MILLIS = 4_000;
+
+  /** A radio that repeats lost frames drops none, so its queue can grow this long. */
+  private static final long DELIVERY_MAX_MILLIS = 20_000;
+
+  /** What a connection of 400 kbit/s takes between two looks at it. */
+  private static final int LINK_QUEUE_BYTES = 1_000;
+  private static final long LINK_POLL_MIN_MILLIS = 20;
+  private static final long LINK_POLL_MAX_MILLIS = 250;
+
   private static final int SLOW_BYTES_PER_SECOND = 5_000;
   private static final double RUSH_PER_SECOND = 15;
   private static final double OUT_OF_RANGE_SHARE = 0.5;
@@ -96,6 +107,11 @@ public final class Lane {
   private double missShare = 0.12;
   private double secondHandShare = missShare;
   private long sentAt = Timers.LONG_AGO;
+  private long gatheredAt = Timers.LONG_AGO;
+
+  /** When the outbox last had no more than a frame. */
+  private long emptyAt;
+
   private long heardAt;
   private long gainedCatchUpAt = Timers.LONG_AGO;
   private long congestedAt = Timers.LONG_AGO;
@@ -176,6 +192,9 @@ public final class Lane {
   /** How long an answer may take. Every timer is a multiple of this. */
   public int roundTripMillis() {
     int millis = channel.allowFor(pacer.roundTripMillis());
+    // The question and the answer may each wait for company.
+    if (answersSlowly() && measuredMillis() > OVERFLOW_ROUND_TRIP_MILLIS)
+      millis = Math.max(millis, measuredMillis()) + gatherMillis();
     return asleep ? Math.max(millis, Repeater.PERIOD_MILLIS) : millis;
   }
 
@@ -183,6 +202,32 @@ public final class Lane {
   public int repeatRoundTripMillis() {
     int early = link.medium() == Link.Medium.WIFI ? pacer.earlyRoundTripMillis() : 0;
     return Math.max(roundTripMillis(), early);
+  }
+
+  /**
+   * Whether answers on Wi-Fi take as long as they do through a queue that overflows. A queue that
+   * stood before the first frame came cannot be told from a long path, so the lane is thrifty.
+   */
+  public boolean answersSlowly() {
+    return link.medium() == Link.Medium.WIFI
+        && !isBroadcast()
+        && suspectedMillis() > OVERFLOW_ROUND_TRIP_MILLIS;
+  }
+
+  /** A peer that has yet to answer is taken to be as far as the others. */
+  private int measuredMillis() {
+    return knowsRoundTrip() ? suspectedMillis() : channel.usualRoundTripMillis();
+  }
+
+  /** The round trip, or what the wait for a first answer suggests. */
+  private int suspectedMillis() {
+    int own = Math.max(pacer.roundTripMillis(), pacer.earlyRoundTripMillis());
+    return knowsRoundTrip() ? own : Math.max(own, channel.usualRoundTripMillis());
+  }
+
+  /** How far apart frames are that are not full, as in Nagle's algorithm (RFC 896). */
+  private int gatherMillis() {
+    return answersSlowly() ? suspectedMillis() / 2 : 0;
   }
 
   /** Until a pong has come, {@link #roundTripMillis} is a guess. */
@@ -292,13 +337,6 @@ public final class Lane {
         && local.timers.since(gainedCatchUpAt) < PACED_GAP_MILLIS;
   }
 
-  /** Whether the event has just been handed to a connection, and may be waiting for air. */
-  public boolean isStillSending(int hint) {
-    return link.isLossless()
-        && link.isInDenseCrowd()
-        && ledger.wasAiredWithin(PACED_GAP_MILLIS, hint);
-  }
-
   public void servedAnother() {
     catchUp.servedAnother();
   }
@@ -327,8 +365,13 @@ public final class Lane {
   }
 
   void sendOnce(Priority priority, byte[] item) {
-    outbox.add(priority, item);
+    add(priority, item);
     flush.within(0);
+  }
+
+  private void add(Priority priority, byte[] items) {
+    if (outbox.bytes() <= room) emptyAt = local.timers.now();
+    outbox.add(priority, items);
   }
 
   private boolean isForSleeper(Item item) {
@@ -374,7 +417,7 @@ public final class Lane {
 
   /** Sends a second copy of a small item, late enough to be in another frame. */
   public void sendAgain(Item item) {
-    if (!link.isLossless() && !isCongested())
+    if (!link.isLossless() && !isCongested() && !answersSlowly())
       local.timers.alarm(() -> send(Priority.CONTROL, item)).after(roundTripMillis() / 16 + 1);
   }
 
@@ -400,8 +443,18 @@ public final class Lane {
     WireWriter all = new WireWriter();
     for (Item item : items) all.bytes(Frame.encode(item));
     if (all.size() > room) throw new IllegalArgumentException("no frame can hold " + items);
-    outbox.add(priority, all.toBytes());
+    add(priority, all.toBytes());
     flush.within(0);
+  }
+
+  /**
+   * Whether the event went lately over a connection that loses nothing. If the peer still lacks it,
+   * it is waiting for air, and a second copy would only wait behind it.
+   */
+  public boolean isStillDelivering(int hint) {
+    if (!link.isLossless() || isStream()) return false;
+    long waited = outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), 3 * DELIVERY_MAX_MILLIS);
+    return ledger.wasSentWithin(DELIVERY_MAX_MILLIS + waited, hint);
   }
 
   public boolean fitsWhole(Event event) {
@@ -526,7 +579,7 @@ public final class Lane {
 
   /** For a ping or a pong, whose delay someone will take for a queue on the air. */
   private void sendTimed(Item item) {
-    if (pacer.letsProbeJumpAhead()) local.timers.alarm(() -> transmitAlone(item)).after(0);
+    if (pacer.letsProbeJumpAhead(gatheredAt + gatherMillis() > local.timers.now())) local.timers.alarm(() -> transmitAlone(item)).after(0);
     else sendOnce(Priority.CONTROL, fitting(item));
   }
 
@@ -539,7 +592,7 @@ public final class Lane {
     if (!isBroadcast())
       pacer
           .ageOf(serial)
-          .ifPresent(millis -> restraint.expectQueue(channel.measuredRoundTrip(millis)));
+          .ifPresent(millis -> restraint.expectQueue(channel.answered(this, millis)));
     if (pacer.pong(serial, othersQueue, from.distance)) from.wasLate();
     if (window != null) {
       window.pong(serial, from.isBacklogged());
@@ -571,7 +624,9 @@ public final class Lane {
       long dueAt =
           trailer != null && trailer.isDue() ? Timers.LONG_AGO : outbox.dueAt(room, takesCatchUp());
       if (dueAt == Timers.NEVER) return;
+      if (outbox.bytes() < room / 2) dueAt = Math.max(dueAt, gatheredAt + gatherMillis());
       long wait = dueAt > local.timers.now() ? dueAt - local.timers.now() : pacer.waitMillis();
+      if (wait == 0) wait = linkWaitMillis();
       if (wait > 0) {
         flush.within(wait);
         return;
@@ -580,7 +635,17 @@ public final class Lane {
     }
   }
 
+  /**
+   * What a link has taken leaves in that order, however urgent the next is, and seems sent. So
+   * frames wait here while the link has enough to keep its radio busy.
+   */
+  private long linkWaitMillis() {
+    if (link.queuedBytes(peer) <= LINK_QUEUE_BYTES) return 0;
+    return Math.min(LINK_POLL_MAX_MILLIS, Math.max(LINK_POLL_MIN_MILLIS, idleMillis() / 4));
+  }
+
   private void transmit() {
+    gatheredAt = local.timers.now();
     boolean backlogged = isGivingCatchUp();
     if (backlogged) gaveCatchUpAt = local.timers.now();
     if (hasBacklog()

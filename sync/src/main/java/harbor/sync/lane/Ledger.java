@@ -116,6 +116,12 @@ public final class Ledger {
     return entry != null && timers.since(entry.airedAt) <= millis;
   }
 
+  /** Whether it was aired, or some of it was sent in answer to a request. */
+  boolean wasSentWithin(long millis, int hint) {
+    Entry entry = entries.get(hint);
+    return entry != null && timers.since(Math.max(entry.airedAt, entry.servedAt)) <= millis;
+  }
+
   /**
    * A request that comes within a round trip of the last answer crossed it. After a few answers the
    * gap doubles, so that asking over and over gains a liar little.

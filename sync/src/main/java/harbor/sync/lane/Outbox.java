@@ -61,6 +61,12 @@ final class Outbox {
     return queuedBytes[priority.ordinal()];
   }
 
+  int bytes() {
+    int bytes = riderBytes;
+    for (int each : queuedBytes) bytes += each;
+    return bytes;
+  }
+
   /** Most items are smaller than the objects that hold them. */
   long memoryBytes() {
     long bytes = riderBytes + 24L * riders.size();

@@ -32,7 +32,7 @@ final class Pacer {
   static final int ROUND_TRIP_MIN_MILLIS = 120;
 
   /** Every wait is counted in round trips, and a replayed pong or a lying hub can suggest any. */
-  private static final int ROUND_TRIP_MAX_MILLIS = 12_000;
+  static final int ROUND_TRIP_MAX_MILLIS = 12_000;
 
   private static final long BUSY_PROCESSOR_MILLIS = 1_200;
   private static final long BASE_SPAN_MILLIS = 180_000;
@@ -164,9 +164,11 @@ final class Pacer {
   /**
    * Whether a ping or pong should go now, out of turn. At a low pace one frame's wait is enough to
    * make it late, and neighbours who are all slow would keep each other so on an empty channel.
+   *
+   * @param held the next frame is being held back for another reason than the pace
    */
-  boolean letsProbeJumpAhead() {
-    if (untilTurnMillis() <= SLACK_MILLIS / 4 || jumps == JUMPS_PER_TURN) return false;
+  boolean letsProbeJumpAhead(boolean held) {
+    if ((!held && untilTurnMillis() <= SLACK_MILLIS / 4) || jumps == JUMPS_PER_TURN) return false;
     jumps++;
     return true;
   }

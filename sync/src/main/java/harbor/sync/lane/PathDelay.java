@@ -9,10 +9,14 @@ import harbor.sync.time.Timers;
  */
 final class PathDelay {
   private static final double MEAN_SPAN_MILLIS = 8_000;
+  private static final double LATELY_SPAN_MILLIS = 1_000;
   private static final double WEIGHT_MAX = 0.25;
 
   /** Senders that keep a channel full hold its queue a little above their aim. */
   private static final double AIMS_TOLERATED = 1.5;
+
+  /** A queue that the usual steps have not shortened in this time may be none. */
+  private static final long DOUBT_MILLIS = 15_000;
 
   private static final long PATIENCE_MILLIS = 30_000;
 
@@ -21,6 +25,12 @@ final class PathDelay {
 
   private static final long LONG_DELAY_PATIENCE_MILLIS = 60_000;
 
+  /** Of the aim: a delay that no traffic yields to. */
+  private static final double LOW_SHARE = 0.4;
+
+  /** Of the aim: a delay that has risen so far beyond what is on trial follows the rate. */
+  private static final double RISE_SHARE = 0.2;
+
   /** A window of samples is this long and this full, so that its longest shows the jitter. */
   private static final long WINDOW_MILLIS = 1_000;
 
@@ -28,57 +38,124 @@ final class PathDelay {
 
   private final Timers timers;
   private double meanMillis;
+  private double latelyMillis;
+  private boolean justEased;
   private double deviationMillis;
   private double learntDeviationMillis;
   private double millis;
+
+  /** More that is set apart on trial, since a tolerable delay may as well be others' queue. */
+  private double trialMillis;
+
+  private long lowAt;
   private long windowAt;
   private int windowSamples;
   private long windowLongestMillis;
+  private long windowShortestMillis = Long.MAX_VALUE;
   private long notedAt = Timers.LONG_AGO;
   private long easedAt;
+  private long toleratedAt;
 
   PathDelay(Timers timers) {
     this.timers = timers;
     this.easedAt = timers.now();
+    this.toleratedAt = timers.now();
+    this.lowAt = timers.now();
     this.windowAt = timers.now();
   }
 
   long millis() {
-    return (long) millis;
+    return (long) (millis + trialMillis);
+  }
+
+  /** The queue that the latest delay shows. Under jitter one frame says little, so a few count. */
+  long queueIn(long delayMillis, double aimMillis) {
+    boolean jittery = millis > 0 && learntDeviationMillis > aimMillis / 2;
+    return Math.max(0, (jittery ? (long) latelyMillis : delayMillis) - millis());
+  }
+
+  /** Whether the delay has stood for so long that only holding back can show what it is. */
+  boolean isInDoubt() {
+    return notedAt - toleratedAt > DOUBT_MILLIS;
+  }
+
+  /** Whether the latest frames had a tolerable delay, which the mean has yet to show. */
+  boolean hasJustEased() {
+    return justEased;
+  }
+
+  double deviationMillis() {
+    return deviationMillis;
+  }
+
+  /** Whether the delay was, on average, no more than a channel in good use has. */
+  boolean isTolerable() {
+    return notedAt <= toleratedAt;
   }
 
   /**
    * @param delayMillis how much later than the quickest ever the frames now come
    * @param pressing this node sends as fast as it may, and fast enough to keep a queue standing
+   * @return whether what seemed a queue has just proved to be the path
    */
-  void note(long delayMillis, double aimMillis, boolean pressing) {
+  boolean note(long delayMillis, double aimMillis, boolean pressing) {
     double tolerated = millis + AIMS_TOLERATED * aimMillis;
+    if (meanMillis < tolerated) toleratedAt = timers.now();
     if (pressing || meanMillis < tolerated) easedAt = timers.now();
     double weight = Math.min(WEIGHT_MAX, timers.since(notedAt) / MEAN_SPAN_MILLIS);
     meanMillis += (delayMillis - meanMillis) * weight;
+    latelyMillis += (delayMillis - latelyMillis) * Math.min(WEIGHT_MAX, timers.since(notedAt) / LATELY_SPAN_MILLIS);
+    justEased = latelyMillis < tolerated;
     notedAt = timers.now();
     deviationMillis += (Math.abs(delayMillis - meanMillis) - deviationMillis) * weight;
     lowerToLongestOfWindow(delayMillis);
+    if (latelyMillis > millis() + deviationMillis / 2 + RISE_SHARE * aimMillis) trialMillis = 0;
+    // A queue comes and goes, which a path does not.
+    if (meanMillis < millis() + LOW_SHARE * aimMillis || Math.abs(latelyMillis - meanMillis) > aimMillis) lowAt = timers.now();
     // The jitter has gone, and this node's own queue would take its place unseen.
     if (learntDeviationMillis > aimMillis && deviationMillis < learntDeviationMillis / 4)
       millis = 0;
+    // Where frames are few, a window takes minutes to fill.
+    if (meanMillis < millis / 4) millis = 0;
 
-    long patience = meanMillis > LONG_DELAY_MILLIS ? LONG_DELAY_PATIENCE_MILLIS : PATIENCE_MILLIS;
-    if (timers.since(easedAt) < patience || delayMillis < tolerated) return;
+    // A queue that overflows is always about as long.
+    boolean mayOverflow = meanMillis > LONG_DELAY_MILLIS && deviationMillis < meanMillis / 5;
+    long patience = mayOverflow ? LONG_DELAY_PATIENCE_MILLIS : PATIENCE_MILLIS;
+    if (timers.since(easedAt) < patience || delayMillis < tolerated) return false;
     // A delay that has grown again may be a queue that was let grow. Added to step by step, it
     // would end in an overflow, so the whole of it is tested anew.
     millis = millis > aimMillis ? 0 : meanMillis + deviationMillis;
     learntDeviationMillis = deviationMillis;
     easedAt = timers.now();
+    if (millis > 0) toleratedAt = timers.now();
+    return millis > 0;
+  }
+
+  /**
+   * For traffic that yields even to a tolerable delay, and so would starve for good on a path that
+   * has one. If the channel is really full, sending more raises the delay, which ends the trial.
+   *
+   * @return whether a trial has begun
+   */
+  boolean tryIfStarved() {
+    if (!isTolerable() || timers.since(lowAt) < PATIENCE_MILLIS) return false;
+    trialMillis = Math.max(0, meanMillis + deviationMillis - millis);
+    lowAt = timers.now();
+    return true;
   }
 
   /** A queue only adds to the delay, so the path's own is no more than what has just been seen. */
   private void lowerToLongestOfWindow(long delayMillis) {
     windowLongestMillis = Math.max(windowLongestMillis, delayMillis);
+    windowShortestMillis = Math.min(windowShortestMillis, delayMillis);
     if (++windowSamples < WINDOW_SAMPLES || timers.since(windowAt) < WINDOW_MILLIS) return;
-    millis = Math.min(millis, (double) windowLongestMillis);
+    // Of many windows, one lacks a long sample by chance.
+    double margin = (windowLongestMillis - windowShortestMillis) / 2.0;
+    millis = Math.min(millis, windowLongestMillis + margin);
+    trialMillis = Math.min(trialMillis, windowLongestMillis + margin - millis);
     windowAt = timers.now();
     windowSamples = 0;
     windowLongestMillis = 0;
+    windowShortestMillis = Long.MAX_VALUE;
   }
 }

@@ -6,6 +6,7 @@ import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.Arrays;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Congestion control for all the peers of one unicast radio together.
@@ -14,7 +15,7 @@ import java.util.Map;
  * radio that loses a tenth of its frames anyway, but every frame that comes shows the channel's
  * queue in its {@link OneWayDelay}. So each node sets one rate for all that it sends, by a
  * proportional and derivative rule that keeps that queue short. Delay that no rate cures is set
- * apart as {@link PathDelay}.
+ * apart as {@link PathDelay}, and a queue that peers feign is exposed by {@link QueueCheck}.
  */
 public final class SharedChannel {
   /** The median of three, so that no one peer decides, whether it is slow or lies. */
@@ -53,6 +54,9 @@ public final class SharedChannel {
   /** Half of what the slowest link that must work carries. */
   private static final double HARMLESS_RATE = 1_000;
 
+  /** A sender that has as much as a Bluetooth link carries may well be making the queue itself. */
+  private static final double STARVED_RATE = 12_500;
+
   private static final long BURST_MILLIS = 100;
 
   private record Sample(long queueMillis, long atMillis) {}
@@ -60,10 +64,16 @@ public final class SharedChannel {
   private final Timers timers;
   private final Map<Lane, Sample> samples = new Latest<>(PEERS_SAMPLED);
   private final Fading sentLately;
+  private final Fading sentUsually;
+  private final QueueCheck check;
   private final PathDelay pathDelay;
   private long usualRoundTripMillis;
   private int roundTripSamples;
   private double rate;
+
+  /** What was being sent before the delay rose. */
+  private double provenRate;
+
   private boolean slowStart = true;
   private int shares = 1;
   private boolean spare;
@@ -84,6 +94,8 @@ public final class SharedChannel {
   public SharedChannel(Link.Medium medium, Timers timers) {
     this.timers = timers;
     this.sentLately = new Fading(timers, 3_000);
+    this.sentUsually = new Fading(timers, 30_000);
+    this.check = new QueueCheck(timers);
     this.pathDelay = new PathDelay(timers);
     // First guesses only, and low enough for a crowd that all starts at once.
     this.rate = medium == Link.Medium.BLUETOOTH ? 1_000 : 50_000;
@@ -109,6 +121,11 @@ public final class SharedChannel {
   /** Whether nothing has shown the queue for longer than one step of the controller. */
   public boolean needsSample() {
     return timers.since(measuredAt) > stepMillis();
+  }
+
+  /** A peer whose answer would show whether the queue is real, if one should be pinged now. */
+  public @Nullable Lane takeLaneToPing() {
+    return check.takeLaneToPing(checkStepMillis());
   }
 
   /** How long until more may be sent. Whoever asks has something waiting. */
@@ -139,6 +156,11 @@ public final class SharedChannel {
     return 100 + roundTripMillis() * 3 / 4 + queueMillis;
   }
 
+  int usualRoundTripMillis() {
+    return (int) Math.min(usualRoundTripMillis, Pacer.ROUND_TRIP_MAX_MILLIS);
+  }
+
+
   boolean isRegulating() {
     return isFull() || timers.since(limitedAt) < 4 * stepMillis();
   }
@@ -149,6 +171,17 @@ public final class SharedChannel {
         isCongested() || isFull() || (queueMillis >= roundTripMillis() / 2 && !isBlind());
     if (!queued && pathDelay.millis() == 0) return measuredMillis;
     return (int) Math.max(measuredMillis, roundTripMillis() + (queued ? 2 * queueMillis : 0));
+  }
+
+  /** A pong has come over the lane. Returns as {@link #measuredRoundTrip} does. */
+  long answered(Lane lane, long millis) {
+    if (roundTripSamples > 0) check.answered(lane, millis - roundTripMillis(), checkStepMillis());
+    return measuredRoundTrip(millis);
+  }
+
+  /** Without the queue, which may be feigned. */
+  private long checkStepMillis() {
+    return stepMillis() - queueMillis;
   }
 
   /** Returns how much of it was spent in a queue, each way. */
@@ -168,10 +201,14 @@ public final class SharedChannel {
     samples.put(lane, new Sample(millis, timers.now()));
     long[] queues = samples.values().stream().mapToLong(Sample::queueMillis).toArray();
     Arrays.sort(queues);
-    long delayMillis = queues[(queues.length - 1) / 2];
-    boolean pressing = rate > HARMLESS_RATE && timers.since(limitedAt) < 2 * stepMillis();
-    pathDelay.note(delayMillis, aimMillis(), pressing);
-    queueMillis = Math.max(0, delayMillis - pathDelay.millis());
+    long delayMillis = check.note(lane, millis, queues[(queues.length - 1) / 2], pathDelay.millis(), aimMillis());
+    boolean limited = timers.since(limitedAt) < 2 * stepMillis();
+    boolean pressing = limited && rate > HARMLESS_RATE;
+    if (pathDelay.note(delayMillis, aimMillis(), pressing)) undoCuts();
+    boolean starved = limited && spare && rate < STARVED_RATE;
+    if (starved && pathDelay.tryIfStarved()) slowStart = true;
+    if (pathDelay.isTolerable()) provenRate = sentUsually.perSecond();
+    queueMillis = pathDelay.queueIn(delayMillis, aimMillis());
 
     if (timers.since(measuredAt) > 8 * stepMillis()) emptyAt = timers.now();
     measuredAt = timers.now();
@@ -194,6 +231,7 @@ public final class SharedChannel {
 
   void sent(int bytes) {
     sentLately.add(bytes);
+    sentUsually.add(bytes);
     // Talk that did not wait is paid for afterwards, but not for ever.
     double latest = timers.now() + Math.max(2.0 * stepMillis(), 2_000 * bytes / rate);
     freeAt = Math.min(latest, Math.max(freeAt, (double) timers.now()) + 1_000 * bytes / rate);
@@ -220,6 +258,7 @@ public final class SharedChannel {
     if (timers.since(adjustedAt) < step || (measuredAt <= adjustedAt && !isBlind())) return;
     if (timers.since(adjustedAt) > 4 * step) formerQueueMillis = queueMillis;
     adjustedAt = timers.now();
+    double before = rate;
     double factor = factor(step);
     formerQueueMillis = queueMillis;
     if (queueMillis > aimMillis()) slowStart = false;
@@ -228,7 +267,20 @@ public final class SharedChannel {
       rate = Math.min(rate, 1.5 * sentLately.perSecond());
     if (factor < 1 || timers.since(limitedAt) < 2 * step)
       rate = rate * factor + Math.sqrt(FAIRNESS * shares * rate);
+    // The step for fairness can balance the cuts at any rate, and so would never let a queue drain.
+    if (pathDelay.isInDoubt()) {
+      double most = pathDelay.hasJustEased() ? before : before * FACTOR_MIN;
+      rate = Math.min(rate, Math.max(HARMLESS_RATE, most));
+    }
     rate = Math.max(RATE_MIN, rate);
+  }
+
+  /** The cuts were made for a queue that was none, and on a long path steps are few. */
+  private void undoCuts() {
+    congestedAt = Timers.LONG_AGO;
+    rate = Math.max(rate, provenRate);
+    // Jitter would hide the queue that ends a slow start.
+    slowStart = pathDelay.deviationMillis() < aimMillis();
   }
 
   private double factor(long step) {

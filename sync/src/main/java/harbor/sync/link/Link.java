@@ -65,6 +65,14 @@ public interface Link {
     return Integer.MAX_VALUE;
   }
 
+  /**
+   * How many bytes for the peer the link has taken and not yet handed to its radio. It may lag
+   * behind {@link #send}. 0 if the link keeps no queue of its own.
+   */
+  default int queuedBytes(long peer) {
+    return 0;
+  }
+
   /** How many other radios have lately been in range, and so share the air. 0 if unknown. */
   default int radiosInRange() {
     return 0;

@@ -31,12 +31,20 @@ final class Dispatch {
   private static final int TALLIES_MAX = 20;
   private static final long BACK_OFF_MAX_MILLIS = 10_000;
 
+  /**
+   * A loss is reported sooner than this. A peer that has lost sight of this node and met it again
+   * asks for all the low numbers, which it has had long ago.
+   */
+  private static final long KEPT_MILLIS = 240_000;
+
   private static final class Kept {
     final Supplier<List<Item>> items;
+    final long sentAt;
     int resends;
     long resentAt = Timers.LONG_AGO;
 
-    Kept(Supplier<List<Item>> items) {
+    Kept(Supplier<List<Item>> items, long sentAt) {
+      this.sentAt = sentAt;
       this.items = items;
     }
   }
@@ -67,7 +75,7 @@ final class Dispatch {
       lane.sendTogether(Priority.LIVE, items.get());
       return;
     }
-    kept.put(next, new Kept(items));
+    kept.put(next, new Kept(items, timers.now()));
     send(next, tallies, items.get());
     next = (next + 1) & 0xff;
     tallies = 0;
@@ -81,7 +89,7 @@ final class Dispatch {
   void sendSurely(List<Item> items) {
     int number = next;
     send(() -> items);
-    if (lane.link.isLossless() || !losses.isRisky(1)) return;
+    if (lane.link.isLossless() || !losses.isRisky(1) || lane.answersSlowly()) return;
     sendCopy(number, items);
     tallies++;
     planTally();
@@ -96,6 +104,7 @@ final class Dispatch {
     for (int number : gaps.numbers()) {
       Kept lost = kept.get(number);
       if (lost == null || lost.resends == RESENDS_MAX) continue;
+      if (timers.since(lost.sentAt) > KEPT_MILLIS) continue;
       if (timers.since(lost.resentAt) < lane.repeatRoundTripMillis() / 2) continue;
       List<Item> items = lost.items.get();
       int bytes = 0;
@@ -104,7 +113,7 @@ final class Dispatch {
       lost.resends++;
       lost.resentAt = timers.now();
       send(number, 0, items);
-      if (lost.resends > 1) sendCopy(number, items);
+      if (lost.resends > 1 && !lane.answersSlowly()) sendCopy(number, items);
     }
   }
 
@@ -143,7 +152,7 @@ final class Dispatch {
 
   private void planTally() {
     long roundTrip = lane.repeatRoundTripMillis();
-    boolean crowded = lane.channel.isFull() || lane.channel.isCongested();
+    boolean crowded = lane.channel.isFull() || lane.channel.isCongested() || lane.answersSlowly();
     boolean prompt = tallies < (crowded ? 1 : PROMPT_TALLIES_MAX) && losses.isRisky(1 + tallies);
     long untilOverdue = GapWatch.restMillis(lane) + roundTrip * 5 / 4 - timers.since(sentAt);
     tally.after(

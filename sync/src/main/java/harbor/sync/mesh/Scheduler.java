@@ -1,5 +1,6 @@
 package harbor.sync.mesh;
 
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -113,6 +114,8 @@ final class Scheduler {
 
   /** A node that only sends is shown the queue by nothing but the answers to its pings. */
   private void probe(PeerSendQueue queue) {
+    Lane dissenter = channel.takeLaneToPing();
+    if (dissenter != null) dissenter.ping();
     if (!channel.needsSample() || timers.since(probedAt) < channel.stepMillis()) return;
     probedAt = timers.now();
     queue.lane().ping();

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders that always have something to send share one first-in, first-out queue, which drops what
@@ -79,6 +78,32 @@ class SharedChannelTest {
     assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300, 0", "500, 0", "0, 700", "0, 1000", "0, 1500", "0, 2300"})
+  void soItDoesForOneWhoHasManyPeersWaiting(int added, int jitter) {
+    Sender sender = new Sender(Link.Medium.BLUETOOTH);
+    sender.channel.setDemand(10, false);
+    run(60);
+    addedMillis = added;
+    jitterMillis = jitter;
+    run(120);
+    run(300);
+    assertThat(sender.share()).isBetween(0.5, 1.1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, 0", "150, 0", "0, 250", "0, 350"})
+  void aLittleDelayDoesNotStarveWhatNobodyWaitsFor(int added, int jitter) {
+    Sender sender = new Sender(Link.Medium.BLUETOOTH);
+    sender.channel.setDemand(1, true);
+    run(60);
+    addedMillis = added;
+    jitterMillis = jitter;
+    run(60);
+    run(300);
+    assertThat(sender.share()).isGreaterThan(0.2);
+  }
+
   @Test
   void aLatecomerGetsItsShare() {
     Sender first = new Sender(Link.Medium.BLUETOOTH);
@@ -115,8 +140,6 @@ class SharedChannelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Time stamps are not authenticated, and a delay that changes is taken for a queue")
   void twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird() {
     Sender sender = new Sender(Link.Medium.WIFI);
     run(60);
@@ -130,6 +153,15 @@ class SharedChannelTest {
     }
     // The least that is asked beside an honest delay of any length.
     assertThat(shares / 20).isGreaterThan(0.5);
+  }
+
+  @Test
+  void onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow() {
+    Sender sender = new Sender(Link.Medium.WIFI);
+    sender.hidesQueue = true;
+    run(60);
+    run(300);
+    assertThat(longestQueueMillis).isLessThan(DROP_MILLIS / 4);
   }
 
   @Test
@@ -164,6 +196,9 @@ class SharedChannelTest {
     int liars;
     boolean deaf;
 
+    /** The first peer stamps its frames as if they never waited. */
+    boolean hidesQueue;
+
     private final List<Lane> peers = new ArrayList<>();
     private int turn;
     private long sentBytes;
@@ -189,6 +224,8 @@ class SharedChannelTest {
 
     void send() {
       long now = bench.timers.now();
+      Lane pinged = channel.takeLaneToPing();
+      if (pinged != null) ping(pinged, (long) Math.max(0, freeAt - now));
       while (channel.waitMillis() == 0) {
         channel.sent(FRAME_BYTES);
         sentBytes += FRAME_BYTES;
@@ -200,10 +237,22 @@ class SharedChannelTest {
       }
     }
 
+    /** The ping and the pong each wait in the queue, and a liar holds its pong back. */
+    private void ping(Lane peer, long queueMillis) {
+      if (deaf || queueMillis > DROP_MILLIS) return;
+      long held = peers.indexOf(peer) < liars ? 2 * DROP_MILLIS : 0;
+      long millis = ROUND_TRIP_MILLIS + delayOf(queueMillis) + delayOf(queueMillis) + held;
+      bench.timers.alarm(() -> channel.answered(peer, millis)).after(millis);
+    }
+
+    private long delayOf(long queueMillis) {
+      int jitter = jitterMillis > 0 ? bench.local.random.nextInt(jitterMillis) : 0;
+      return queueMillis + addedMillis + jitter;
+    }
+
     void learn(long queueMillis) {
       turn = (turn + 1) % PEERS;
-      long delayMillis = queueMillis + addedMillis;
-      if (jitterMillis > 0) delayMillis += bench.local.random.nextInt(jitterMillis);
+      long delayMillis = hidesQueue && turn == 0 ? 0 : delayOf(queueMillis);
       if (!deaf) channel.measured(peers.get(turn), turn < liars ? DROP_MILLIS : delayMillis);
     }
   }

@@ -34,6 +34,15 @@ class PartnerTest {
   }
 
   @Test
+  void aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber() {
+    post();
+    rig.pass(300_000);
+    tap.sent().clear();
+    hear(new Item.Gaps(List.of(0)), 2_000);
+    assertThat(tap.sent(Item.Slice.class)).isEmpty();
+  }
+
+  @Test
   void talliesGoOnUntilThePeerKnowsTheCount() {
     hear(new Item.Routes(List.of()), 1_000);
     hear(new Item.Counted(0), 9_000);

@@ -6,8 +6,10 @@ import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class Bluetooth {
   private final Random random;
   private final Link unicast = new BluetoothLink(Link.Mode.UNICAST);
   private final Link broadcast = new BluetoothLink(Link.Mode.BROADCAST);
+  private final Map<Long, Integer> queuedBytes = new ConcurrentHashMap<>();
   private @Nullable On on;
   private Power power = Power.SCREEN_ON;
   private OptionalInt partition = OptionalInt.empty();
@@ -145,6 +148,11 @@ public final class Bluetooth {
     }
 
     @Override
+    public int queuedBytes(long peer) {
+      return queuedBytes.getOrDefault(peer, 0);
+    }
+
+    @Override
     public int radiosInRange() {
       return radiosInRange;
     }
@@ -185,12 +193,18 @@ public final class Bluetooth {
     @Override
     public void left(long peer) {
       count();
+      queuedBytes.remove(peer);
       inbox.peerLeft(unicast, peer);
     }
 
     @Override
     public void heard(long peer, byte[] frame) {
       inbox.heard(unicast, peer, frame);
+    }
+
+    @Override
+    public void queued(long peer, int bytes) {
+      queuedBytes.put(peer, bytes);
     }
 
     @Override

@@ -102,6 +102,10 @@ final class Channel {
     write(nowMillis);
   }
 
+  int queuedBytes() {
+    return framer.queuedBytes();
+  }
+
   void written(long nowMillis) {
     writing = false;
     write(nowMillis);

@@ -13,17 +13,24 @@ final class Framer {
   static final int FRAME_MAX = 243;
   static final int GREETING = 255;
 
-  /** Up to 10 s at 100 kbit/s. Sync paces itself by the delay, and mends what is dropped. */
+  /** Up to 10 s at 100 kbit/s. Sync keeps the queue far shorter, and mends what is dropped. */
   static final int QUEUED_MAX = 512;
 
   private final Queue<byte[]> frames = new ArrayDeque<>();
   private byte @Nullable [] greeting;
   private byte[] begun = {};
   private int taken;
+  private int queuedBytes;
 
   void add(byte[] frame) {
     if (frame.length == 0 || frame.length > FRAME_MAX || frames.size() == QUEUED_MAX) return;
     frames.add(behind(frame.length, frame));
+    queuedBytes += 1 + frame.length;
+  }
+
+  /** Of the frames that have not been begun. */
+  int queuedBytes() {
+    return queuedBytes;
   }
 
   /** It overtakes the frames that wait, and replaces a greeting that does. */
@@ -51,6 +58,7 @@ final class Framer {
 
   private void beginNext() {
     begun = greeting != null ? greeting : frames.remove();
+    if (greeting == null) queuedBytes -= begun.length;
     greeting = null;
     taken = 0;
   }

@@ -25,6 +25,9 @@ final class Neighbourhood {
 
     void heard(long peer, byte[] frame);
 
+    /** So many bytes for the peer now wait for the radio. */
+    void queued(long peer, int bytes);
+
     void sightedOtherPartition();
   }
 
@@ -119,7 +122,11 @@ final class Neighbourhood {
   }
 
   void send(long peer, byte[] frame, long nowMillis) {
-    for (Channel each : neighbours) if (each.peer == peer) each.send(frame, nowMillis);
+    for (Channel each : neighbours) {
+      if (each.peer != peer) continue;
+      each.send(frame, nowMillis);
+      observer.queued(peer, each.queuedBytes());
+    }
   }
 
   void sighted(Radio.Address address, byte[] bytes, int signalDbm, long nowMillis) {
@@ -158,7 +165,9 @@ final class Neighbourhood {
 
   void written(Radio.Connection connection, long nowMillis) {
     Channel channel = channels.get(connection);
-    if (channel != null) channel.written(nowMillis);
+    if (channel == null) return;
+    channel.written(nowMillis);
+    if (channel.isNeighbour()) observer.queued(channel.peer, channel.queuedBytes());
   }
 
   void closed(Radio.Connection connection, long nowMillis) {

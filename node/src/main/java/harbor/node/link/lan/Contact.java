@@ -104,7 +104,10 @@ final class Contact {
     return accepted;
   }
 
-  Greeting ask(long ownCookie, Earshot earshot, long nowMillis) {
+  /**
+   * @param slowLink whether other addresses have been slow to answer
+   */
+  Greeting ask(long ownCookie, Earshot earshot, boolean slowLink, long nowMillis) {
     if (unanswered++ == 0) unansweredSinceMillis = nowMillis;
     proposed = !isOnTrial(earshot.hearsAnyone());
     // Repeats must not fill a slow link while the answer is on its way. And the longer it has been
@@ -112,7 +115,7 @@ final class Contact {
     long waitedMillis = nowMillis - unansweredSinceMillis;
     long retryMillis =
         Math.max(Math.min(waitedMillis - EAGER_MILLIS, EAGER_MILLIS), waitedMillis / 8);
-    if (isSlow()) retryMillis = Math.max(retryMillis, EAGER_MILLIS);
+    if (slowLink || isSlow()) retryMillis = Math.max(retryMillis, EAGER_MILLIS);
     dueMillis = nowMillis + Math.min(retryMillis, RETRY_MILLIS_MAX);
     return new Greeting(ownCookie, cookie, earshot.hears(address), proposed, configured, null);
   }

@@ -195,7 +195,7 @@ final class Neighbourhood {
   private void ask(Contact contact, long nowMillis) {
     // A configured address may well be away, and asking it is dear enough.
     offerMulticast(!contact.configured && contact.isOnTrial(earshot.hearsAnyone()));
-    Greeting ask = contact.ask(cookies.of(contact.address), earshot, nowMillis);
+    Greeting ask = contact.ask(cookies.of(contact.address), earshot, seeker.isSlow(), nowMillis);
     wire.send(contact.address, Kind.ASK, ask.encode());
   }
 
@@ -215,6 +215,7 @@ final class Neighbourhood {
     wire.send(from, Kind.ANSWER, answer.encode());
     if (accepted) peers.greeted(from, sender, false, nowMillis);
     else if (proven && needless) peers.remove(from);
+    if (accepted && seeker.isSlow()) peers.expectSlow(from);
     if (accepted && ask.configured()) peers.knowsOurs(from);
   }
 

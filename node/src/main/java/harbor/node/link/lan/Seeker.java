@@ -100,6 +100,11 @@ final class Seeker {
     return addresses;
   }
 
+  /** Whether answers have lately been slow. */
+  boolean isSlow() {
+    return slow;
+  }
+
   /** Ends every back-off: the network is another, or its multicast has stopped. */
   void startOver(long nowMillis) {
     wantIntroductions(nowMillis);
@@ -233,7 +238,7 @@ final class Seeker {
 
   private void accepted(Contact contact, int sender, long nowMillis) {
     peers.greeted(contact.address, sender, contact.configured, nowMillis);
-    if (contact.isSlow()) peers.expectSlow(contact.address);
+    if (slow || contact.isSlow()) peers.expectSlow(contact.address);
     search.found(contact.address);
     dropSurplus(nowMillis);
   }

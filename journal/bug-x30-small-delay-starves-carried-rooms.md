@@ -1,0 +1,13 @@
+# X30. A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more
+
+- **Status:** fixed
+- **Test:** `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor`
+- **Cost:** on a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds
+
+**How it showed.** In `lab fuzz --endless --seeds 106`, 400 ms of jitter left six phones each thousands of events short, on an empty channel. A gateway with six phones showed it at 250 to 400 ms of jitter, and when the round trip grew by 300 ms:
+it sent a third of what was due.
+
+**Cause.** Events that no peer wants aim at half the usual queue. `PathDelay` learnt only a delay of over one and a half times that aim. Any delay in between was taken for a queue for good, and held their rate at its floor.
+
+**Fix.** When such traffic has waited behind an even delay for 30 s, at under 100 kbit/s, the delay is set apart on trial, and the rate grows quickly. On a channel that is really full, the delay then rises, which ends the trial.
+Those halls now send all that is due. A sender that fills the channel by itself also ends its trial so, and then gets only part of the channel.
