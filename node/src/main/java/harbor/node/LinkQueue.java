@@ -66,6 +66,7 @@ final class LinkQueue {
   private long serial;
   private int size;
   private boolean hasAsked;
+  private boolean hasDropped;
 
   /**
    * @param askForTurn arranges for one call of {@link #serve}
@@ -85,6 +86,14 @@ final class LinkQueue {
     Flow flow = flows.get(peer);
     if (size < QUEUED_MAX || flow == null || flow.inputs.size() < QUEUED_PER_PEER_MIN)
       add(peer, new Input(work, spentNanos + WAIT_MAX_NANOS));
+    else hasDropped = true;
+  }
+
+  /** Whether a frame has been dropped since the last call. */
+  synchronized boolean takeHasDropped() {
+    boolean dropped = hasDropped;
+    hasDropped = false;
+    return dropped;
   }
 
   private void add(long peer, Input input) {
@@ -125,6 +134,7 @@ final class LinkQueue {
     do {
       input = flow.inputs.remove();
       size--;
+      hasDropped |= spentNanos > input.staleAtNanos();
     } while (spentNanos > input.staleAtNanos() && !flow.inputs.isEmpty());
     return spentNanos > input.staleAtNanos() ? () -> {} : input.work();
   }

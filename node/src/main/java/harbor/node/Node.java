@@ -73,7 +73,13 @@ public final class Node implements AutoCloseable {
 
   private LinkQueue queueOf(Link link) {
     return linkQueues.computeIfAbsent(
-        link, same -> new LinkQueue(this::workNanos, () -> tell(each -> queueOf(link).serve())));
+        link, same -> new LinkQueue(this::workNanos, () -> tell(each -> serve(link))));
+  }
+
+  private void serve(Link link) {
+    LinkQueue queue = queueOf(link);
+    queue.serve();
+    if (queue.takeHasDropped()) replica.missedFrames(link);
   }
 
   /**

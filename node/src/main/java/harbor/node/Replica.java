@@ -159,6 +159,11 @@ public final class Replica {
     sync().peerLeft(link, peer);
   }
 
+  /** Some of the link's frames were dropped, since the node had no time for them. */
+  public void missedFrames(Link link) {
+    sync().missedFrames(link);
+  }
+
   public void heard(Link link, long peer, byte[] frame) {
     sync().heard(link, peer, frame);
   }

@@ -24,6 +24,18 @@ class LinkQueueTest {
   }
 
   @Test
+  void itTellsOnceThatItHasDroppedFrames() {
+    queue.offer(1, frame("talk", CHEAP));
+    serveAll();
+    assertThat(queue.takeHasDropped()).isFalse();
+
+    for (int i = 0; i < 1_000; i++) queue.offer(1, frame("flood", COSTLY));
+    serveAll();
+    assertThat(queue.takeHasDropped()).isTrue();
+    assertThat(queue.takeHasDropped()).isFalse();
+  }
+
+  @Test
   void aSlowDiskLosesNoFrame() {
     for (int i = 0; i < 2_000; i++) queue.offer(1, frame("talk", CHEAP));
     nowNanos += 60_000 * MILLISECOND;

@@ -126,6 +126,12 @@ public final class Sync {
     census.lanesChanged();
   }
 
+  /** The owner has had no time for some of a link's broadcasts, and has dropped them unread. */
+  public void missedFrames(Link link) {
+    Station station = port(link).stations.get(Link.EVERYONE);
+    if (station != null) station.lane.noteOverrun();
+  }
+
   public void heard(Link link, long peer, byte[] delivered) {
     Station station =
         port(link).stations.get(link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer);

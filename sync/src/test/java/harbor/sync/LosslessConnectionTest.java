@@ -25,7 +25,7 @@ class LosslessConnectionTest {
 
   @Test
   void anAnswerThatIsStillOnItsWayIsNotSentAgainHoweverThePeerInsists() {
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 3; i++) {
       ask(events.subList(0, 1), Item.Manner.INSISTENT);
       rig.pass(3_000);
     }

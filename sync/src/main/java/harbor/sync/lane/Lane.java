@@ -56,8 +56,13 @@ public final class Lane {
   /** Frames are dropped after 2 s in a queue, each way. */
   private static final int OVERFLOW_ROUND_TRIP_MILLIS = 4_000;
 
-  /** A radio that repeats lost frames drops none, so its queue can grow this long. */
-  private static final long DELIVERY_MAX_MILLIS = 20_000;
+  /** A radio that repeats lost frames drops none, so what it has taken can wait this long. */
+  private static final long DELIVERY_MAX_MILLIS = 10_000;
+
+  private static final long OUTBOX_WAIT_MAX_MILLIS = 60_000;
+
+  /** Long enough for the hubs that stay in office to be heard again. */
+  private static final long OVERRUN_MILLIS = 20_000;
 
   /** What a connection of 400 kbit/s takes between two looks at it. */
   private static final int LINK_QUEUE_BYTES = 1_000;
@@ -112,6 +117,7 @@ public final class Lane {
   /** When the outbox last had no more than a frame. */
   private long emptyAt;
 
+  private long overrunAt = Timers.LONG_AGO;
   private long heardAt;
   private long gainedCatchUpAt = Timers.LONG_AGO;
   private long congestedAt = Timers.LONG_AGO;
@@ -341,6 +347,16 @@ public final class Lane {
     catchUp.servedAnother();
   }
 
+  /** This node has dropped frames of the lane unread, for lack of time. */
+  public void noteOverrun() {
+    overrunAt = local.timers.now();
+  }
+
+  /** Whether the lane has lately brought more than this node could read. */
+  public boolean isOverrun() {
+    return local.timers.since(overrunAt) < OVERRUN_MILLIS;
+  }
+
   public long silentMillis() {
     return local.timers.since(heardAt);
   }
@@ -453,7 +469,7 @@ public final class Lane {
    */
   public boolean isStillDelivering(int hint) {
     if (!link.isLossless() || isStream()) return false;
-    long waited = outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), 3 * DELIVERY_MAX_MILLIS);
+    long waited = outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), OUTBOX_WAIT_MAX_MILLIS);
     return ledger.wasSentWithin(DELIVERY_MAX_MILLIS + waited, hint);
   }
 

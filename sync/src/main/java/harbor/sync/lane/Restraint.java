@@ -138,6 +138,8 @@ final class Restraint {
 
   /** A speaker sends in proportion to the talk that it hears, so it slows down with the crowd. */
   private long cycleMillis() {
-    return lane.isSpeaker() ? 0 : congestion.cycleMillis();
+    if (lane.isSpeaker()) return 0;
+    // A node that cannot keep up would only drop the answers, and its neighbours may be as slow.
+    return Math.max(congestion.cycleMillis(), lane.isOverrun() ? JAMMED_CYCLE_MILLIS : 0);
   }
 }

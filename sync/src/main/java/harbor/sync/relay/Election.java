@@ -251,6 +251,8 @@ final class Election {
    */
   void takeOffice(boolean forLeaves) {
     candidacy.cancel();
+    // It misses the hubs through its own fault, and each further hub would give all more to read.
+    if (lane.isOverrun()) return;
     terms.add(1);
     term = new Term(this, hubs, lane, local, forLeaves);
     announce();
@@ -270,11 +272,17 @@ final class Election {
 
   private void decide() {
     if (term == null) {
-      candidacy.review();
-    } else if (term.isOver()) {
+      if (lane.isOverrun()) candidacy.cancel();
+      else candidacy.review();
+    } else if (term.isOver() || (lane.isOverrun() && isOutranked())) {
       term = null;
       announce();
     }
+  }
+
+  /** A node that drops frames cannot judge which hubs it hears well, so their names decide. */
+  private boolean isOutranked() {
+    return hubs.alive().stream().anyMatch(hub -> hub.landmark > hubs.ownLandmark());
   }
 
   /** The hubs in reach that are worth connecting to, and those that count on this node. */
