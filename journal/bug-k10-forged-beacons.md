@@ -43,7 +43,7 @@ An item is a bug if a node stays stuck after the attack, or a trickle stops deli
 | Feigned sleep; spoiled tours | `asleep`, `tour` | Talk is in time. The history was too short for a long tour |
 | Probes that hide a node | a test of the local network | A bug: [Y61](bug-y61-probes-hide-a-node.md) |
 | Forged reports of large frames, and of a full disk | tests of their own | Were bugs: [Y42](bug-y42-forged-report-of-large-frames.md), [Y43](bug-y43-forged-storage-claim-lasts.md) |
-| False time stamps on connections | a model of one channel | [A bug of its own](bug-k10-forged-beacons-and-stamps.md) |
+| False time stamps on connections | a model of one channel | [A bug of its own](bug-k10-false-time-stamps.md) |
 | Crowding out Bluetooth neighbours | none | Not run: the lab's attacker cannot forge an advertisement. By reading, a phone keeps its two oldest connections and the broadcasts |
 | Jamming; CPU and battery; many peers at once | none | No trickle, and nothing is left when it ends |
 | Similar names, false times, two events with one id | none | These stop no delivery |

@@ -15,7 +15,8 @@
 | 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees after 38 minutes |
 
 **Cause.** In 923929 and 104 the node has just restarted, and is wiped or destroyed 16 s after the request. By reading, `Readiness` holds the request because events from before the start keep coming. The node could not tell a restart from an old disk, after which a cut would withdraw what its user had seen.
-In 62, 258 kB of text must reach 41 phones on a channel of 128 kbit/s with 27% loss, and each pocketed phone needs its own copy. Twenty copies would fill that channel for about the ten minutes that the fuzzer allows. Where the rest of the time goes was not traced.
+In 62, 258 kB of text must reach 41 phones on a channel of 128 kbit/s with 27% loss, and each pocketed phone needs its own copy. Twenty copies would fill that channel for about the ten minutes that the fuzzer allows. In a small venue like it, with 12 phones on 32 kbit/s, over half of all that went over the connections was a second copy.
+A connection took up to 512 frames, which then waited for minutes while sync thought them sent. So requests were repeated and answered again, insistent ones twice over.
 
 **Fix.** `ExtrasTest` now simulates a few seeds of each extra alone, of all together, and of the new `lab fuzz --endless`. That generator fails 4 of its first 30 seeds on the code before these fixes, and none with them.
 Of seeds 31 to 150, only 106 fails. Its members show all their messages in time, but three minutes after the talk has ended, the phones still lack events of rooms that they have not joined, which the audit counts.
@@ -23,6 +24,12 @@ Of seeds 31 to 150, only 106 fails. Its members show all their messages in time,
 **A ban after a restart.** A node now keeps the number of its events beside its keys, with that file's inode and time of writing (`StoreAge`). If the machine has run on and all three agree, it lacks nothing that it has shown, and a ban, kick or demotion does not wait. If they show an old store or a copied folder, it waits while earlier events keep coming, and a second restart does not end that.
 After a reboot, a node that was started from an image of its whole disk is in the very state of one that was only off. So it must either wait or risk withdrawing what its moderator had seen. It waits, for 150 s at most.
 
-Left to try: for seed 62, count how many copies each pocketed phone is sent.
+**Second copies.** Sync now hands a connection a frame only while at most 1,000 bytes wait there, and does not send an event again that may still be on its way (`LosslessConnectionTest`).
+The small venue then catches up in 535 to 595 s on five seeds of six, and not within 600 s on the other, nor on the test's.
+
+About 40% of what the connections carry is still needless: a phone asks other peers for what its feeder has queued, and the feeder is not told. These were tried, alone and together, and none kept six seeds well under 600 s:
+naming such events to the feeder on a full channel, answering requests through the paced queue, waiting 20 s before asking again, and a shorter queue in the link.
+
+Left to try: the delay there exceeds the 5 s that a time stamp can show, so `OneWayDelay` wraps round and reports no queue, and the paced feed sits at its floor while unpaced answers take the air. Give the stamp a second byte, and have a fed phone ask only its feeder while the channel is full.
 
 **Review.** Seeds 104 and 923929 pass, and 62 still fails. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106.

@@ -11,7 +11,7 @@
 **Fix.** `PathDelay` sets apart the delay that stays above one and a half times the aim for 30 s (60 s if it is over 1.2 s, as in a queue that overflows) while the node is not pressing. It is lowered to the longest of the latest samples, and dropped when its jitter goes.
 If the delay grows again it is not added to, but tested anew from nothing, so that a real queue cannot creep up to an overflow. This also ends the crawl of catch-up after a step of 300 to 500 ms.
 
-A stranger who forges a steady queue is now learnt as a long path. One who keeps changing the forged delay is [checked by a round trip](bug-k10-forged-beacons-and-stamps.md).
+A stranger who forges a steady queue is now learnt as a long path. One who keeps changing the forged delay is [checked by a round trip](bug-k10-false-time-stamps.md).
 
 The reproduction now holds in all three forms, on seeds 1 and 2.
 

@@ -64,7 +64,8 @@ class LosslessConnectionTest {
   }
 
   private void hear(Item item) {
-    Frame frame = new Frame(Frame.tagOf(Samples.BEN.venue()), Samples.BEN.id(), false, List.of(item));
+    Frame frame =
+        new Frame(Frame.tagOf(Samples.BEN.venue()), Samples.BEN.id(), false, List.of(item));
     rig.sync.heard(connection, Rig.PEER, frame.encode());
   }
 

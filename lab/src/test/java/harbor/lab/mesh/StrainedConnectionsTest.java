@@ -60,7 +60,8 @@ class StrainedConnectionsTest {
     String radio =
         """
         'kind': '%s', 'mode': 'unicast', 'channel_kbit': 1000, 'link_kbit': 100,
-        'rtt_ms': %d, 'loss': 0.1, 'mtu': 244""".formatted(kind, roundTripMillis);
+        'rtt_ms': %d, 'loss': 0.1, 'mtu': 244"""
+            .formatted(kind, roundTripMillis);
     plan.cell("hall", radio, all(gateway, phones));
     plan.cell("net", Plan.INTERNET, all(gateway, online));
     plan.room("session", all(online, phones));

@@ -66,6 +66,7 @@ public final class Lane {
 
   /** What a connection of 400 kbit/s takes between two looks at it. */
   private static final int LINK_QUEUE_BYTES = 1_000;
+
   private static final long LINK_POLL_MIN_MILLIS = 20;
   private static final long LINK_POLL_MAX_MILLIS = 250;
 
@@ -469,7 +470,8 @@ public final class Lane {
    */
   public boolean isStillDelivering(int hint) {
     if (!link.isLossless() || isStream()) return false;
-    long waited = outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), OUTBOX_WAIT_MAX_MILLIS);
+    long waited =
+        outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), OUTBOX_WAIT_MAX_MILLIS);
     return ledger.wasSentWithin(DELIVERY_MAX_MILLIS + waited, hint);
   }
 
@@ -595,7 +597,8 @@ public final class Lane {
 
   /** For a ping or a pong, whose delay someone will take for a queue on the air. */
   private void sendTimed(Item item) {
-    if (pacer.letsProbeJumpAhead(gatheredAt + gatherMillis() > local.timers.now())) local.timers.alarm(() -> transmitAlone(item)).after(0);
+    if (pacer.letsProbeJumpAhead(gatheredAt + gatherMillis() > local.timers.now()))
+      local.timers.alarm(() -> transmitAlone(item)).after(0);
     else sendOnce(Priority.CONTROL, fitting(item));
   }
 

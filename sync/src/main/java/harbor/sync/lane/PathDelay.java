@@ -104,14 +104,17 @@ final class PathDelay {
     if (pressing || meanMillis < tolerated) easedAt = timers.now();
     double weight = Math.min(WEIGHT_MAX, timers.since(notedAt) / MEAN_SPAN_MILLIS);
     meanMillis += (delayMillis - meanMillis) * weight;
-    latelyMillis += (delayMillis - latelyMillis) * Math.min(WEIGHT_MAX, timers.since(notedAt) / LATELY_SPAN_MILLIS);
+    latelyMillis +=
+        (delayMillis - latelyMillis)
+            * Math.min(WEIGHT_MAX, timers.since(notedAt) / LATELY_SPAN_MILLIS);
     justEased = latelyMillis < tolerated;
     notedAt = timers.now();
     deviationMillis += (Math.abs(delayMillis - meanMillis) - deviationMillis) * weight;
     lowerToLongestOfWindow(delayMillis);
     if (latelyMillis > millis() + deviationMillis / 2 + RISE_SHARE * aimMillis) trialMillis = 0;
     // A queue comes and goes, which a path does not.
-    if (meanMillis < millis() + LOW_SHARE * aimMillis || Math.abs(latelyMillis - meanMillis) > aimMillis) lowAt = timers.now();
+    if (meanMillis < millis() + LOW_SHARE * aimMillis
+        || Math.abs(latelyMillis - meanMillis) > aimMillis) lowAt = timers.now();
     // The jitter has gone, and this node's own queue would take its place unseen.
     if (learntDeviationMillis > aimMillis && deviationMillis < learntDeviationMillis / 4)
       millis = 0;

@@ -160,7 +160,6 @@ public final class SharedChannel {
     return (int) Math.min(usualRoundTripMillis, Pacer.ROUND_TRIP_MAX_MILLIS);
   }
 
-
   boolean isRegulating() {
     return isFull() || timers.since(limitedAt) < 4 * stepMillis();
   }
@@ -201,7 +200,8 @@ public final class SharedChannel {
     samples.put(lane, new Sample(millis, timers.now()));
     long[] queues = samples.values().stream().mapToLong(Sample::queueMillis).toArray();
     Arrays.sort(queues);
-    long delayMillis = check.note(lane, millis, queues[(queues.length - 1) / 2], pathDelay.millis(), aimMillis());
+    long delayMillis =
+        check.note(lane, millis, queues[(queues.length - 1) / 2], pathDelay.millis(), aimMillis());
     boolean limited = timers.since(limitedAt) < 2 * stepMillis();
     boolean pressing = limited && rate > HARMLESS_RATE;
     if (pathDelay.note(delayMillis, aimMillis(), pressing)) undoCuts();

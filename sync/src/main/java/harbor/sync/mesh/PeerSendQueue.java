@@ -204,7 +204,8 @@ final class PeerSendQueue {
     int rank = rank();
     Arrears.Debt debt = arrears.take();
     List<Item> preface = prefaces.remove(debt.hint());
-    if (lane.ledger.wasMentionedWithin(SENT_MILLIS, debt.hint()) || lane.isStillDelivering(debt.hint())) return 0;
+    if (lane.ledger.wasMentionedWithin(SENT_MILLIS, debt.hint())
+        || lane.isStillDelivering(debt.hint())) return 0;
     int bytes = 0;
     for (Event event : local.withHint(debt.hint())) {
       // A tree passes on only what comes as news.

@@ -1,0 +1,17 @@
+# K10. A stranger's false time stamps could slow all of a radio's connections to a crawl
+
+- **Status:** fixed
+- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`
+- **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format
+
+**How it showed.** In a model of one channel, two peers of three feigned a queue of 2 s for 25 s in every 30. While they did, the node sent at 2% of what the channel carries. A steady lie is learnt as a long path ([T1](bug-t1-longer-delay-stops-wifi.md)), but this one never was.
+
+**Cause.** Stamps are not authenticated, and a node took the median delay of its last three peers. A stranger with two connections is that median.
+
+**Fix.** Taking the least delay instead would let one liar hide a true queue. But a round trip can be lengthened only, since a ping's serial cannot be guessed. So a peer whose stamps deny a standing queue is pinged (`QueueCheck`).
+After two prompt pongs, its stamps count instead of the median, until a pong is late or five are missing. Peers that deny the queue take turns, so liars cannot keep an honest one from being asked.
+In the model, the node now keeps over half of the channel. A node whose only peers are liars is slowed only in what it sends to them.
+
+Pinging at every disagreement was tried first. Honest peers disagree whenever a queue builds up or drains, and the catch-up after `BasinTest`'s rush then took 108 s instead of 79.
+
+The fix has been shown only in that model, and not with a stranger in a simulated venue. [Forged beacons](bug-k10-forged-beacons.md) have their own account.
