@@ -9,7 +9,6 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
-import harbor.room.event.EventId;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
@@ -21,7 +20,6 @@ import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -233,9 +231,6 @@ class BoundedWaitTest {
     final List<Long> times = new ArrayList<>();
     private long refusedSince = Long.MAX_VALUE;
 
-    /** What its host has held, and started without. Only then do guests wait beyond a minute. */
-    private final Set<EventId> lost = new HashSet<>();
-
     /** In all, since the start. */
     private long refusedMillis;
 
@@ -245,7 +240,6 @@ class BoundedWaitTest {
     }
 
     void restartWith(MemoryStore disk) {
-      noteLoss(disk);
       host.restartWith(disk);
       refusedSince = Long.MAX_VALUE;
       refusedMillis = 0;
@@ -258,13 +252,7 @@ class BoundedWaitTest {
       for (Event each : joins) host.publish(each);
     }
 
-    private void noteLoss(MemoryStore disk) {
-      lost.removeIf(host.disk.events()::holds);
-      for (EventId id : host.held()) if (!disk.events().holds(id)) lost.add(id);
-    }
-
     void restartProcessWith(MemoryStore disk) {
-      noteLoss(disk);
       host.restartProcessWith(disk);
       refusedSince = Long.MAX_VALUE;
       refusedMillis = 0;
@@ -285,9 +273,9 @@ class BoundedWaitTest {
       assertThat(reply.refusal()).isEqualTo(CATCHING_UP);
       refusedMillis += Math.max(0, venue.steadyMillis() - refusedSince);
       refusedSince = venue.steadyMillis();
+      // No history here takes long enough to come back for guests to be given more than a minute.
       assertThat(refusedMillis)
-          .isLessThanOrEqualTo(
-              device.equals(host.device) || !lost.isEmpty() ? BOUND_MILLIS : MINUTE);
+          .isLessThanOrEqualTo(device.equals(host.device) ? BOUND_MILLIS : MINUTE);
     }
   }
 

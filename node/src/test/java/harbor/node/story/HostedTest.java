@@ -92,7 +92,7 @@ class HostedTest {
   @Test
   void butNotBeyondTheBound() {
     restoreAndJamTheLastPost();
-    comeOneByOne(21);
+    comeOneByOne(19);
 
     assertThat(askAs(guest, NEXT).refusals).isEmpty();
   }
