@@ -14,3 +14,5 @@ That depends only on the set of events, as any overdraft does, so all nodes come
 The test counts one check for the 490 enrolments, four for four keys, and none after the fifth.
 
 More keys of an overdrawn badge are stored if retained events need them. Eight of those are tried at a time, chosen at random, and such an event is fetched until it is stored.
+
+**Review.** The proof of such an overdraft is enrolments alone, which comparisons leave out. `SharedTagOverdraftTest` shares the five keys between two nodes in three ways, by radio and over the internet. Both nodes learn of the overdraft, and a restart keeps it.

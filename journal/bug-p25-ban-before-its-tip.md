@@ -12,3 +12,6 @@
 When the tips come, the cut decides as before. If a tip is lost with every disk that held it, the earlier talk stays, and a second ban, from a device that never showed the lost message, ends the backdating. At `6803a93` such a ban never took effect at all.
 
 The test holds the order of arrival that the audit met. The audit's run was not repeated.
+
+**Review.** Random histories in batches, with restarts, on SQLite and PostgreSQL too, left no two nodes different. But the subject can prolong the wait with a flood, a browser's hostile host can make it endless,
+and only talk is spared. That is [R81](bug-r81-ban-is-inexact-until-its-tips-come.md).

@@ -24,3 +24,6 @@ Whoever answers the flood's last message still needs the flood. What two badges 
 - *Not following far events.* They would stay at the bottom of the room for good. And whatever the limit, the attacker takes it, so honest events end up beyond it and stop following one another.
 - *A limit that moves with the clock.* A node with a fast clock would follow further than the others allow.
 - *An order by causality.* Two messages could then swap when a third arrives.
+
+**Review.** `FarTimesTest` was run with 60 steps and fresh seeds, in batches and with restarts, on SQLite and PostgreSQL too. No order of arrival made nodes differ, and honest talk always came last.
+One badge could still hold up talk by overdrawing afterwards, which was [R80](bug-r80-one-overdraft-holds-up-talk.md). A flood still delays a ban's hold on backdated talk, which is [R81](bug-r81-ban-is-inexact-until-its-tips-come.md).

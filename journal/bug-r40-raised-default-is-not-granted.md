@@ -15,3 +15,6 @@ just after the later of them, and every later demotion binds as usual. A subject
 A late change can now alter a verdict merely by its place in the order. So when the order of the changes differs between two resolutions, `Flips` also reads the users whose entries they set, or the whole room if they set a right or the default.
 
 The check in `HonestAuthor.hasLevelFor` no longer leaves anyone out.
+
+**Review.** A muted user cited and named every combination of the levels before and after the muting, and could not post. Once his entry is removed, he can cite a right that was raised while he was muted.
+So can every unlisted user ([section 9.1](../docs/protocol.md#9-what-the-rules-do-not-prevent)).

@@ -18,3 +18,5 @@ A room is still reset in these cases, none of which a message, a reaction or a s
 - If the event is the room's creation, or a tip that a moderator's standing cut was read without. A moderator can have a room read again anyway, with each change of levels.
 - If over 1,024 held events come to be retained in one batch, which one allowance pays for 40 times.
 - If the verdicts of over 8,192 events may have changed, as after any other resolution. That takes a change of levels, or a join that comes to be accepted.
+
+**Review.** The random histories settle after each event. They were run again in batches of random size, with small allowances and restarts, on SQLite and PostgreSQL too. Readers were told of every verdict that changed.

@@ -18,3 +18,6 @@ It has no say over an entry that a new change has set, and a user who cites it i
 
 `6803a93` then wrote 10,000 random histories of honest users, with its verdicts, and today's rules judged them. No accepted event of any kind was rejected, among them 60,211 messages. Talk that a kick from a public room
 had withdrawn came back, as [P2](bug-p2-kick-drops-earlier-messages.md) intends. So did two unbans by honest moderators, which had been judged by an outdated level of their subject.
+
+**Review.** A demoted admin signed the older form, before and after a demotion of either form, and a junior signed it to restore a senior. Nothing was undone. An admin who is still in office can undo a junior's ban with it, but can with the new form too.
+The builds of schemas 6 to 8 merged changes and still signed some without `replaced`. Those bytes cannot be told from older ones, so concurrent changes that were made with such a build now replace one another.

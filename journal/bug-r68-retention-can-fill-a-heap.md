@@ -17,3 +17,5 @@ The benchmark's graph `retained-flood` now leaves 54 MiB live, of which 14 are t
 The table cannot be slowed by ids that are made to collide, since each bucket is a tree of the ids' bits. The second test uses such ids.
 
 Keeping the retained set in the store would take the last 80 bytes off the heap too. But every verdict asks whether ids are void, and every arrival of a retained event changes counts, so each would read the disk. It was not built.
+
+**Review.** The rewritten tables gave the reference's verdicts and retained sets in the same runs as [R64](bug-r64-retained-events-reset-a-room.md). The benchmark was not repeated.

@@ -75,14 +75,15 @@ final class TimeCredits {
     Map<UserId, Placed> byBadge = new HashMap<>();
     for (Placed need : needs) keepIfLargest(need, byBadge);
     long sum = 0;
-    for (Placed credit : thatCount(byBadge.values())) sum += amountOf(credit);
+    for (Placed credit : thatCount(byBadge.values(), Graph.Reader.INFORMED))
+      sum += amountOf(credit);
     return sum;
   }
 
-  /** The placed ones that have the greatest sum, the largest first. */
-  List<Placed> best() {
+  /** The placed ones that have the greatest sum for a reader, the largest first. */
+  List<Placed> best(Graph.Reader reader) {
     if (largest == null) largest = read();
-    return thatCount(largest.values());
+    return thatCount(largest.values(), reader);
   }
 
   void placed(Placed placed) {
@@ -90,9 +91,9 @@ final class TimeCredits {
   }
 
   /** An overdraft makes as much time free as the badge's credit can have given. */
-  private List<Placed> thatCount(Collection<Placed> oneForEachBadge) {
+  private List<Placed> thatCount(Collection<Placed> oneForEachBadge, Graph.Reader reader) {
     List<Placed> credits = new ArrayList<>(oneForEachBadge);
-    credits.removeIf(credit -> isOverdrawn.test(credit.id()));
+    if (reader == Graph.Reader.INFORMED) credits.removeIf(credit -> isOverdrawn.test(credit.id()));
     credits.sort(LARGEST_FIRST);
     return credits.subList(0, Math.min(credits.size(), NAMED_MAX));
   }

@@ -104,7 +104,7 @@ final class Promises {
   private static void doesNotGetRoundABan(Outcome outcome, Placed event) {
     for (Placed ban : outcome.aboutSender(event, BAN).filter(outcome::isAccepted).toList()) {
       if (outcome.signedBefore(event, ban)) continue;
-      // Only a hostile ban names a tip that never comes, and that binds no talk dated before it.
+      // In a story only a hostile ban names a tip that never comes. It binds no earlier talk.
       if (!outcome.story.sights.containsKey(ban.event())
           && (!event.kind().isState() || is(event, JOIN, LEAVE))
           && outcome.roomOf(event).mayYetKeep(ban, event)) continue;
