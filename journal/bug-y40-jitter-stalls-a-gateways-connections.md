@@ -22,4 +22,4 @@ Those who share a true queue see it too and do the same, so it drains, and the c
 
 Calling a higher rate harmless for a node with many peers was tried first. That takes a true queue for the path, and was dropped.
 
-Seed 770014 passes. Of the sweep, twelve of the hardest halls were run again near the end, and caught up in 3 to 50 s.
+Seed 770014 passes, and so do all 58 halls of the sweep, the slowest in 45 s. `real-phones` ends with equal views, and caught up in 101 s on the last run, which had other fixes too.

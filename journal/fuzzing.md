@@ -167,3 +167,14 @@ Seeds 40001 to 50000, at `8e34c24a`, found three more. None loses anything that 
 - **40119 and 48883.** A ban or a change of levels soon after a plain restart has no final answer when the node next goes down, 15 and 54 s later, and nor have the steps behind it.
   The checker allows 15 s there. Both are mended: see [when a ban waits](ban-wait.md).
 - **46529, open then; it passed at 6803a93, which may be chance.** An idle cell carries 631 B/s against 560. Not traced.
+
+## Fresh seeds after the fixes to pacing
+
+| Commit | Seeds | Options | Failures |
+| --- | --- | --- | --- |
+| `b74c21f4` | 810001 to 810060 | `--endless` | 2. In 810011 and 810016, phones lacked events at the end. Both pass on `b232726a` |
+| `b232726a` | 820001 to 820040 | `--endless` | none |
+| `b232726a` | 830001 to 830200 | none | none |
+| `b232726a` | 840001 to 840030 | every extra but `overload` | none |
+
+That is 270 fresh seeds on the mended code, and far from 2,000. Seed 62 with every extra [still fails](bug-k9-fuzzer-extras.md).
