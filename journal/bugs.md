@@ -11,14 +11,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [D5](bug-d5-blocked-user-notifies.md) | A blocked user's words still pop up on the phone | fixed | `MessageNoticesTest.tellsOfNothingThatABlockedUserSays` | None measured |
 | [D6](bug-d6-remade-interface-is-never-followed.md) | After its Wi-Fi interface is made anew, a node never follows the network again | fixed | `LocalNetworkIT.aNodeListensAgainAfterItsInterfaceIsMadeAnewWhileItSleeps` | Multicast that arrives in the instant of a change of interfaces is lost, and repaired like any loss |
 | [H1](bug-h1-ban-after-a-move.md) | A ban just after a move withdrew messages that its dialog promised to keep | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood` | The client API gains `chat.harbor.seen`; at a host that lacks those messages the moderator must wait, or choose to withdraw them |
-| [H2 (R2, N3)](bug-h2-r2-n3-levels-replace-each-other.md) | A change of levels undid the changes that its author had not seen, so `venue make` lifted bans | fixed | `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest` | A change of protocol and format: after concurrent changes, a `SET_POWER` may carry a second table (12 bytes, and 2 to 5 for each listed user), and another event up to three more ids. Old events decode as before |
+| [H2 (R2, N3)](bug-h2-r2-n3-levels-replace-each-other.md) | A change of levels undid the changes that its author had not seen, so `venue make` lifted bans | fixed | `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest` | A change of protocol and format: a `SET_POWER` carries a second table (12 bytes, and 2 to 5 for each listed user), and after concurrent changes another event names a few more ids. Old events decode as before |
 | [H3](bug-h3-page-stays-at-a-full-gateway.md) | Readers stayed at a gateway whose disk was full | fixed | `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
 | [H4](bug-h4-page-stays-at-a-cut-off-gateway.md) | A page stayed at a gateway that was cut off, beside one that was not | fixed | `MovingIT.aPageLeavesAGatewayThatIsCutOffForOneThatIsNot`, `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
 | [H5](bug-h5-hung-gateway-holds-its-pages.md) | A gateway whose disk hung held its pages | fixed | `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …" | The client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s |
 | [H6](bug-h6-app-from-home.md) | An app that was first opened from home could not call the other gateways | fixed | `worker.test.ts`: "each start has the worker fetched anew" | The service worker is installed anew at each start, and a page under HTTPS calls each host once on reaching a gateway |
 | [H7](bug-h7-one-name-signs-stock-clients-out.md) | Under one name for the gateways, a stock client's password and token fail half the time | fixed | `StockPasswordIT.theSettingsShowAnAddressThatLeadsToOneHostOnly` | None measured |
 | [H8](bug-h8-https-handshakes.md) | A stranger's TLS handshakes on the HTTPS port froze the home server's links | fixed | `HttpsTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesConnections`, `StrangersQueueTest` | HTTPS no longer allows P-521 or finite-field groups |
-| [H9](bug-h9-bot-misses-a-late-message.md) | A bot misses a late message for good across a restart | fixed | `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked` | A new store schema with one more column and index, so each commit writes at least one more page, and checking a token looks in each room that has had an event since. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again |
+| [H9](bug-h9-bot-misses-a-late-message.md) | A bot misses a late message for good across a restart | fixed | `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked` | A new store schema with one more column and index, so each commit writes at least one more page. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again |
 | [H10](bug-h10-bad-script-outlives-its-server.md) | A script from a stolen server stayed in the browser after the server was gone | fixed | `worker.test.ts`, `SiteTest.aServiceWorkerFromAnyAddressIsRenewedWithTheTrueOne` | Under HTTPS the app opens 2 s later when its host is silent |
 | [H11](bug-h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
@@ -29,15 +29,16 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
 | [K7 (P6)](bug-k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](bug-k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
-| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`; expected to fail: `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel` | None measured |
-| [K10](bug-k10-false-time-stamps.md) | A stranger's forged beacons can keep two partitions apart or unseat hubs, and its false time stamps can stall a radio | **open** | expected to fail: `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard`, `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird` | None, since nothing was changed |
-| [K10](bug-k10-other-admitted-limits.md) | One badge can multiply signature checks, and a banned device can still read | **partly fixed** | those of the entries below; none for the rows that are open | See the entries below |
+| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel` | One unsynced write to `keys/order` for each commit that stores an event |
+| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format |
+| [K10](bug-k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
+| [K10](bug-k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](bug-k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
-| [K10](bug-k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | **partly fixed** | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `WitnessTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`; expected to fail: `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName` | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
-| [K11](bug-k11-tests-pass-by-their-seed.md) | Some simulated tests pass on their own seed and fail on others | **open** | expected to fail: `WalkingTest.soItDoesWhateverTheSeed`, `HallsTest.soItIsWhateverTheSeed`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed` | None, since nothing was changed |
+| [K10](bug-k10-stores-and-leases.md) | A stuck holder kept the lease, a damaged store kept its unsent messages, a room could be half made, and damage to the log's end could go unnoticed | fixed | `LeaseTest.aHolderWhoseNodeIsStuckHandsTheLeaseOn`, `SalvageTest`, `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `RoomsTest.norIsOneWhoseDiskFillsUpAsItIsMade`, `WitnessTest.theWitnessOfACommitIsOnTheDiskBeforeTheCommitIsConfirmed`, `RoomsTest.norIsOneAmongWhoseEventsTheAllowanceEnds`, `BrowserKeyTest.aRoomWhoseMakingIsInterruptedIsNotLeftWithoutItsName`, `aRoomThatTheAllowanceHasNoRoomForIsNotMadeInPart`, `roaming.test.ts`: "a room whose host fails before its name is signed…" | Each commit to SQLite takes two syncs instead of one; a home server whose thread is busy with one thing for 30 s steps down |
+| [K11](bug-k11-tests-pass-by-their-seed.md) | Some simulated tests passed on their own seed and failed on others | **partly fixed** | `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway` | In a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format |
 | [K12](bug-k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
 | [K12](bug-k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | **partly fixed** | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`; expected to fail: `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
-| [K13](bug-k13-tests-on-the-wall-clock.md) | Some tests depend on the wall clock or on chance, and can fail a sound build | **open** | none that is expected to fail, since the fault is that these fail only now and then | None, since nothing was changed |
+| [K13](bug-k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
 | [K14](bug-k14-false-statements.md) | The documents made statements that were false or out of date | **partly fixed** | none; the documents were read against the code and this journal | None measured |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
@@ -45,8 +46,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M5](bug-m5-refused-requests-leak.md) | Refused requests filled a host's memory | fixed | `RequestCostTest.aRefusedRequestForAnUnknownRoomLeavesNothingBehind`, `RequestCostTest.creationsThatAreNeverStoredAreForgotten` | None measured |
 | [M6](bug-m6-search-answer-too-large.md) | One search's answer could be 157 MB, and killed a phone | fixed | `SearchTest.resultsAndTheirContextsShareOnePageAndNoneIsLost` | A page of long results has fewer of them |
 | [M7](bug-m7-one-address.md) | Behind one NAT the home server turned away a quarter of the venue, and one stranger could lock out all of it | fixed | `HttpLimitsTest.aWholeVenueFitsBehindOneAddressAndSilentConnectionsDoNotShutItOut`, `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns` | A stranger can keep one more thread busy with signature checks |
-| [M8](bug-m8-stock-client-is-not-told-to-read-again.md) | A stock client is not told to read again, so banned spam stays and late messages are lost | fixed | `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap` | One more sync when a user comes back to a room; after a gap that held a sanction, one more for each 1,000 events of the room |
-| [M9, P11](bug-m9-p11-state-and-marks-wait-for-quiet.md) | After a gap, a busy room's state and marks never reach a stock client | fixed | `StockGapTest.aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading` | None beyond that of H9 |
+| [M8](bug-m8-stock-client-is-not-told-to-read-again.md) | A stock client is not told to read again, so banned spam stays and late messages are lost | fixed | `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway` | One more sync when a user comes back to a room; after a gap that held a sanction, one more for each 1,000 events of the room |
+| [M9, P11](bug-m9-p11-state-and-marks-wait-for-quiet.md) | After a gap, a busy room's state and marks never reach a stock client | fixed | `StockGapTest.aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway` | None beyond that of H9 |
 | [M10](bug-m10-late-mention-is-never-unread.md) | A late mention is never unread, and reading a late message makes old ones unread | fixed | `NotificationsTest.aLateMentionIsUnreadUntilAReceiptIsMadeAfterIt` | A receipt has one more field, `chat.harbor.arrival` |
 | [M11](bug-m11-kicked-user-reads-edits.md) | Whoever was kicked from a private room still read later edits | fixed | `FormerMemberTest` | None measured |
 | [M12](bug-m12-receipts-fill-account-data.md) | Read receipts fill a user's account data, and then blocking fails | fixed | `AccountTest.readMarkersMakeRoomForOneAnotherAndTakeNoneFromSettings` | A user's account data may be 96 KiB, where it was 32 |
@@ -59,47 +60,71 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M41](bug-m41-lost-disk-leaves-spam-and-marks.md) | After a lost disk, a stock client kept spam or a false mark, or missed a message | fixed | `StockGapTest.aBotIsToldOfAWithdrawnMessageThatReachesANewDiskAfterItsBan`, `aMarkComesOffAMessageThatANeighbourGivesBackToANewDisk`, `aCatchUpMissesNothingOnANewDiskThatHasTheSameEventsInAnotherOrder` | A client that has followed a lost disk costs one more query for each of its rooms in a sync, until it logs in again |
 | [M42](bug-m42-old-mark-stays.md) | A delivered message stayed marked "only on this device" in a busy room | fixed | `StockGapTest.aMarkComesOffInAGapHoweverMuchOthersHaveSaidSince`, `StockFaultsTest` | None measured |
 | [M43](bug-m43-forged-signatures.md) | A stranger's forged signatures took the node's time outside their link's share | fixed | `ForgedSignaturesTest` | A link brings about 250 events for each commit at most, so a large catch-up takes more commits; its speed was not measured |
+| [M50](bug-m50-sync-grows-with-its-rooms.md) | One long message in each of many rooms made a sync of tens of megabytes | fixed | `SyncSizeTest` | Once the timelines of a sync have 2 MiB, a room whose last event is more than its share has an empty limited timeline, and a stock client catches up in more syncs |
+| [M51](bug-m51-guesses-lock-a-user-out.md) | A stranger at the same address could keep a user from signing in with a password | fixed | `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns` | A password can be guessed at the full rate of requests, as a token always could |
+| [M52](bug-m52-forged-token-reads-every-room.md) | A made-up number in a sync token cost a query for each room of the venue, for each room of the user | fixed | `QueryPlanTest.arrivalNumbersAreReadOnceHoweverManyAreLookedFor`, `StoreContract.arrivalNumbersComeAndGoWithTheirEventsWhileTheStoreIsOpen` | 8 to 10 bytes of memory for each event, and one pass over an index, on a node that serves a stock client |
+| [M53](bug-m53-bot-misses-a-returned-message.md) | A bot never heard a message that was rejected as it came, and accepted during a gap | fixed | `StockGapTest.aBotHearsAMessageWhoseBanLosesToADemotionInAGap`, `StockGapTest.aBotHearsAMessageThatWasRejectedAsItCameAndIsAcceptedInAGap` | After a gap with a power event, the room is resolved again for each page of the search; a stock client's token has up to four more numbers; a bot may be given a message twice after an overdraft, or after four gaps within one catch-up |
+| [M54 (K10)](bug-m54-keys-with-one-tag.md) | One badge could make each forged event cost 500 signature checks | fixed | `SharedTagTest` | A new rule, so nodes must be upgraded together: a badge with five different keys under one device tag is overdrawn |
+| [M55](bug-m55-tls-key-updates.md) | A stranger's TLS key updates filled a host's heap and held its network thread | fixed | `HttpsTest.aClientIsServedButCannotUpdateItsKeysOrShakeHandsWithoutEnd`, `HomeListenerTest.aPeerThatKeepsUpdatingItsKeysIsDropped`, `TlsRecordLimitTest` | HTTPS is TLS 1.2 only, so a new connection takes one more round trip unless it resumes a session |
+| [M56](bug-m56-handshakes-on-the-home-link.md) | A stranger's handshakes on the home server's port for nodes ran on the thread of all its links | fixed | `HomeListenerTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesAllLinks`, `HomeListenerTest.aCostlyKeyExchangeIsRefused` | One more thread while handshakes go on; P-521 is refused on that port too |
+| [M57](bug-m57-orphans-are-checked-at-once.md) | Thousands of forged events could wait for one enrolment, and were then all checked in one turn | fixed | `OrphansTest` | None measured |
+| [M58](bug-m58-marks-outgrow-a-request.md) | Unsent messages in hundreds of rooms made a stock client's token too long for a request | fixed | `StockGapTest.aClientWithUnsentMessagesInHundredsOfRoomsKeepsAShortTokenAndLosesItsMarksInTheEnd`, `StockGapTest.theLongestTokenFitsInARequestBesideTheLargestFilter` | A request's line may be 12 KiB, not 8; a client that is due to read over 128 rooms again reads all of its rooms |
+| [M59](bug-m59-proof-restarts-with-each-connection.md) | Over connections that kept breaking, the proof of an overdraft could still fail for ever | fixed | `HeldUpTalkTest.soItDoesThoughNoStreamLastsLong` | None measured |
+| [M60](bug-m60-counting-without-rules.md) | A sync read all of a user's rooms in one turn, if their messages met no push rule | fixed | `RequestCostTest.soDoRoomsWhoseMessagesAreReadAndMeetNoRule` | A first sync of many busy rooms takes a few more turns of the node |
+| [M61](bug-m61-refused-group-is-never-joined.md) | A node that was once refused the multicast group never listened to it on that network | fixed | `LocalNetworkIT.aNodeListensOnceTheSystemLetsItJoinTheGroup` | None measured |
 | [N1](bug-n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](bug-n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](bug-n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
 | [N5](bug-n5-failed-first-start.md) | One failed first start left a lone gateway catching up for ever | fixed | `DataFolderTest.aNewKeyHasNotRunUntilANodeSaysSoHoweverOftenItsFolderIsOpened`, `BoundedWaitTest.aWipedNodeThatNobodyEverJoinsBansAfterAMinute` | None measured |
 | [N6](bug-n6-restarted-gateway-mutes-guests.md) | A restarted gateway refused its hosted guests for two minutes, or for as long as the internet came and went | fixed | `BoundedWaitTest.aLineThatComesAndGoesDoesNotRenewTheWaitOfARestartedGatewaysGuests` | None measured |
-| [N7](bug-n7-revoke-trusts-a-node-that-is-behind.md) | `venue revoke --history` trusted a node that was behind, and withdrew honest messages for good | fixed | `VenueCommandTest.aRevocationGoesOnlyByANodeThatIsUpToDate`, `VenueCommandTest.norByOneThatHasAGapInWhatTheBadgeWrote` | A revocation by a stopped or lone server needs `--force`; a running node rewrites one byte every 10 s |
+| [N7](bug-n7-revoke-trusts-a-node-that-is-behind.md) | `venue revoke --history` trusted a node that was behind, and withdrew honest messages for good | fixed | `VenueCommandTest.aRevocationGoesOnlyByANodeThatIsUpToDate`, `VenueCommandTest.norByOneThatHasAGapInWhatTheBadgeWrote`, `DiskTest.aFullNodeIsNotTakenToHoldWhatItsNeighboursDo` | A revocation by a stopped or lone server needs `--force`; a running node rewrites one byte every 10 s |
 | [N8](bug-n8-answer-from-another-address.md) | A gateway that is asked at its second address is never reached | fixed | `NeighbourhoodTest.aGatewayThatIsAskedAtItsSecondAddressAndAnswersFromItsFirstIsAPeer` | None measured |
-| [N9](bug-n9-two-people-get-one-badge.md) | `venue make` gave one person another's badge | fixed | `VenueMakeTest.whoeverLosesABadgeDoesNotGetThatOfSomeoneWhoSharedTheirEmail`, `VenueMakeTest.anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection` | A name that is changed by more than its spelling gets a new badge |
+| [N9](bug-n9-two-people-get-one-badge.md) | `venue make` gave one person another's badge | fixed | `VenueMakeTest.whoeverLosesABadgeDoesNotGetThatOfSomeoneWhoSharedTheirEmail`, `VenueMakeTest.anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection` | A name that is changed by more than its case, accents or punctuation gets a new badge |
 | [N10](bug-n10-home-server-leaves-its-balancer.md) | One gateway's failing line took the home server out of its balancer | fixed | `HealthTest.aHomeServerThatIsStillCatchingUpAfterAMinuteIsReadyForItsBalancer` | On the home server, an alarm for catching up must now use the status page or the metrics, and not `/health/ready` |
 | [N11](bug-n11-half-copied-events-stop-a-start.md) | A half-copied `venue.events` kept a gateway from starting again | fixed | `RolesIT.aHalfCopiedFileOfEventsDoesNotKeepANodeThatHasRoomsFromStarting` | None measured |
 | [N12](bug-n12-database-clock-set-back.md) | No home server came back if the database's clock was set back | fixed | `LeaseTest.aLeaseDoesNotOutlastTheSettingBackOfTheDatabasesClock` | Setting that clock back under a running holder may now cause one needless takeover |
 | [N13](bug-n13-export-shows-a-deleted-topic.md) | An export showed a topic that had been deleted | fixed | `ExportTest.aDeletedTopicIsLeftOut` | None measured |
 | [N14](bug-n14-backup-reports-false-damage.md) | A backup of a sound, busy node could say that its database was damaged | fixed | `SnapshotTest.aCopyThatTheWriterOvertakesIsNotTakenForDamage` | A backup reads the log, of 16 MB or so, a second time |
 | [N15](bug-n15-large-multicast-is-lost.md) | Where small multicast passes and large does not, nodes hardly catch up, although unicast works | fixed | `NeighbourhoodTest.whereOnlySmallMulticastPassesPhonesTurnToUnicast` | Protocol: a beacon may carry a size; one for each 4,000 bytes of large frames, or in 10 s if there are fewer |
-| [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) | A slow host that was told the time after a restart put its rooms ahead by its whole error | **partly fixed** | `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead`; expected to fail: `aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead` | A node looks through its list of rooms each time that its venue time is put forward |
-| [N21](bug-n21-stranger-puts-a-phones-time-back.md) | One forged frame put a phone's venue time back until its next start | **partly fixed** | `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk` | One more question about the time, after each lie |
-| [N22](bug-n22-p23-refusal-after-a-freeze.md) | A recovering node that had spoken again refused its user once more after a freeze | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze` | None measured |
-| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **partly fixed** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
-| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **partly fixed** | `RoamingOrderTest`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has two new items, so all nodes must be upgraded together; a question and an answer of about 25 bytes together after each start and on each new stream |
+| [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) | A slow host whose clock was corrected put its rooms ahead by its whole error | fixed | `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead`, `aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead`, `theOldLeadDoesNotComeBackIfTheStoreMissesTheCorrection`, `aCorrectionIsNotAddedToAClockThatWasSetRightDuringAReboot` | `keys/order` is synced once a minute while a node's clock is corrected, or has a lead that nobody has confirmed |
+| [N21](bug-n21-stranger-puts-a-phones-time-back.md) | A false answer about the time could stay with a phone, and undo a gateway's correction | fixed | `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk`, `aMemberCannotMakeAGatewayForgetTheHomeServersCorrection`, `twoPhonesThatWereToldTheSameLieDoNotConfirmEachOther`, `aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead`, `norCanHeAnswerAGatewaysPollInTheNamesOfOthers` | A node whose clock was corrected by a neighbour asks again when it hears a like clock, after 10 s at first and in the end every ten minutes |
+| [N22 (P23)](bug-n22-p23-refusal-after-a-freeze.md) | A recovering node refused someone who had already spoken again, after a freeze or a restart | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze`, `norAfterARestart`, `theGuestOfAWipedHostWhoHasSpokenIsNotRefusedAfterAFreeze` | One more note in the store while a node recovers |
+| [N30](bug-n30-lost-beacon-renews-a-bans-wait.md) | A lost beacon began a wiped moderator's minute of waiting anew | fixed | `RecoveryTest.laterCatchUpRenewsTheWaitForAnEventOnlyIfItsHolderIsStillThere` | None measured |
+| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
+| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
 | [P8](bug-p8-restored-message-loses-its-mark.md) | A host said "left this device" or "reached home" of an event that no other node could show | fixed | `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft` | A restore into a running node writes a second file, `restored-unsent.events` |
 | [P9](bug-p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **partly fixed** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
-| [P10](bug-p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **open** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
+| [P10](bug-p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **no fix exists** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
+| [P20](bug-p20-move-takes-over-six-seconds.md) | A page could take 6.5 s to leave a dead host, and 6 s is promised | fixed | `roaming.test.ts`: "a gateway that loses power … is left within 6 s" | A visible page probes its host every 2 s, and not every 3 s |
+| [P21](bug-p21-waiting-event-called-home.md) | The home server said "reached home" of a browser's event that it could not show | fixed | `CustodyTest.anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds` | None measured |
+| [P22](bug-p22-restored-host-forgets-its-correction.md) | A host that was restored from a backup forgot that its clock was wrong | fixed | `RoamingOrderTest.aGatewayThatIsRestoredFromABackupKeepsItsCorrection`, `RecoveryTest.aRestoredHostThatIsAloneHasANewGuestWaitAsItsOwnUserDoes` | One more note in the store; at a restored host that is alone, a new guest waits for the same minute as the others |
+| [P24](bug-p24-marks-dropped-after-a-reading.md) | After a restart, a stock client marked only the last of the unsent messages that it had read again | fixed | `StockGapTest.everyUnsentMessageThatIsReadAfterARestartIsMarked` | None measured |
+| [P25](bug-p25-ban-before-its-tip.md) | A ban that came before the last message that it kept withdrew the earlier ones until then | fixed | `PlacingTest.norDoesItMeanwhileWithdrawTheTalkThatLeadsToItsTip`, `ifThatTipIsLostASecondBanStopsBackdatedTalk` | A change of protocol; until a ban's tips have come, a modified client can still post as its subject with an earlier time, and that is withdrawn when they come |
+| [P26](bug-p26-guests-fork-in-a-steady-catch-up.md) | A host with an old store forked its guests' chains while their events were still coming back | fixed | `HostedTest.itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack`, `butNotBeyondTheBound` | After an old store, a guest's first message in a room can be refused for 150 s instead of 60 |
 | [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
-| [R4](bug-r4-one-badge-holds-up-talk.md) | One badge can hold up everybody's talk on Bluetooth for 20 minutes | **partly fixed** | `HeldUpTalkTest.aModeratorsTalkIsNotHeldUpByTheFloodThatSheBanned`, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`; `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` is expected to fail | A ban may now come before the messages that it keeps, which are then hidden until their chain's last one arrives |
+| [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
 | [R7 (W5)](bug-r7-w5-forged-urgent-announcements.md) | A room's moderator, or a revoked organiser's badge, could forge urgent announcements and the address on door signs | fixed | `AnnouncementsTest.inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue`, `ModerationTest.aSessionsModeratorCannotTurnItIntoTheAnnouncements`, `ModerationTest.anOrganisersRoomStaysOfficialOnlyIfTheRevocationKeepsIt` | A change of protocol: in an organiser's room, an attendee can no longer give five settings or make a pin urgent, whatever their level |
 | [R9](bug-r9-seventeen-chains.md) | With 17 devices in a room, a kick or a ban withdrew all that its subject had said | fixed | `LimitsTest.aRemovalKeepsWhatTheModeratorHadSeenOfAHundredDevices`, `LimitsTest.aThousandForksCostTheModeratorLittleAndHideNeitherTheJoinNorAnotherDevice` | Banning a subject with over 125 chains takes a 32nd of what an attendee may still sign, where it took a 120th |
 | [R20](bug-r20-what-an-overdraft-still-voids.md) | An overdraft still undoes those of its own badge's deletions and bans that nobody retains | **no fix exists** | `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion`, `RetentionTest.threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail) | None measured |
 | [R21](bug-r21-limits-of-32.md) | Whoever was removed or demoted 33 times lost what they had said before the first | fixed | `LimitsTest.talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem`, `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt` | None measured |
-| [R40](bug-r40-raised-default-is-not-granted.md) | A user whose entry is removed while the default level is raised elsewhere cannot use the new default | **open** | `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault`, expected to fail | None measured |
+| [R40](bug-r40-raised-default-is-not-granted.md) | A user whose entry was removed while the default level was raised elsewhere could not use the new default | fixed | `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault` and the five cases after it; `HonestAuthor.hasLevelFor` in every random history | A change of protocol; such a user's events name two more ids |
 | [R60](bug-r60-two-overdrafts-void-a-kicks-cut.md) | A kicked inviter and the moderator who kicked him could erase his guest's talk by both overdrawing | fixed | `RetentionTest.aKickStillKeepsAnInvitationOnceItsAuthorAndItsSubjectHaveBothOverdrawn` | A kick or a demotion of someone who has invited, deleted or moderated has more tips, of 20 bytes each, as a ban has |
 | [R61](bug-r61-overruled-change-unmutes.md) | A change of levels that built on an overruled one could undo somebody else's demotion | fixed | `ConcurrentLevelsTest.aChangeThatBuildsOnAnOverruledOneUnmutesNobody` | None measured |
 | [R62](bug-r62-old-right-with-a-new-level.md) | A user could pair a new level with a right as it was before a raise | fixed | `ConcurrentLevelsTest.aNewModeratorCannotNameTheLevelsFromBeforeARightWasRaised` | None measured |
 | [R63](bug-r63-demotion-hidden-behind-another.md) | A demoted admin could use his old level by hiding the demotion behind one of his own | fixed | `ConcurrentLevelsTest.aDemotedAdminCannotHideHisDemotionBehindOneOfHisOwn` | None measured |
-| [R64](bug-r64-retained-events-reset-a-room.md) | Two hostile badges can make every node read a large room again, thousands of times | **open** | `RetentionTest.messagesThatAnAccompliceRetainsOneByOneDoNotEachResetTheRoom` (expected to fail) | None measured |
+| [R64](bug-r64-retained-events-reset-a-room.md) | Two hostile badges could make every node read a large room again, thousands of times | fixed | `RetentionTest.messagesThatAnAccompliceRetainsOneByOneDoNotEachResetTheRoom` and the two cases after it; `OverdraftTest` checks that readers hear of every verdict that changes | About 40 bytes of memory for each event that is judged without an overdrawn badge's event |
 | [R65](bug-r65-second-badge-on-one-device.md) | Two nodes could differ on a venue's setting if its device was enrolled with two badges | fixed | `AnnouncementsTest.aSettingCountsOnceItsDeviceIsAlsoEnrolledWithAnOrganisersBadge` | None measured |
 | [R66](bug-r66-restore-drops-retained-events.md) | A restore into a node dropped the events of an overdrawn badge that others rely on | fixed | `ImporterTest.aGuestsTalkIsRestoredThoughHerInvitersFloodComesBeforeHerInvitation` | An import offers each event of an overdrawn badge twice |
-| [R67](bug-r67-upgrade-restores-undone-demotions.md) | An upgrade withdraws what someone did while an older Harbor had wrongly undone their demotion | **open** | `ConcurrentLevelsTest.whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays` (expected to fail) | None measured |
-| [R68](bug-r68-retention-can-fill-a-heap.md) | What many hostile badges retain for one another may fill a phone's heap | **open** | none yet; the benchmark's graph `retained-flood` measures it | None measured |
+| [R67](bug-r67-upgrade-restores-undone-demotions.md) | An upgrade withdrew what someone did while an older Harbor had wrongly undone their demotion | fixed | `ConcurrentLevelsTest.whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays`, `itStaysWhenACreatorWhoHasSeenNothingAddsAnAdmin`, `aNewDemotionBindsHimWhateverIsSignedInTheOlderForm` | Every new change of levels holds two tables (12 bytes more, and 2 to 5 for each listed user); a demotion that an older Harbor undid stays undone, as it was shown, until someone repeats it |
+| [R68](bug-r68-retention-can-fill-a-heap.md) | What many hostile badges retained for one another could fill a phone's heap | fixed | `RetentionTest.aRetainedEventThatACutKeepsTakesUnder80BytesOfMemory`, `anIdThatIsRetainedAndNeverSentTakesNoMore` | None measured; the bounds of `CostFuzzTest` are unchanged |
+| [R70](bug-r70-overdraft-voids-a-lowered-right.md) | An admin who had lowered a right could erase other people's messages by overdrawing | fixed | `RetentionTest.anAdminWhoLoweredTheRightToPostCannotEraseWhatWasThenSaid` | 20 bytes more in a post that names levels in `after`; schema 9, which changes no table and lists the citations again |
+| [R71](bug-r71-talk-waits-for-an-overdrafts-proof.md) | Two hostile badges, of which one overdraws, can make a room's talk wait for the proof of that overdraft | **open** | `AllowanceTest.talkDoesNotWaitForAnOverdraftThatAnAccompliceHasUsedToGoFar` (expected to fail) | None measured |
+| [R72](bug-r72-struck-raise-still-binds.md) | A raised right that had been struck still had honest users refused | fixed | `ConcurrentLevelsTest.aRaiseThatIsStruckDoesNotBindWhoeverWasPromotedOnTopOfIt` | A change of protocol |
+| [R80](bug-r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
+| [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips have come, backdated talk is shown, and a busy moderator's early deletions are not | **open** | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome`, `aBanKeepsAModeratorsEarlyDeletionBeforeItsTipsHaveCome` (both expected to fail) | None measured |
 | [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](bug-t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
@@ -107,40 +132,56 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [T6](bug-t6-changeover-jams-the-gateway.md) | In `changeover`, announcements took 30 to 50 s to cross the gateway | fixed | `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole` | Pockets get other rooms' joins later |
 | [T7](bug-t7-long-messages-overrun-broadcasts.md) | Long messages overran Android's broadcasts while connections stayed idle | fixed | `BusyVenueTest.longMessagesInThePhonesOwnRoomTakeTheConnections` | A copy for each phone while such talk lasts |
 | [T20](bug-t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise` | Such a phone may say that it is catching up for events of rooms that it has not joined |
-| [W1](bug-w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | **partly fixed** | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `roaming.test.ts`, `outbox.test.ts`; expected to fail: `roaming.test.ts`: "known issue: a reply keeps its quote…" | The browser keeps the bytes of all its events; a reply whose target its host lacks for 60 s goes without the quote; a reaction whose target is missing may come after later messages |
+| [W1](bug-w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](bug-w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
-| [W3 (P1)](bug-w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | **partly fixed** | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `RandomFaultsIT`; expected to fail: `BrowserKeyTest.aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode` | The client API gains `needs`, `more_needs` and `POST /needs`; a draft that cites others brings up to 16 of their events (64 while offline), or more if more may be lost; a deleted text that has not reached the home server can be among them |
+| [W3 (P1)](bug-w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |
 | [W4](bug-w4-full-browser-refuses-nothing.md) | A browser that was out of storage refused nothing, lost the message, and stopped receiving | fixed | `BrowserStorageIT.onAFullDiskTheTextStaysInTheComposerAndReadingGoesOn`, `roaming.test.ts` | None measured |
-| [W6](bug-w6-other-host-signs-anything.md) | Whatever answered at a listed host's address could have the browser sign anything | **partly fixed** | `MovingIT.aDraftOfSomethingElseIsNotSigned`, `intents.test.ts`, `DraftsIT`; expected to fail: `intents.test.ts`: "known issue: a ban whose cut keeps nothing…" | The app reads the event format, so a change to that format must be made in the app too |
+| [W6](bug-w6-other-host-signs-anything.md) | Whatever answered at a listed host's address could have the browser sign anything | fixed | `MovingIT.aDraftOfSomethingElseIsNotSigned`, `whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `intents.test.ts`, `roaming.test.ts`: "a message that its host spoilt…", "a message that its host called safe…", `BrowserKeyTest.aCutNamesWhatTheModeratorHasSeenThoughTheHostHoldsMore`, `DraftsIT` | The app reads the event format, so a change to that format must be made in the app too; each event in the client API gains `chat.harbor.previous`, 67 bytes; a page that moves uploads each of its events once more; a message that is sent again leaves "Message deleted" wherever the first copy shows |
 | [W7](bug-w7-silent-gap.md) | One failed request left a silent gap in the open room | fixed | `UrgentIT.aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp` | None measured |
 | [W8](bug-w8-corrected-urgent-sends-old-text.md) | A corrected urgent announcement went out with its old text, and an act that had "failed" was done later | fixed | `UrgentIT.aCorrectedAnnouncementGoesOutCorrectedAndASignedActIsNotSaidToHaveFailed`, `roaming.test.ts` | None measured |
 | [W9](bug-w9-deleted-urgent-stays.md) | A deleted urgent announcement stayed on the screen | fixed | `UrgentIT.aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp` | One request for each banner, pin and quote on show after a limited sync |
 | [W10](bug-w10-sign-out-leaves-other-tabs.md) | Signing out left every other tab signed in | fixed | `BrowserStorageIT.signingOutInOneTabSignsOutTheOtherAndAnotherBadgeSaysWhomItReplaces` | None measured |
 | [W11](bug-w11-sign-out-orphans-messages.md) | After signing out and in, the browser could not bring back its own messages | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut` | None measured |
-| [W12](bug-w12-pushed-clock-swaps-messages.md) | Any badge could make another attendee's messages swap | **partly fixed** | `roaming.test.ts`: "a draft that would come before her last message is not signed"; expected to fail: `roaming.test.ts`: "known issue: a message keeps its place…" | A message waits while its host can reach neither her last one nor its time |
+| [W12](bug-w12-pushed-clock-swaps-messages.md) | Any badge could make another attendee's messages swap | fixed | `roaming.test.ts`: "a draft that would come before her last message is not signed", "messages keep their order, and show once, though no host could reach the first one's time" | A message waits while its host can reach neither her last one nor its time; under such an attack, a message may be replaced by a copy, and leave "Message deleted" behind |
 | [W13](bug-w13-backdated-edit.md) | A backdated edit was hidden from the app, but shown by the node and the export | fixed | `session.test.ts`: "an edit counts even if a false clock puts it before its message" | None measured |
 | [W14](bug-w14-blocked-storage.md) | A browser that blocks site data got a blank page | fixed | `BrowserStorageIT.aBrowserThatBlocksSiteDataWorksAndSaysThatItKeepsNothing` | None measured |
 | [W20](bug-w20-lacking-called-withdrawn.md) | After a move, a message that the new host only lacked was shown as withdrawn | fixed | `session.test.ts`: "a message that the next node only lacks is not called withdrawn" | None measured |
 | [W40](bug-w40-host-chooses-the-levels.md) | A hostile host could turn any promotion or demotion into a grant of power to anyone | fixed | `intents.test.ts`: "levels that the host made up change nobody…", `BrowserKeyTest.aDraftOfNewLevelsListsThoseThatItReplaces`, `DraftsIT` | A change of levels that a browser signs holds two tables instead of one; if another change arrives between the reading and the draft, the page leaves that host and the admin must try again |
 | [W41](bug-w41-unreadable-draft-shuts-out-honest-hosts.md) | One draft from a hostile host could keep a browser from ever joining an honest one | fixed | `roaming.test.ts`: "a signed event that honest hosts cannot read…", "a need that is too large for honest hosts…" | None measured |
-| [W42](bug-w42-unreachable-time-silences-a-browser.md) | A hostile host's time could silence a browser in a room, or cost all its later messages their order | fixed | `roaming.test.ts`: "a time beyond what an event can hold is not signed", "once the order has been given up…" | None measured |
+| [W42](bug-w42-unreachable-time-silences-a-browser.md) | A hostile host's time could silence a browser in a room, or cost all its later messages their order | fixed | `roaming.test.ts`: "a time beyond what an event can hold is not signed", "messages keep their order, and show once…" | None measured |
 | [W43](bug-w43-fast-clock-moves-a-new-room.md) | A room that a browser made at a host with a fast clock took its order from that clock | fixed | `roaming.test.ts`: "a room that is made at a host with a fast clock…" | None measured |
-| [W44](bug-w44-stop-trying-races-a-try.md) | A message that its writer had stopped and taken back could still be sent | **partly fixed** | `outbox.test.ts`: "an entry is not given up while a try is under way…"; expected to fail: "known issue: an entry is not given up while another tab's try…" | "Stop trying" takes effect only when the try that is under way has been refused |
+| [W44](bug-w44-stop-trying-races-a-try.md) | A message that its writer had stopped and taken back could still be sent | fixed | `outbox.test.ts`: "an entry is not given up while a try is under way…", "…while another tab's try is under way"; `roaming.test.ts`: "what is stopped in one tab is signed in no other…" | "Stop trying" takes effect only when the tries that are under way have been refused, or a minute after the tab that made one was closed |
+| [W50](bug-w50-quote-outlives-its-message.md) | A quote went on showing a withdrawn message that the page had not loaded | fixed | `ModerationIT.aQuoteOfAMessageThatIsNotLoadedGoesWhenThatIsWithdrawn` | None measured |
+| [W51](bug-w51-small-findings.md) | A private window gave no warning, an old key file was called lost, and an adapter that was switched off and on did not scan again | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `VaultTest.aKeyFileOfTheFirstEventFormatIsCalledTooOldAndNotLost`, `BluezIT.theRadioKeepsToTheVectorsAndReachesAnOldPhoneOverGatt` | The warning about private windows is shown in every window, while a message is held up |
+| [W60](bug-w60-reply-placed-before-its-target.md) | A reply that was begun in one hall and sent in the next lost its quote, though the halls met again | fixed | `MovingIT.aReplyThatIsBegunInOneHallAndSentInTheNextKeepsItsQuote` | None measured |
+| [W61](bug-w61-join-lacks-a-deleted-need.md) | A browser's join was not given a deleted text that it needed, and stranded all that the user wrote afterwards | fixed | `BrowserKeyTest.aJoinBringsAlongADeletedTextThatItNeeds` | Anyone who may join a public room can be given a deleted text of it that has not reached the home server, as a member already could |
+| [W62](bug-w62-sent-again-after-a-sign-out.md) | A message that was sent again after a sign-out was shown twice | fixed | `MovingIT.whatIsSentAgainAfterASignOutIsShownOnce` | None measured |
+| [W63](bug-w63-two-tabs-swap-a-reply.md) | With two tabs, a reply could come after a message that was typed later | fixed | `roaming.test.ts`: "a reply that one tab puts aside keeps its place…" | Each reply makes one more write to the browser's storage |
+| [W64](bug-w64-probe-waits-for-other-hosts.md) | With the internet down, a page could still take over 6 s to leave a dead host | fixed | `roaming.test.ts`: "so is one that loses power while the page asks a silent one how fit it is" | None measured |
+| [W65](bug-w65-rejected-copy-deletes-the-original.md) | A hostile host at which the user chose "Send again" could have a message deleted and its copy rejected | fixed | `roaming.test.ts`: "a host that is asked for a copy cannot draft it before the time of the first" | None measured |
 | [X1](bug-x1-jitter-stalls-a-hall.md) | After some jitter or one early pong, or in a row of slow radios, a Bluetooth hall showed no new message for as long as the talk went on | fixed | `UnevenLinksTest.aRowOfSlowRadiosKeepsUpWithLongMessages`, `EarlyPongTest`, `PacerTest.jitterIsNotTakenForAQueue`, `SlowLaneTest.catchUpHasAShareHoweverMuchTalkWaits` | On a lane that is full, talk gives up to one frame in five to catch-up and one in eight to comparisons |
 | [X2](bug-x2-costly-frames.md) | A third of a second of multicast from a stranger froze every node for many minutes | fixed | `FrameCostTest`, `LinkQueueTest` | None measured; a datagram is dropped once its link has spent 3 s on other frames |
 | [X3](bug-x3-orders-outlive-their-peer.md) | A stranger killed a gateway or a phone by asking for events and leaving | fixed | `QueueLimitTest` | When the queues of all peers together pass a quarter of the heap, those with most waiting must ask again for some of it |
 | [X4](bug-x4-lan-confines-nothing.md) | `--lan` confines nothing, so whoever can route a packet to a node reads every room | fixed | `GatewaySocketsTest.aGatewayIsDeafToWhoeverAsksOnAnInterfaceThatItWasNotToldToUse`, `ScopeTest` | Availability: phones with public addresses on another subnet than their gateway's are refused until it is given `--lan-allow` |
 | [X5](bug-x5-false-counts-mute-guests.md) | One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes | fixed | `BoundedWaitTest.norDoAStrangersFalseCounts` | None measured |
-| [X20](bug-x20-thin-wifi-collapses.md) | Thirty phones that share 16 kbit/s of Wi-Fi without multicast fill it with upkeep, and messages never arrive | **partly fixed** | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`; expected to fail: `SparseTalkTest.thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | For ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
+| [X20](bug-x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
+| [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor` | On a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds |
+| [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
+| [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has dropped a broadcast unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [Y1](bug-y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
-| [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more; `real-phones` caught up in 194 s, against 147 s |
+| [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
 | [Y3](bug-y3-request-storm-on-guest-wifi.md) | On guest Wi-Fi the internet's return started a storm of requests | fixed | `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything` | None measured |
 | [Y4](bug-y4-keynote-with-pockets.md) | The keynote collapsed on Android's radio with half the phones in pockets | **partly fixed** | `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds` | After a rush in a crowd, pockets get it at a share of the air, which takes three or four minutes with 190 phones |
 | [Y5](bug-y5-doorway-unnoticed.md) | Two rooms that touch through two silent people stay apart for ten minutes | fixed | `SparseTalkTest.twoRoomsThatTouchThroughTwoSilentPhonesJoinUp` | Format: two spare bits of the Bluetooth presence, whose version is now 3; a few more beacons where partitions touch |
 | [Y6](bug-y6-second-gateway-doubles-airtime.md) | A second gateway in a hall doubled the Bluetooth traffic | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts` | None measured |
-| [Y20](bug-y20-row-of-phones-lags.md) | At the end of a row of Android phones, messages can be minutes late under heavy talk | **open** | `ExtrasTest.theEndOfARowOfPhonesKeepsUp` | None measured |
-| [Y21](bug-y21-carried-messages-are-late.md) | Under heavy talk, what a phone has carried for others can be slow to leave it | **open** | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried` | None measured |
-| [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections makes a gateway starve its hall | **open** | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond` | None measured |
-| [Y41](bug-y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations and new rooms are not compared with a second opinion or across a crossing | **open** | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks` | None measured |
-| [Y42](bug-y42-forged-report-of-large-frames.md) | Six forged beacons turn a hall from multicast to unicast for five minutes | **open** | `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes` | None measured |
+| [Y20](bug-y20-row-of-phones-lags.md) | At the end of a row of Android phones, messages were minutes late under heavy talk | fixed | `ExtrasTest.messagesAreShownWhileTheTalkGoesOn` | None measured |
+| [Y21](bug-y21-carried-messages-are-late.md) | Under heavy talk, what a phone had carried for others was slow to leave it | fixed | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried` | Four bytes for each event of a child's room, when a phone enters another basin |
+| [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections made a gateway starve its hall | fixed | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting` | A node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path |
+| [Y41](bug-y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour | fixed | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof` | A node of an earlier version leaves the markers out of its sketch, and is told of them again in each round |
+| [Y42](bug-y42-forged-report-of-large-frames.md) | Six forged beacons turned a hall from multicast to unicast for five minutes | fixed | `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes` | A network that really drops large multicast is tried again every minute, not every five; large frames are then lost, and repaired later, until one more report has come, which takes 10 s at most |
 | [Y43](bug-y43-forged-storage-claim-lasts.md) | One forged claim that a peer cannot store was believed for good | fixed | `HostileItemsTest.aForgedClaimThatAPeerCannotStoreLapses` | A peer that truly cannot store is relied on again, until its next repeat, if four or five repeats in a row are lost |
+| [Y50](bug-y50-small-crowd-falls-behind.md) | A small crowd fell ever further behind in the rooms that it only carried, on an idle channel | fixed | `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` | Below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth |
+| [Y51](bug-y51-old-events-spread-as-talk.md) | When forty phones walked back into a crowded hall, the talk stalled for minutes | fixed | `CrowdedConnectionTest` | In a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s |
+| [Y52](bug-y52-detours-outlast-heavy-talk.md) | Twenty busy seconds sent talk the long way round for 15 minutes | fixed | `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell` | None measured |
+| [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeds its airtime on some runs, so a change to sync can turn its gate red by chance | **open** | none that is expected to fail: which seeds miss changes with every change to sync | None, since nothing was changed |
+| [Y61](bug-y61-probes-hide-a-node.md) | A stranger who probed a node once a second hid it from every search | fixed | `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther` | None measured |
