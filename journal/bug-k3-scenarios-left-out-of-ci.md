@@ -1,7 +1,7 @@
 # K3. CI left out nine of the 34 scenarios
 
 - **Status:** partly fixed
-- **Test:** `AcceptanceTest.realPhonesKeepTheScenariosOwnLimitsToo`
+- **Test:** expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`
 - **Cost:** `AcceptanceTest` takes about three times as long
 - **Known issue:** CI does not run `summit-floor`, `summit-links` or `summit-10k`. `real-phones`, `keynote-hall` and `summit-floor` catch up later than their scenarios allow. In `changeover`, single rooms get 69 to 80% of their messages in time, where the scenario asks for 80%. Nothing is lost.
 

@@ -22,6 +22,6 @@ A message whose room, join or target has not come back cannot be signed at all, 
 
 Three tests asserted a refusal after 4 to 10 minutes, and now assert it within the bound. Both cases of the reproduction are in `BoundedWaitTest`, with shorter waits.
 
-**Promotions (from K9).** A change of levels that lowers nobody withdraws nothing, and nor does opening a room. After a plain restart neither waits for catch-up any more: `aPromotionDoesNotWaitForTheCatchUpAfterARestartAsABanDoes`. Fuzz seeds 923929 and 104 now hold, with the extras that showed it.
+**Promotions (from K9).** A change of levels that lowers nobody withdraws nothing, and nor does opening a room. After a plain restart neither waits for catch-up any more: `aPromotionDoesNotWaitForTheCatchUpAfterARebootAsABanDoes`. Fuzz seeds 923929 and 104 now hold, with the extras that showed it.
 
 **Review.** The test over random faults fails on 6 of its 12 seeds without the limit for the own user, and on 11 without that for guests. It measured only each unbroken refusal, and now adds up all those of a run, as the promise says. Twelve more seeds add freezes, full disks and clocks that are set back during a reboot. The bound also let [guests fork too soon](bug-p26-guests-fork-in-a-steady-catch-up.md), which is mended. The three changed tests asserted a refusal that this bug's fix must end. They keep their other assertions, and `BoundedWaitTest` holds the order once the wait is over.

@@ -35,7 +35,7 @@ Every promise holds.
 | `summit` | 2.4, 2.4 | 32, 14 | |
 | `summit-links` | 4.9 | 203 | |
 
-`summit-10k` was not run again. At `17c16619` it caught up in **102 s** (60), with nothing lost: see [performance](../docs/performance.md#summit-10k).
+`summit-10k` was not run again. At `17c16619` it caught up in **102 s** (60), with nothing lost: see [that run](summit-first-design.md#summit-10k).
 
 ## New cells, and floors that only broadcast
 

@@ -1,7 +1,7 @@
 # A new phone after three days
 
 **Problem.** Catch-up went by the clock, oldest first, after all 3,000 enrolments. So the newest talk came last. `harbor bench newcomer` showed more than that
-(three seeds on each kind of link, at 9554f4f; [the figures](../docs/performance.md#a-new-phone)):
+(three seeds on each kind of link, at 9554f4f; [the figures](#the-figures-then)):
 
 - The first post took 2 to 15 minutes, and the newest talk an hour or two.
 - On a broadcast link the whole took 2.5× its link time, and once never ended.
@@ -36,6 +36,22 @@ A guide names, and does not push. That costs 4 bytes an event each way, but a re
 - **In a crowd the tour did harm.** With 4,000 events in a hall of 60, one new phone had all after 114 s against 33, and 40 who came back after 115 s against 28: one radio did the work of eight.
   There a tour now gives only the directory, unless 24,000 events are missing. That gives 44 s and 34 s, and 33 s against 41 for ten new phones (one seed each).
 - **Two holes that the story tests found.** A wiped phone took the lane for a tour that nobody had answered. And a host let a guest fork its chain between two attempts to fetch a known gap: that one was older, and a shift in timing showed it.
+
+## The figures then
+
+These are of the first design of sync, with link times of 734 s and 2,659 s. [Today's](../docs/performance.md#a-new-phone) are much the same.
+
+| Seeds 1 to 3 | Limit | Unicast, before (9554f4f) | Now | Broadcast, before | Now |
+| --- | --- | --- | --- | --- | --- |
+| Posted | 20 s | 413 to 923 s | 10.6 s | 123 to 225 s | 10.5 to 13.1 s |
+| The newest talk, in link times | 1.5 | 4.8 to 5.1 | 1.08 to 1.09 | 9.0, 9.7, never | 1.10 to 1.13 |
+| Everything, in link times | 1.5 | 1.34 to 1.42 | 1.16 to 1.24 | 2.5, 2.7, never | 1.36 to 1.42 |
+| Behind without saying so | 0 s | up to 3 s | 0 s | 104 to 215 s | 0 s |
+
+"Now" is the commit that gave `LongCatchUpTest` its third case, and "never" is not within five link times. The hold on sends is 9.5 s of the time to post.
+
+The start costs about 20 s whatever is needed, so talk that needs only 27 s of the link takes 1.7 to 2.1× that.
+Each loss of the post costs 5 s: of 200 runs at 20,000 events one took 21.4 s.
 
 ## Left
 

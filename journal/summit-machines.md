@@ -1,7 +1,7 @@
 # The Summit on real machines
 
 **The problem.** The lab ended a run when a peer fell silent, and a machine took its part of the record with it. So it could not judge a run in which machines fail.
-And nobody knew what 3,005 processes need. [The figures](../docs/performance.md#the-summit-as-3005-processes) are of virtual machines of 8 cores, whose processors differ by up to a factor of 2.
+And nobody knew what 3,005 processes need. [The figures](summit-first-design.md#the-summit-as-3005-processes) are of virtual machines of 8 cores, whose processors differ by up to a factor of 2.
 
 ## A record that outlasts its machine
 

@@ -48,7 +48,7 @@ About 320 events, 54 kB, must go into 40 sessions. The gateways take 2 to 4 s to
 | Named, and asked for | 19 to 24 s, for about 100 events | 59.9 s, with the rush still in the queues |
 | Sent unasked | 15 to 17 s | 26.2 s |
 | Nothing sent twice, and old talk made to give way | 15 s | 27.2 s, but 38 of 40 sessions within 20 s, from 30 |
-| **Shared among deputies** | 13 to 14 s | **21.0 s, still a miss**; 17.1 to 18.4 s [on three fresh seeds](../docs/performance.md) |
+| **Shared among deputies** | 13 to 14 s | **21.0 s, still a miss**; 17.1 to 18.4 s [on three fresh seeds](summit-first-design.md#summit-simulated) |
 
 The wrong guess was that the small venue would show the whole. In `summit` much of the backlog came to the bridges as live talk, and took the air from the parcels.
 Most likely Wi-Fi speakers had fetched it along its chains of parents; that was not traced.
