@@ -22,7 +22,7 @@ event lists the levels in force.
 
 Judging each event by the levels in force at its place in the walk would need no second table. But a late change that is ordered earlier would then alter what an event had meant. This was reasoned, and not built.
 
-Two changes to the *same* entry still end as the later in the resolved order says. A removed entry and a changed default add up too: see [R40](bug-r40-raised-default-is-not-granted.md).
+Two changes to the *same* entry still end as the later in the resolved order says, but [only a demotion lowers it](bug-r82-level-lost-without-a-demotion.md). A removed entry and a changed default add up too: see [R40](bug-r40-raised-default-is-not-granted.md).
 
 The reproductions `h2-promotion-across-a-split-undoes-a-demotion`, `r2-venue-make-undoes-moderation` and `n3-venue-make-lifts-bans` pass, as does `h2-move-undoes-her-own-demotion` in the browser.
 

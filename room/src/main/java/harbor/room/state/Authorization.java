@@ -307,8 +307,11 @@ final class Authorization {
     Step power = walk.standingPower(placed);
     UserId sender = senderOf(placed);
     long listed = StateGraph.levelsListedIn(demotion.event()).of(sender);
-    if (demotion.isAfter(power)) return listed;
     // Its author may have made up the default that it lists.
+    if (demotion.isAfter(power)) {
+      long granted = graph.levelsGrantedBy(demotion.event()).of(sender);
+      return Math.min(listed, Math.max(granted, walk.levelAfter(demotion, sender)));
+    }
     long left = Math.min(listed, walk.levelBefore(demotion, sender));
     return Math.max(left, walk.levelAfter(power, sender));
   }

@@ -26,6 +26,10 @@ final class ChangedEntries {
     hasDefault |= change.changesDefault();
   }
 
+  boolean contains(UserId user) {
+    return users.contains(user);
+  }
+
   /** A table, with these entries as they are now. Null if it would list too many users. */
   @Nullable PowerLevels keptIn(PowerLevels table, PowerLevels now) {
     if (rights.isEmpty() && users.isEmpty() && !hasDefault) return table;

@@ -71,7 +71,8 @@ final class Walk {
       return Set.of(change.subject());
     }
     if (body instanceof Body.SetPower) {
-      PowerLevels next = requireNonNull(levelsWith(event));
+      PowerLevels next =
+          requireNonNull(loweringOnlyTheDemoted(event, requireNonNull(levelsWith(event))));
       Set<UserId> demoted = demotedBy(event, next);
       history.add(step, new LevelChange(levels.table(), next));
       levels = graph.levels(next);
@@ -99,6 +100,7 @@ final class Walk {
     if (event.kind() != Kind.SET_POWER) return true;
     PowerLevels next = levelsWith(event);
     return next != null
+        && loweringOnlyTheDemoted(event, next) != null
         && levels.mayMake(sender, levels.of(sender), new LevelChange(levels.table(), next));
   }
 
@@ -117,6 +119,27 @@ final class Walk {
       next = new LevelChange(standing, graph.levelsGrantedBy(event).table()).applyGrantsTo(next);
     }
     return next == null ? null : change.applyTo(next);
+  }
+
+  /**
+   * These next levels, less each fall of a listed user that the event's author did not mean, or
+   * says so. No cut was made for that, so the user could go on using the old level. The older form
+   * keeps its meaning among its own kind. Null if that would list too many users.
+   */
+  private @Nullable PowerLevels loweringOnlyTheDemoted(Placed event, PowerLevels next) {
+    LevelChange change = graph.changeBy(event);
+    Levels replaced = graph.levels(change.from());
+    Map<UserId, Integer> spared = new HashMap<>();
+    for (UserId user : change.users()) {
+      Integer level = levels.table().users().get(user);
+      if (level == null || next.of(user) >= level || replaced.isLoweredBy(change.to(), user))
+        continue;
+      if (!StateGraph.replacesWholeTable(event) || changed.contains(user)) spared.put(user, level);
+    }
+    if (spared.isEmpty()) return next;
+    next.users().forEach(spared::putIfAbsent);
+    if (spared.size() > PowerLevels.USERS_MAX) return null;
+    return new PowerLevels(next.needed(), next.usersDefault(), spared);
   }
 
   /**

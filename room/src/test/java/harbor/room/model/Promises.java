@@ -26,6 +26,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -61,7 +62,10 @@ final class Promises {
       if (event.room().equals(EventId.VENUE)) continue;
       doesNotGetRoundABan(outcome, event);
       doesNotGetRoundADemotion(outcome, event);
-      if (event.kind() == SET_POWER) isNotUndoneByOtherChanges(outcome, event);
+      if (event.kind() == SET_POWER) {
+        isNotUndoneByOtherChanges(outcome, event);
+        isTakenAwayOnlyByADemotion(outcome, event);
+      }
       if (event.kind() == JOIN) {
         doesNotGetIntoAClosedRoom(outcome, event);
       } else {
@@ -166,6 +170,9 @@ final class Promises {
       Predicate<Placed> takesOver = each -> !outcome.isAccepted(room.power(each));
       if (!sets.test(act) || others.stream().anyMatch(sets.or(takesOver))) continue;
       int level = levels(act).of(user);
+      // Only a demotion lowers a listed user, so one that is not leaves a higher first entry.
+      if (!Terms.isOfOlderForm(act) && level >= room.replaced(act).of(user))
+        level = Math.max(level, levels(room.create).users().getOrDefault(user, level));
       outcome.require(outcome.reference.levelsOf(act.room()).of(user) == level, act, "was undone");
       if (sender(act).equals(user) || level >= room.replaced(act).of(user)) continue;
       if (level >= levels(room.create).of(user)) continue;
@@ -176,6 +183,25 @@ final class Promises {
             level >= least || !outcome.isAccepted(later), later, "got round a demotion");
       }
     }
+  }
+
+  /** Whoever was given a level can go on citing it, so the levels must go on listing as much. */
+  private static void isTakenAwayOnlyByADemotion(Outcome outcome, Placed grant) {
+    if (Terms.isOfOlderForm(grant)) return;
+    Terms room = outcome.roomOf(grant);
+    List<Placed> acts = outcome.beside(grant, SET_POWER).filter(outcome::isAccepted).toList();
+    PowerLevels last = outcome.reference.levelsOf(grant.room());
+    levels(grant)
+        .users()
+        .forEach(
+            (user, level) -> {
+              if (level.equals(room.replaced(grant).users().get(user))) return;
+              if (acts.stream().anyMatch(act -> levels(act).of(user) < room.replaced(act).of(user)))
+                return;
+              // Whoever is not listed may fall with the default, which binds only what cites it.
+              if (acts.stream().anyMatch(act -> levels(act).usersDefault() >= level)) return;
+              outcome.require(last.of(user) >= level, grant, "was taken away without a demotion");
+            });
   }
 
   private static boolean wasEverClosed(Outcome outcome, Placed event) {

@@ -457,6 +457,73 @@ class ConcurrentLevelsTest extends Story {
     assertThat(hall.verdict(topic)).isEqualTo(Verdict.DEMOTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFalseBaseTakesNoLevelAwayWithoutADemotion(boolean byDefault) throws Refused {
+    Event promotion = hall.setLevel(ana, ben, 50);
+    PowerLevels unlisted = byDefault ? withDefault(50) : levels;
+    PowerLevels claimed = unlisted.with(ben.user(), byDefault ? 50 : -1);
+
+    forgeAfter(promotion, new Body.SetPower(unlisted, Cut.KEEPS_NOTHING, claimed));
+
+    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50));
+    assertThat(hall.verdict(topicByBenUnder(promotion))).isEqualTo(Verdict.ACCEPTED);
+  }
+
+  @Test
+  void norDoesAnOldBaseInTheOlderForm() throws Refused {
+    Event old = hall.setLevel(ana, ben, 10);
+    Event promotion = hall.setLevel(ana, ben, 50);
+    Citations stale = new Citations(old.id(), null, List.of(promotion.id()));
+
+    hall.forge(
+        admin, stale, null, new Body.SetPower(levels.with(ben.user(), 20), Cut.KEEPS_NOTHING));
+
+    assertThat(hall.room.levels().of(ben.user())).isEqualTo(50);
+  }
+
+  @Test
+  void aDemotionLeavesNobodyAtADefaultThatItMadeUp() throws Refused {
+    Event promotion = hall.setLevel(ana, ben, 50);
+    PowerLevels claimed = withDefault(50).with(ben.user(), 60);
+
+    forgeAfter(promotion, new Body.SetPower(withDefault(50), Cut.KEEPS_NOTHING, claimed));
+
+    assertThat(hall.room.levels()).isEqualTo(levels);
+    assertThat(hall.verdict(topicByBenUnder(promotion))).isEqualTo(Verdict.DEMOTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoPromotionsOfOneUserTheHigherHolds(boolean higherFirst) throws Refused {
+    Site garden = hall.split();
+    if (higherFirst) hall.setLevel(admin, ben, 50);
+    garden.setLevel(admin, ben, 20);
+    if (!higherFirst) hall.setLevel(admin, ben, 50);
+    hall.act(ben, new Action.Redact(hall.post(cy, "spam").id()));
+
+    hall.meet(garden);
+
+    assertThat(hall.room.levels().of(ben.user())).isEqualTo(50);
+    assertThat(hall.texts()).containsExactly("(redacted)");
+    hall.act(ben, new Action.Ban(cy.user()));
+  }
+
+  private PowerLevels withDefault(int level) {
+    return new PowerLevels(levels.needed(), level, levels.users());
+  }
+
+  private void forgeAfter(Event seen, Body change) {
+    Event forged =
+        hall.forge(admin, new Citations(hall.roomId, null, List.of(seen.id())), null, change);
+    assertThat(hall.verdict(forged)).isEqualTo(Verdict.ACCEPTED);
+  }
+
+  private Event topicByBenUnder(Event power) {
+    Citations cited = new Citations(power.id(), null, List.of());
+    return hall.forge(ben, cited, null, new Body.Setting("topic", "Ben's"));
+  }
+
   private void unlistBenAndRaiseTheDefaultApart() throws Refused {
     hall.setLevel(admin, ben, 10);
     Site garden = hall.split();
