@@ -83,7 +83,7 @@ public final class Sync {
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
-    local.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
+    local.ages.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
     timeExchange = new TimeExchange(local, outlook, time);
   }
 
@@ -413,6 +413,7 @@ public final class Sync {
   public void stored(List<Arrival> asTheyCame) {
     List<Arrival> arrivals = new ArrayList<>();
     for (Arrival each : asTheyCame) {
+      local.ages.note(each.event());
       boolean isNoNews = !each.bulk() && (isStale(each) || local.rates.exceededBy(each.event()));
       arrivals.add(isNoNews ? each.asBulk() : each);
     }
@@ -455,7 +456,7 @@ public final class Sync {
     return from != null
         && !from.lane.isBroadcast()
         && from.lane.link.isInDenseCrowd()
-        && local.isOld(arrival.event());
+        && local.ages.isOld(arrival.event());
   }
 
   /** All that this event needs is now durable too. */

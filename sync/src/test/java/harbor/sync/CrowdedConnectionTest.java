@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Ana and Ben have a Bluetooth connection, which loses nothing, in a crowd of a hundred. */
 class CrowdedConnectionTest {
   private static final long NOW = 1_000_000;
+  private static final long HOUR = 3_600_000;
 
   private final Event held = Samples.numbered(0);
   private final Rig rig = new Rig(Samples.ANA, List.of(held));
@@ -73,14 +74,41 @@ class CrowdedConnectionTest {
     assertThat(requestsAfterTalkOfAge(60_000)).isNotEmpty().allMatch(Item.Want::bulk);
   }
 
+  @Test
+  void talkIsNotOldBecauseItsAuthorsWallClockIsSlow() {
+    assertThat(requestsAfterTalk(NOW - 60_000, 59_000)).isNotEmpty().noneMatch(Item.Want::bulk);
+  }
+
+  @Test
+  void norIsItInARoomWhoseOrderClockIsAhead() {
+    hearTalk(NOW, HOUR, List.of());
+    assertThat(requestsAfterTalk(NOW - 60_000, HOUR + 59_000))
+        .isNotEmpty()
+        .noneMatch(Item.Want::bulk);
+  }
+
+  @Test
+  void anOldEventIsCatchUpInSuchARoomToo() {
+    hearTalk(NOW, HOUR, List.of());
+    assertThat(requestsAfterTalk(NOW - 60_000, HOUR)).isNotEmpty().allMatch(Item.Want::bulk);
+  }
+
   private List<Item.Want> requestsAfterTalkOfAge(long millis) {
-    EventId room = new EventId(1L << 32, 0, 0);
-    List<EventId> parents = List.of(new EventId(2L << 32, 0, 0));
-    Body body = new Body.Message("hello");
-    Draft draft = new Draft(room, 0, null, NOW - millis, null, Citations.INHERITED, parents, body);
-    hear(Item.Slice.cut(Samples.BEN.sign(draft), 224, false, false, 0).get(0));
+    return requestsAfterTalk(NOW - millis, 0);
+  }
+
+  private List<Item.Want> requestsAfterTalk(long clock, long advance) {
+    EventId parent = new EventId(2L << 32, 0, 0);
+    hearTalk(clock, advance, List.of(parent));
     rig.pass(20_000);
     return tap.sent(Item.Want.class);
+  }
+
+  private void hearTalk(long clock, long advance, List<EventId> parents) {
+    EventId room = new EventId(1L << 32, 0, 0);
+    Body body = new Body.Message("hello");
+    Draft draft = new Draft(room, 0, null, clock, null, Citations.INHERITED, parents, body);
+    hear(Item.Slice.cut(Samples.BEN.sign(draft.advancedBy(advance)), 224, false, false, 0).get(0));
   }
 
   private List<Integer> askedFor() {

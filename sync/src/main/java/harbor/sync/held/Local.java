@@ -3,23 +3,19 @@ package harbor.sync.held;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
-import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Frame;
 import harbor.sync.link.Power;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.Random;
-import java.util.function.LongPredicate;
 
 /** What every part of one node's sync shares. */
 public final class Local {
-  /** Talk is promised sooner than this, even across the internet and Bluetooth. */
-  private static final long NEWS_MILLIS = 15_000;
-
   public final Device device;
   public final int venueTag;
   public final Holdings holdings;
+  public final Ages ages;
   public final HeldSet held;
   public final HeldRooms rooms;
   public final InDemand inDemand;
@@ -36,7 +32,6 @@ public final class Local {
 
   private Power power = Power.SCREEN_ON;
 
-  private LongPredicate isPast = millis -> false;
   private boolean canStore = true;
   private long readCount;
 
@@ -50,6 +45,7 @@ public final class Local {
     this.proofs = new Proofs(holdings, held, spurned);
     this.rooms = new HeldRooms(holdings, proofs, timers);
     this.rates = new Rates(timers);
+    this.ages = new Ages(timers);
     this.timers = timers;
     this.random = random;
     this.startedAt = timers.now();
@@ -75,18 +71,6 @@ public final class Local {
 
   public void setCanStore(boolean canStore) {
     this.canStore = canStore;
-  }
-
-  /**
-   * @param isPast whether a moment of the venue's time is known to have passed
-   */
-  public void keepTimeBy(LongPredicate isPast) {
-    this.isPast = isPast;
-  }
-
-  /** Whether it is known to have been written too long ago to be talk. */
-  public boolean isOld(Event event) {
-    return event instanceof RoomEvent && isPast.test(event.clock() + NEWS_MILLIS);
   }
 
   public List<Event> withHint(int hint) {

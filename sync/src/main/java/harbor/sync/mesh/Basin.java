@@ -238,7 +238,7 @@ final class Basin {
   void note(Arrival arrival) {
     if (link.mode() != Link.Mode.UNICAST || link.medium() == Link.Medium.INTERNET) return;
     if (topics.note(arrival)) reviewSoon();
-    boolean isStale = isDense() && local.isOld(arrival.event());
+    boolean isStale = isDense() && local.ages.isOld(arrival.event());
     if (link.isLossless() && attachments.broadcastsSlowly() && !isStale)
       topics.weigh(arrival, link.radiosInRange());
     // A node that has no peer must look for one.

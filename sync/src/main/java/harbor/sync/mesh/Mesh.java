@@ -189,7 +189,7 @@ public final class Mesh {
 
   public void spread(Arrival asItCame) {
     // Late repairs of a rush would otherwise reach every pocket at once, outside the air's share.
-    boolean isStale = asItCame.from() != null && isDense() && local.isOld(asItCame.event());
+    boolean isStale = asItCame.from() != null && isDense() && local.ages.isOld(asItCame.event());
     Arrival arrival = isStale ? asItCame.asBulk() : asItCame;
     basin.note(arrival);
     if (partners.isEmpty()) return;

@@ -163,7 +163,7 @@ class SchedulerTest {
       mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
     for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
     Lane air = bench.broadcastLane();
-    bench.local.keepTimeBy(millis -> true);
+    bench.local.ages.keepTimeBy(millis -> true);
     for (int second = 0; second < 10; second++) {
       for (int i = 0; i < 3; i++) hearOn(air, message(WANTED));
       mesh.overheardQueue(1_000);
@@ -171,7 +171,7 @@ class SchedulerTest {
     }
     assertThat(sentTo(first)).hasSizeBetween(1, 15);
 
-    bench.local.keepTimeBy(millis -> false);
+    bench.local.ages.keepTimeBy(millis -> false);
     Event talk = message(WANTED);
     hearOn(air, talk);
     bench.pass(500);
