@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,9 +98,14 @@ class StrangerTest {
     poisonTheLastEvents(kind, 1);
   }
 
-  @Test
-  void theLastEventsAreSmearedWhateverTheSeed() {
-    for (int seed = 3; seed <= 10; seed++) poisonTheLastEvents("smear", seed);
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void theLastEventsAreSmearedWhateverTheSeed(int seed) {
+    poisonTheLastEvents("smear", seed);
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(3, 30);
   }
 
   private static void poisonTheLastEvents(String kind, int seed) {

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Many cells that overlap, most of which Wi-Fi and the internet join as well. */
 class HallsTest {
@@ -54,10 +59,16 @@ class HallsTest {
     catchUpAtLength(halls);
   }
 
-  /** On each of these one radio was once given most of it. */
-  @Test
-  void soItIsOnOtherSeeds() {
-    for (int seed : new int[] {4, 6, 8}) catchUpAtLength(new Halls(seed));
+  /** On one in four of these one radio was once given most of it. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  @Execution(CONCURRENT)
+  void soItIsOnOtherSeeds(int seed) {
+    catchUpAtLength(new Halls(seed));
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(4, 30);
   }
 
   private static void catchUpAtLength(Halls halls) {

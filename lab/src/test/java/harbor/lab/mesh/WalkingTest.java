@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two broadcast cells, and between them a doorway from which both are heard. */
@@ -20,10 +25,16 @@ class WalkingTest {
     crossADoorway(floor);
   }
 
-  /** On each of these a walker once took office late, or a room was left without a hub. */
-  @Test
-  void soItDoesOnOtherSeeds() {
-    for (int seed : new int[] {2, 7, 13, 21, 23, 26, 47}) crossADoorway(new Floor(40, seed));
+  /** On one in five of these a walker once took office late, or a room was left without a hub. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  @Execution(CONCURRENT)
+  void soItDoesOnOtherSeeds(int seed) {
+    crossADoorway(new Floor(40, seed));
+  }
+
+  static IntStream seeds() {
+    return IntStream.concat(IntStream.rangeClosed(2, 40), IntStream.of(47));
   }
 
   @Test
