@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -137,9 +139,10 @@ class BusyVenueTest {
     plan.assertHolds();
   }
 
-  @Test
-  void aSecondGatewayInAHallDoesNotDoubleItsBroadcasts() {
-    plan = new Plan(130);
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 3, 5, 6})
+  void aSecondGatewayInAHallDoesNotDoubleItsBroadcasts(int seed) {
+    plan = new Plan(130, seed);
     home = plan.nodes("home", "home", 1);
     online = plan.nodes("o", "phone", 4);
     List<String> gateways = plan.nodes("g", "gateway", 2);

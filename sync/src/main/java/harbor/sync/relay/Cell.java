@@ -351,9 +351,10 @@ public final class Cell {
   private boolean isOwnToBring(Arrival arrival) {
     Neighbour from = arrival.from();
     if (from == null) return false;
-    return lane.isHurried()
-        ? hub() != null && lane.isSpeaker() && !arrival.cameQuickly()
-        : from.lane.isToChild();
+    Neighbour hub = hub();
+    if (lane.isHurried()) return hub != null && lane.isSpeaker() && !arrival.cameQuickly();
+    // The peer at the other end of a crossing may be this link's hub, which sends it here itself.
+    return from.lane.isToChild() && (hub == null || !hub.device.equals(from.device));
   }
 
   private void forward(Arrival arrival) {
