@@ -27,6 +27,7 @@ public final class Samples {
   public static final Device BEN = device(Integer.MAX_VALUE - 1, Role.ATTENDEE);
   public static final Device CY = device(3, Role.ATTENDEE);
   public static final Device HOME = device(4, Role.HOME);
+  public static final Device GATEWAY = device(5, Role.GATEWAY);
 
   private static final Event SHORT = message(0, "x".repeat(20));
 

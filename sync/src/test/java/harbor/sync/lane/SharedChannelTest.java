@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders that always have something to send share one first-in, first-out queue, which drops what
@@ -153,6 +154,22 @@ class SharedChannelTest {
     }
     // The least that is asked beside an honest delay of any length.
     assertThat(shares / 20).isGreaterThan(0.5);
+  }
+
+  @Test
+  @ExpectedToFail("Each feigned queue ends before the honest peer has answered two pings")
+  void norDoTheyIfTheyPauseEveryFewSeconds() {
+    Sender sender = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    double shares = 0;
+    for (int turn = 0; turn < 75; turn++) {
+      sender.liars = 0;
+      run(2);
+      sender.liars = 2;
+      run(6);
+      shares += sender.share();
+    }
+    assertThat(shares / 75).isGreaterThan(0.5);
   }
 
   @Test
