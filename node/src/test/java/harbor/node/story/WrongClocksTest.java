@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One wrong clock changes nobody else's time, and the order still follows real time. */
 class WrongClocksTest {
@@ -124,6 +125,32 @@ class WrongClocksTest {
   }
 
   @Test
+  @ExpectedToFail("without its marks, it guesses the room's time from a slow sender's clock")
+  void norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn() {
+    Peer cyd = venue.member("cyd");
+    wrong.skewMillis = -DAY / 2;
+    venue.meet(ana, ben, cyd, wrong);
+    MemoryStore backup = ana.disk.copy();
+    Event hello = ana.post("Hello");
+    venue.meet(ana, ben, cyd, wrong);
+    Replica.noteRestore(backup);
+    ana.loseOrderMarks();
+    ana.restartWith(backup);
+    venue.meet(ana, ben, cyd, wrong);
+    Event slow = wrong.post("From last night");
+    venue.meet(ana, ben, cyd, wrong);
+
+    Event anew = ana.post("Anew");
+    venue.meet(ana, ben);
+    Event first = ben.post("First");
+    venue.pass(60_000);
+    Event second = cyd.post("Second");
+    venue.meet(ana, ben, cyd);
+
+    assertThat(ben.timeline()).containsExactly(hello, slow, anew, first, second);
+  }
+
+  @Test
   void aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed() {
     venue.meet(ana, ben);
     MemoryStore backup = ana.disk.copy();
@@ -140,6 +167,25 @@ class WrongClocksTest {
     venue.within(60_000, () -> ana.ask(second, "t1").refusals.isEmpty());
 
     assertThat(ana.timeline()).containsExactly(odd, first, ana.ask(second, "t1").event());
+  }
+
+  @Test
+  @ExpectedToFail("nothing that it holds or hears tells it that the room's clock has jumped")
+  void itKeepsItsOrderThoughNobodyComesInThatMinute() {
+    venue.meet(ana, ben);
+    MemoryStore backup = ana.disk.copy();
+    Event odd = fromTomorrow();
+    Event first = ana.post("First");
+    venue.meet(ana, ben);
+
+    Replica.noteRestore(backup);
+    ana.loseOrderMarks();
+    ana.restartWith(backup);
+    venue.pass(61_000);
+    Event second = ana.post("Second");
+    venue.meet(ana, ben);
+
+    assertThat(ben.timeline()).containsExactly(odd, first, second);
   }
 
   @ParameterizedTest
