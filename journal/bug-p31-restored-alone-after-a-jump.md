@@ -10,3 +10,5 @@
 **Cause.** The node is in the very state of one that never signed the earlier messages. [K7](bug-k7-p6-order-after-a-lost-disk.md) shows that it must either refuse for as long as it is alone, or sometimes be out of order.
 
 **Fix.** None can exist. It refuses for a minute, which is [the bound](bug-k6-refusals-without-end.md).
+
+**Five other tests had no jump.** `WrongClocksTest` set a running phone's clock a day ahead, which no longer moves the order. That phone now reboots, the jump is asserted, and all five still pass.

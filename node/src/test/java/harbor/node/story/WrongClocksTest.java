@@ -226,9 +226,12 @@ class WrongClocksTest {
     assertThat(ben.timeline()).containsExactly(odd, forgotten, fork);
   }
 
+  /** A running node sees its clock jump, and keeps to the old time, so the phone reboots. */
   private Event fromTomorrow() {
     wrong.skewMillis = DAY;
+    wrong.reboot();
     Event odd = wrong.post("From tomorrow");
+    assertThat(timeOf(odd, wrong) - venue.wallMillis()).isGreaterThan(DAY / 2);
     venue.meet(ana, ben, wrong);
     return odd;
   }
