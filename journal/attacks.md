@@ -1,6 +1,7 @@
 # Attacks on the air
 
 > The figures are of the first design of sync. `Watchdog` has since replaced `Understudy` and `Lookout`: see [the relay election](relay-election.md).
+> [SECURITY.md](../SECURITY.md#what-lies-can-cost) has today's, by the same method on seeds 1 to 3. The talk there ends at 300 s, and the last column counts until 365 s.
 
 **The problem.** A signature on every frame would break the airtime budget, so a stranger can forge every item but events and receipts, under any
 name. The standard `hostile` scenario passed on 20 seeds before any defence was written: its attacks last 10 s. Attacks that never stop did not.
@@ -108,7 +109,7 @@ outlives its peer (`Budgets`). The cost: the fifth newcomer in a row may find a 
 
 ## Parcels and sketches
 
-Seven attacks, two a second: 30 phones, 1,500 old messages, a newcomer at 180 s. [SECURITY.md](../SECURITY.md) has the figures as they are now.
+Seven attacks, two a second: 30 phones, 1,500 old messages, a newcomer at 180 s. [The last figures](#the-first-designs-last-figures) are below.
 Sketches of made-up names, listings that name other askers, and shortages needed no new defence: `Doubt` and `AnswerBudget` already cover them. The rest did.
 These runs were made before parcels were deflated, on two seeds before and four after.
 
@@ -136,6 +137,35 @@ The first measure of pace, 20 a second of a node's own gains over 4 s, took an h
 (mean of ten seeds). Counting everyone's events over 15 s, at 15 a second, left eight seeds as they were, but one far cell dipped to 14. Hence 12.
 
 The frame fuzzer's shares and sketches were random bytes, which never decode. Half are now real.
+
+## The first design's last figures
+
+These are the extra bytes that honest nodes sent for each byte of the attacker's.
+
+| Attack | First 90 s | Next 100 s |
+| --- | --- | --- |
+| asking for events; for listings | 19; 40 | 5.3; 6.0 |
+| false names of events; listings; digests | 8; 14; 19 | 3.4; 4.9; 1.9 |
+| events of unknown devices, and questions about known ones | 10 | 8.1 |
+| damaged frames that still parse; random and damaged ones | 8; 1.7 | 6.0; 5.4 |
+| signed events that wait for what never comes | 2.9 | 3.3 |
+| a hub that does nothing | 5.3 | 2.0 |
+| replays; poison; false pings, pongs, claims, recalls, round trips, backlogs, congestion and senders | 1.3 or less | 1.5 or less |
+
+So once the reserves were spent the multiple was **under 10**. In every one of these runs 90% of talk arrived within 6 s, and a newcomer had
+the history within 64 s (23 s in peace).
+
+Attacks on catch-up were measured with 1,500 old messages, on three seeds. These are the worst of each; in peace the newcomer took 12 to 23 s.
+
+| Attack | First 95 s | Next 80 s | From the newcomer's start | Newcomer |
+| --- | --- | --- | --- | --- |
+| sketches of made-up names; listings that name other askers | 8.5; 10 | 5.2; 5.5 | 4.8; 6.2 | 18 s; 25 s |
+| false shares of real parcels; made-up parcels | 0.7 | 0.4 | 1.7; 1.4 | 37 s; 31 s |
+| sketches that hide events; real events replayed in parcels | 0.5; 0 | 0.5; 0 | 0.6; 0 | 37 s; 23 s |
+| false shortages | 0.1 | 0.1 | **45** | 54 s |
+
+With a false bridge between two cells p90 was 2.3 s, as in peace; with a false hub, 3.3 s. False listings kept a newcomer from catching up in 90 s on 2 of 40 seeds, and false shares at 20 a second made one take up to 76 s.
+Under routes that kept changing, talk took over twice the air, with a p90 of 9 s. Made-up roots among 300 phones cost 4× the message for each, with a p90 of 10.4 s.
 
 ## Left open
 

@@ -23,6 +23,6 @@
 | Unsent messages in a damaged store; damage after a power cut; a stuck holder's lease; half a `createRoom` | [Fixed](bug-k10-stores-and-leases.md) |
 | A standby, or a restored host that is alone, forks a guest's chain | It still does. Both branches are kept, and [K7](bug-k7-p6-order-after-a-lost-disk.md) says when their order holds |
 | 33 removals or demotions lose earlier talk | Fixed: [R21](bug-r21-limits-of-32.md), which also says why the limits on closings and on a room's clock stay |
-| Airtime is over 3× under light talk, heavy loss or bursts; six to eight hops miss 10 s; a channel of 20 kbit/s collapses | Light talk is [P10](bug-p10-traffic-under-light-talk.md), and thin Wi-Fi [X20](bug-x20-thin-wifi-collapses.md). [The sweeps](../docs/scale.md) were not run again |
+| Airtime is over 3× under light talk, heavy loss or bursts; six to eight hops miss 10 s; a channel of 20 kbit/s collapses | Light talk is [P10](bug-p10-traffic-under-light-talk.md), and thin Wi-Fi [X20](bug-x20-thin-wifi-collapses.md). Loss and bursts are [K20](bug-k20-runs-of-losses-cost-air.md), and hops [K21](bug-k21-long-rows-miss-ten-seconds.md) |
 
 **Cause and fix.** Each linked entry has its own, and its own status. This one stands only for the rows that have no other.

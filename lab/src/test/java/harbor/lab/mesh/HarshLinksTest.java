@@ -1,0 +1,61 @@
+package harbor.lab.mesh;
+
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The limits on traffic and waits, at the far ends of the sweeps in docs/scale.md. */
+@Execution(CONCURRENT)
+class HarshLinksTest {
+  @Test
+  void aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInPairs() {
+    expectThreeTimesTheTalk(2);
+  }
+
+  @Test
+  @ExpectedToFail("More events and repairs are sent again, and by more nodes")
+  void aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight() {
+    expectThreeTimesTheTalk(8);
+  }
+
+  @Test
+  void talkCrossesFourCellsInTime() {
+    expectTalkInTimeAcross(4);
+  }
+
+  @Test
+  @ExpectedToFail("Each cell adds a second of flight, and the repair of what is lost there")
+  void talkCrossesEightCellsInTime() {
+    expectTalkInTimeAcross(8);
+  }
+
+  private static void expectThreeTimesTheTalk(int framesLostInARow) {
+    Plan plan = new Plan(230);
+    List<String> phones = plan.nodes("p", "phone", 100);
+    plan.cell("hall", Plan.BROADCASTS + ", 'burst': " + framesLostInARow, phones);
+    plan.room("talk", phones);
+    plan.talk("talk", phones, 10, 190, 2);
+    plan.expect("'check': 'airtime', 'cell': 'hall', 'from': 10, 'max_ratio': 3");
+    plan.assertHolds();
+  }
+
+  /** Three phones of each cell stand in the one before it too. Only the two ends are members. */
+  private static void expectTalkInTimeAcross(int cells) {
+    Plan plan = new Plan(220);
+    List<List<String>> groups = new ArrayList<>();
+    for (int i = 0; i < cells; i++) groups.add(plan.nodes("c" + i + "p", "phone", 25));
+    for (int i = 0; i < cells; i++) {
+      List<String> doorway = i + 1 < cells ? groups.get(i + 1).subList(0, 3) : List.of();
+      plan.cell("c" + i, Plan.BROADCASTS, Plan.all(groups.get(i), doorway));
+    }
+    List<String> talkers = groups.get(0).subList(0, 4);
+    plan.room("talk", Plan.all(talkers, groups.get(cells - 1).subList(5, 25)));
+    plan.talk("talk", talkers, 10, 160, 1);
+    plan.expect("'check': 'latency'");
+    plan.assertHolds();
+  }
+}
