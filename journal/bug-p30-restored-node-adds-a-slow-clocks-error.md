@@ -1,14 +1,15 @@
-# P30. A node from a backup adds a slow sender's clock error to the room's order
+# P30. A node that was restored from a backup added a slow sender's error to a room's clock
 
-- **Status:** open
-- **Test:** `WrongClocksTest.norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn` (expected to fail)
-- **Cost:** none measured
-- **Known issue:** if a node is restored from a backup, and one of a room's last eight messages is from a device whose clock is slow, its next message can put that room's order ahead by that error; talk across a split is then not in the order of real time, and someone who changes hosts can have two messages reversed. Nothing is lost. Set wrong clocks right.
+- **Status:** partly fixed
+- **Test:** `WrongClocksTest.norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `norIfThatErrorIsLessThanTheAgeOfItsOwnLastMessage`, `butItFollowsASmallJumpOnWhichTheLastSpeakersAgree`; expected to fail: `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`
+- **Cost:** a wholly restored device no longer follows a jump of the room's clock that only one author's events suggest, and that is smaller than their age; it can then put a message before one of its own that has not come back
+- **Known issue:** If a node is restored from a backup, and all who last spoke in a room had slow clocks, as the guests of one slow gateway do, its first message can put that room's order ahead by their error. If the venue is split just then, that side's talk is ordered after the other's. Nothing is lost. Set the gateways' clocks right.
 
-**How it showed.** With real processes, in a run of the outside check whose faults were restores, one after another. A gateway that had been restored 23 s before, and was connected, signed a guest's message just after one from a gateway whose clock was three hours slow.
-The room's order jumped. The other gateway was then restored from a backup made a second before the jump, and 26 messages that it signed while alone came [before their senders' earlier ones](bug-p31-restored-alone-after-a-jump.md).
+**How it showed.** In the outside check, with real processes. A gateway was restored while another's clock was three hours slow, and its first post moved a room three hours ahead. The other was then restored from a backup made just before, and 26 of its posts were ordered [before their senders' earlier ones](bug-p31-restored-alone-after-a-jump.md).
 
-**Cause.** A node that has lost its order marks guesses the room's time from the last events, each with its age by the wall clock (`OrderClock.estimateAfterLoss`). A slow sender makes that age too high. [K7](bug-k7-p6-order-after-a-lost-disk.md) ended the guess only where the marks survive.
-It is made for each device's first event in each room, even after the node has heard new talk there. The test passes if the slow clock is right, or if the marks are kept.
+**Cause.** A node that has lost both its store and `keys/order` must guess a room's clock, since it did not see the last events arrive. It took the highest of each event's time plus its age, and a slow clock makes an event seem older. [K7](bug-k7-p6-order-after-a-lost-disk.md) removed that guess only where `keys/order` survives.
 
-**Fix.** None yet.
+**Fix.** The node goes by its own last event, whose age is on one clock. It takes others' events into account only where they can show a later jump, and then takes the lowest estimate. An event that follows its own and yet seems older is left out. If somebody has just spoken by the clock that it knows, it guesses nothing. The outside check does not replay a seed, so that run was not repeated.
+
+**What is left.** Events from right clocks after a jump of ten minutes have the same times and clocks as events from clocks that are ten minutes slow. In the first case the node must follow them to keep its own order, and in the second it should not. No rule on the events can do both, and Harbor keeps the sender's order.
+Left to try: have the node ask its neighbours for the room's clock. That would narrow the case, but not remove it, since they may have had the events late too.

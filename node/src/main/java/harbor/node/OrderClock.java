@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 
 /**
  * The clock by which this node's events are ordered, one for each room. It is the {@link
@@ -38,6 +39,9 @@ final class OrderClock implements RoomTimeExchange.Source {
 
   /** An event that seems older more likely comes from a wrong clock. */
   private static final long AGE_MAX_MILLIS = 86_400_000;
+
+  /** Clocks that count as right differ by less, the delay of a message included. */
+  private static final long CLOCK_ERROR_MILLIS = 30_000;
 
   private static final int UNJUDGED_ROOMS_MAX = 1_024;
 
@@ -232,20 +236,36 @@ final class OrderClock implements RoomTimeExchange.Source {
   /**
    * For a device whose last event in the room came back from others. It has lost its disk, and must
    * still be ordered after its later events, which may not be back yet. It did not see the room's
-   * last events arrive, so it takes the time of each plus its age by the wall clock. Nobody else
-   * does that, since a sender's slow clock makes the age too high. Nor does it need to, if the
-   * room's mark covers that event, and so was not lost with the store.
+   * last events arrive, so it takes the time of one plus its age. It need not, if the room's mark
+   * covers its own last event, and so was not lost with the store.
+   *
+   * <p>A sender's slow clock makes the age too high, and would put the room ahead for everybody. So
+   * others' events count only if they can show a jump that the device's own does not, and then the
+   * lowest of their estimates is taken.
    */
   long estimateAfterLoss(Placed lastOwn, History history) {
     if (lastOwn.time() < floorOf(lastOwn.room())) return 0;
-    List<Placed> recent = new ArrayList<>(List.of(lastOwn));
-    recent.addAll(store.events().pageBefore(lastOwn.room(), null, RECENT_EVENTS));
-    long now = 0;
-    for (Placed each : recent) {
-      long age = clock.wallMillis() - each.event().clock();
-      if (0 <= age && age < AGE_MAX_MILLIS && history.verdict(each).isAccepted())
-        now = Math.max(now, each.time() + age);
+    long venueTime = venueMillis();
+    long ownAge = clock.wallMillis() - lastOwn.event().clock();
+    boolean dated = 0 <= ownAge && ownAge < AGE_MAX_MILLIS;
+    long known = Math.max(venueTime, dated ? lastOwn.time() + ownAge : 0);
+    long ageMax = dated ? ownAge + CLOCK_ERROR_MILLIS : AGE_MAX_MILLIS;
+
+    List<Placed> witnesses = new ArrayList<>();
+    long latest = 0;
+    for (Placed each : store.events().pageBefore(lastOwn.room(), null, RECENT_EVENTS)) {
+      if (each.time() <= lastOwn.time() || !history.verdict(each).isAccepted()) continue;
+      latest = Math.max(latest, each.time());
+      long age = venueTime - each.event().clock();
+      if (0 <= age && age < ageMax) witnesses.add(each);
     }
-    return now;
+    // The room's clock is as known if somebody has just spoken by it, and ahead if beyond it.
+    if (Math.abs(latest - known) <= CLOCK_ERROR_MILLIS) return known;
+    if (latest > known) witnesses.removeIf(each -> each.time() <= known + CLOCK_ERROR_MILLIS);
+    else if (witnesses.stream().map(each -> each.event().author()).distinct().count() < 2)
+      return known;
+    LongStream estimates =
+        witnesses.stream().mapToLong(each -> each.time() + venueTime - each.event().clock());
+    return Math.max(known, estimates.min().orElse(0));
   }
 }

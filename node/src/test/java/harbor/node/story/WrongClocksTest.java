@@ -2,6 +2,7 @@ package harbor.node.story;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import harbor.node.Replica;
 import harbor.node.store.MemoryStore;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -125,7 +127,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail("without its marks, it guesses the room's time from a slow sender's clock")
   void norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn() {
     Peer cyd = venue.member("cyd");
     wrong.skewMillis = -DAY / 2;
@@ -148,6 +149,61 @@ class WrongClocksTest {
     venue.meet(ana, ben, cyd);
 
     assertThat(ben.timeline()).containsExactly(hello, slow, anew, first, second);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 600000", "86400000, 0", "86400000, 600000"})
+  void norIfThatErrorIsLessThanTheAgeOfItsOwnLastMessage(long leadMillis, long silenceMillis) {
+    Peer slow = venue.member("slow");
+    ana.post("Hello");
+    wrong.skewMillis = leadMillis;
+    wrong.reboot();
+    long jumped = timeOf(wrong.post("What day is it?"), wrong) - venue.wallMillis();
+    venue.meet(ana, ben, slow, wrong);
+    venue.pass(3_600_000);
+    slow.skewMillis = -300_000;
+    ben.post("On time");
+    slow.post("Five minutes slow");
+    venue.meet(ana, ben, slow);
+    venue.pass(silenceMillis);
+
+    assertThat(leadAfterLosingEverything()).isCloseTo(jumped, within(10_000L));
+  }
+
+  @Test
+  void butItFollowsASmallJumpOnWhichTheLastSpeakersAgree() {
+    Peer cyd = venue.member("cyd");
+    wrong.skewMillis = 600_000;
+    wrong.reboot();
+    wrong.post("Ten minutes fast");
+    venue.meet(ana, ben, cyd, wrong);
+    for (int i = 0; i < 8; i++) (i % 2 == 0 ? ben : cyd).post("Message " + i);
+    venue.meet(ana, ben, cyd);
+    venue.pass(3_600_000);
+
+    assertThat(leadAfterLosingEverything()).isCloseTo(600_000, within(10_000L));
+  }
+
+  @Test
+  @ExpectedToFail("These events look just like those after a jump, as in the test above")
+  void itDoesNotFollowLastSpeakersWhoAreAllEquallySlow() {
+    Peer slow = venue.member("slow");
+    venue.meet(ana, ben, slow, wrong);
+    venue.pass(3_600_000);
+    slow.skewMillis = -600_000;
+    wrong.skewMillis = -600_000;
+    for (int i = 0; i < 8; i++) (i % 2 == 0 ? slow : wrong).post("Message " + i);
+    venue.meet(ana, ben, slow, wrong);
+    venue.pass(3_600_000);
+
+    assertThat(leadAfterLosingEverything()).isLessThan(10_000);
+  }
+
+  private long leadAfterLosingEverything() {
+    ana.loseOrderMarks();
+    ana.restartWith(new MemoryStore());
+    venue.meet(ana, ben);
+    return timeOf(ana.post("Anew"), ana) - venue.wallMillis();
   }
 
   @Test
