@@ -24,6 +24,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node may say, and sign, while it is getting its history back. */
 class RecoveryTest {
@@ -332,6 +333,24 @@ class RecoveryTest {
     Set<Peer> hall = venue.air.hall(ana, ben);
     venue.within(60_000, () -> ana.ask(new Action.Post("Again", null), "t1").refusals.isEmpty());
     venue.pass(2_000);
+    hall.clear();
+
+    ana.reboot();
+
+    assertThat(ana.ask(new Action.Post("Up again", null), null).refusals).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the room is noted in the commit after its message")
+  void norAfterACrashJustAsItsMessageIsConfirmed() {
+    ana.post("Before");
+    venue.meet(ana, ben);
+    Event lacking = ben.post("Only ever spoken of");
+    venue.pass(10_000);
+    ana.restartWith(new MemoryStore());
+    venue.air.jam(item -> Air.reveals(item, lacking));
+    Set<Peer> hall = venue.air.hall(ana, ben);
+    venue.within(60_000, () -> ana.ask(new Action.Post("Again", null), "t1").refusals.isEmpty());
     hall.clear();
 
     ana.reboot();
