@@ -7,9 +7,11 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,21 +30,29 @@ import org.jspecify.annotations.Nullable;
  * <p>The last event of each of the subject's chains is enough to keep all that is placed. Other
  * tips are for two cases. A ban takes effect before its tips have come, and a tip turns void if
  * both its author and the cut's overdraw. So a cut also names what other users depend on, which
- * then counts without the talk after it. And a hostile subject can sign more chains than a cut can
- * name, so then the tips are ranked.
+ * then counts without the talk after it, and a ban names as much as it can of the rest. And a
+ * hostile subject can sign more chains than a cut can name, so then the tips are ranked.
  */
 public final class CutBuilder {
   /** How many of its subject's latest actions on others a cut names, besides the cited ones. */
   private static final int ACTIONS_NAMED = 32;
 
+  /** A ban names further events up to this many tips, which leaves room for a browser's own. */
+  private static final int BAN_TIPS_MAX = 256;
+
   /** The last event of a chain, and the last in it that is an {@link #isActionOnOthers action}. */
   private record Chain(Placed end, @Nullable Placed lastAction) {}
+
+  /** An event that its chain goes on from, after a pause. A flood is too large to be held whole. */
+  private record Link(EventId id, DeviceId device, @Nullable EventId membership, long pause) {}
 
   private record DeviceInRoom(DeviceId device, EventId room) {}
 
   private final EventStore store;
   private final List<Chain> chains = new ArrayList<>();
   private final List<Placed> actions = new ArrayList<>();
+  private final Deque<Placed> latest = new ArrayDeque<>();
+  private final List<Link> links = new ArrayList<>();
   private final Map<EventId, Placed> ownMemberships = new HashMap<>();
 
   /** Reads what these users have placed in these rooms, less the events that are to be skipped. */
@@ -72,6 +82,13 @@ public final class CutBuilder {
         ownMemberships.put(each.id(), each);
       }
       byEnd.put(each.id(), new Chain(each, lastAction));
+      if (before != null) {
+        Placed end = before.end();
+        long pause = each.time() - end.time();
+        links.add(new Link(end.id(), end.roomEvent().device(), end.membership(), pause));
+      }
+      latest.addLast(each);
+      if (latest.size() > BAN_TIPS_MAX) latest.removeFirst();
     }
     chains.addAll(byEnd.values());
   }
@@ -91,20 +108,54 @@ public final class CutBuilder {
     return cutOf(keeping(Chain::end, tipsMax), tipsMax);
   }
 
-  /** For a ban from a room, a kick or a demotion. */
+  /** For a kick or a demotion. */
   public Cut forSanction(int tipsMax) {
     Set<EventId> tips = keeping(Chain::end, tipsMax);
     nameActions(tips);
     return cutOf(tips, tipsMax);
   }
 
+  /**
+   * For a ban from a room. A node that lacks the end of a chain keeps it only as far as the last
+   * tip that it has. So this names every event. If they are too many, it names the actions, and
+   * those at which a node is most likely to stand: the latest, and those before the longest pauses.
+   */
+  public Cut forBan(int tipsMax) {
+    Set<EventId> tips = keeping(Chain::end, tipsMax);
+    nameActions(tips);
+    int limit = Math.min(tipsMax, BAN_TIPS_MAX);
+    nameUpTo(limit * 3 / 4, actions, tips);
+    nameUpTo(limit / 2, latest, tips);
+    List<Link> byPause = new ArrayList<>(links);
+    byPause.sort(Comparator.comparingLong(Link::pause).reversed());
+    for (Link link : byPause) if (tips.size() < limit * 3 / 4) add(link, tips);
+    nameAtEvenSteps(limit, tips);
+    return cutOf(tips, tipsMax);
+  }
+
+  /** Spends the remaining tips so that no long run of a device's events is without one. */
+  private void nameAtEvenSteps(int limit, Set<EventId> tips) {
+    long unnamed = links.stream().filter(link -> !tips.contains(link.id())).count();
+    int spare = limit - tips.size();
+    Map<DeviceId, Integer> runs = new HashMap<>();
+    for (Link link : links) {
+      if (tips.size() >= limit) return;
+      if (!tips.contains(link.id())) {
+        if ((long) runs.merge(link.device(), 1, Integer::sum) * spare < unnamed) continue;
+        add(link, tips);
+      }
+      runs.remove(link.device());
+    }
+  }
+
   /** A ban from the venue withdraws all talk, so its cut names none. */
   public Cut forVenueBan(int tipsMax) {
     Set<EventId> tips = keeping(Chain::lastAction, tipsMax);
     // Unlike the ends of chains, these may leave out a join that came on another device.
-    for (Placed action : actions) addMembershipsOf(action, tips);
+    for (Placed action : actions) addMemberships(action.membership(), tips);
     nameActions(tips);
     nameGrantsByOthers(tips);
+    nameUpTo(Math.min(tipsMax, BAN_TIPS_MAX), actions, tips);
     return cutOf(tips, tipsMax);
   }
 
@@ -127,7 +178,7 @@ public final class CutBuilder {
       for (Placed action : citedByOthers()) if (tips.size() < tipsMax / 2) add(action, tips);
     }
     for (Placed end : inTurn(ends)) {
-      if (areTooMany) addMembershipsOf(end, tips);
+      if (areTooMany) addMemberships(end.membership(), tips);
       tips.add(end.id());
     }
     return tips;
@@ -136,6 +187,10 @@ public final class CutBuilder {
   private void nameActions(Set<EventId> tips) {
     for (Placed action : citedByOthers()) add(action, tips);
     inTurn(actions).stream().limit(ACTIONS_NAMED).forEach(action -> add(action, tips));
+  }
+
+  private void nameUpTo(int limit, Collection<Placed> events, Set<EventId> tips) {
+    for (Placed event : inTurn(events)) if (tips.size() < limit) add(event, tips);
   }
 
   /**
@@ -167,13 +222,18 @@ public final class CutBuilder {
   }
 
   private void add(Placed event, Set<EventId> tips) {
-    addMembershipsOf(event, tips);
+    addMemberships(event.membership(), tips);
     tips.add(event.id());
   }
 
+  private void add(Link link, Set<EventId> tips) {
+    addMemberships(link.membership(), tips);
+    tips.add(link.id());
+  }
+
   /** An event that is kept without its sender's join is still rejected. */
-  private void addMembershipsOf(Placed event, Set<EventId> tips) {
-    Placed own = ownMemberships.get(event.membership());
+  private void addMemberships(@Nullable EventId membership, Set<EventId> tips) {
+    Placed own = ownMemberships.get(membership);
     while (own != null && own.kind() == Kind.JOIN && tips.add(own.id())) {
       own = ownMemberships.get(own.membership());
     }

@@ -112,17 +112,11 @@ final class Authorization {
     List<Step> removals = nested.toRead(anchor.laterOf(all), all, placed);
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
-      if (counts.test(step) && (i >= NestedCuts.READ_MAX || !keeps(step, placed, isTalk))) {
+      if (counts.test(step) && (i >= NestedCuts.READ_MAX || !step.keeps(placed, cuts))) {
         return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
       }
     }
     return isTalk && isShutOutAfterKick(placed, anchor, counts) ? Verdict.KICKED : null;
-  }
-
-  /** A ban is placed before its tips, and meanwhile must not withdraw the talk that they keep. */
-  private boolean keeps(Step removal, Placed placed, boolean isTalk) {
-    return removal.keeps(placed, cuts)
-        || isTalk && !revocations.isOverdrawn(placed) && removal.mayYetKeep(placed, cuts);
   }
 
   /**

@@ -2,7 +2,6 @@ package harbor.room.state;
 
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
-import harbor.room.event.Kind;
 import harbor.room.graph.Cuts;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -25,11 +24,6 @@ record Step(Placed event, int position, boolean banned) {
   /** Whether the cut of this removal or demotion keeps an event. */
   boolean keeps(Placed other, Cuts cuts) {
     return cuts.keeps(event.event(), cut(), other);
-  }
-
-  /** Whether it is a ban whose cut may turn out to keep an event, once its tips have all come. */
-  boolean mayYetKeep(Placed other, Cuts cuts) {
-    return event.kind() == Kind.BAN && other.time() < event.time() && cuts.lacksTip(event, cut());
   }
 
   /** Whether its cut keeps all of this user's that an earlier one's does. */

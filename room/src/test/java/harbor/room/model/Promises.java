@@ -108,10 +108,6 @@ final class Promises {
   private static void doesNotGetRoundABan(Outcome outcome, Placed event) {
     for (Placed ban : outcome.aboutSender(event, BAN).filter(outcome::isAccepted).toList()) {
       if (outcome.signedBefore(event, ban)) continue;
-      // In a story only a hostile ban names a tip that never comes. It binds no earlier talk.
-      if (!outcome.story.sights.containsKey(ban.event())
-          && (!event.kind().isState() || is(event, JOIN, LEAVE))
-          && outcome.roomOf(event).mayYetKeep(ban, event)) continue;
       Contest contest = new Contest(outcome.roomOf(event));
       List<Placed> since =
           outcome

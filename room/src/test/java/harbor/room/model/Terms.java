@@ -179,15 +179,6 @@ final class Terms {
         : ((Body.SetMembership) body(event)).cut();
   }
 
-  /** Whether a ban comes after an event of its subject, and lacks a tip that may lead to it. */
-  boolean mayYetKeep(Placed act, Placed event) {
-    return is(act, BAN)
-        && event.time() < act.time()
-        && !placement.overdrawn.isOverdrawn(event.id())
-        && cut(act).tips().stream()
-            .anyMatch(tip -> tip.author().equals(sender(event)) && !placement.isPlaced(tip));
-  }
-
   @Nullable Placed inRoom(@Nullable EventId id) {
     if (placement.isVoid(id)) return null;
     return id != null && placement.get(id).room().equals(create.id()) ? placement.get(id) : null;
