@@ -49,6 +49,7 @@ class ConvergenceTest {
     assertShows(other, whole, story);
 
     Promises.neverSwap(partial, whole);
+    Promises.bansHideNothingMeanwhile(new Outcome(story, partial));
     Promises.hold(new Outcome(story, whole));
   }
 

@@ -80,6 +80,17 @@ final class Promises {
     assertEquals(List.copyOf(part.verdicts.keySet()), common);
   }
 
+  /** On a node that has heard only a part, an honest ban already keeps all that its author saw. */
+  static void bansHideNothingMeanwhile(Outcome part) {
+    for (Placed event : part.events) {
+      if (event.room().equals(EventId.VENUE)) continue;
+      for (Placed ban : part.aboutSender(event, BAN).toList()) {
+        if (!part.story.sights.containsKey(ban.event()) || !part.hadSeen(ban, event)) continue;
+        part.require(part.reference.placement.keeps(Terms.cut(ban), event), event, "is hidden");
+      }
+    }
+  }
+
   private static void followsWhatItAnswers(Outcome outcome, Placed event) {
     // An honest event does whatever its verdict, and any other post does unless it is rejected.
     boolean isHonest = outcome.story.sights.containsKey(event.event());
