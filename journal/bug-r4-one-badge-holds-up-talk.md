@@ -8,7 +8,7 @@
 
 **Cause.** A ban waited for the tips of its cut. And an event could go past the latest free time only by naming an event that was there already, and so needed that event's whole chain.
 
-**Fix.** A ban is placed without its tips. It names singly what other users depend on, so that no guest falls meanwhile, and it [spares the earlier talk](bug-p25-ban-before-its-tip.md) until they come. A kick or a demotion still waits for its tips.
+**Fix.** A ban is placed without its tips. It names singly what other users depend on, so that no guest falls meanwhile, and [as much of the talk as it can](bug-r81-ban-is-inexact-until-its-tips-come.md). A kick or a demotion still waits for its tips.
 
 If any time could be declared freely, one event could take the last, and nothing could follow it. So a late time needs a proof, and the attacker must not choose how long that is.
 A **time credit** is a small event that needs nothing and states an amount, up to a limit for each badge. An event may go beyond the free time by the sum of the credits that it names (section 4 of the protocol).
@@ -26,4 +26,4 @@ Whoever answers the flood's last message still needs the flood. What two badges 
 - *An order by causality.* Two messages could then swap when a third arrives.
 
 **Review.** `FarTimesTest` was run with 60 steps and fresh seeds, in batches and with restarts, on SQLite and PostgreSQL too. No order of arrival made nodes differ, and honest talk always came last.
-One badge could still hold up talk by overdrawing afterwards, which was [R80](bug-r80-one-overdraft-holds-up-talk.md). A flood still delays a ban's hold on backdated talk, which is [R81](bug-r81-ban-is-inexact-until-its-tips-come.md).
+One badge could still hold up talk by overdrawing afterwards, which was [R80](bug-r80-one-overdraft-holds-up-talk.md). A flood also delayed a ban's hold on backdated talk, which was [R81](bug-r81-ban-is-inexact-until-its-tips-come.md).

@@ -1,18 +1,18 @@
-# R81. Until a ban's tips have come, backdated talk is shown, and a busy moderator's early deletions are not
+# R81. Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not
 
-- **Status:** open
-- **Test:** `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome`, `aBanKeepsAModeratorsEarlyDeletionBeforeItsTipsHaveCome` (both expected to fail)
-- **Cost:** none measured
-- **Known issue:** until a node has all that a ban's author had seen of its subject, a modified client can still post as the subject with earlier times, and a banned moderator's deletions and bans lapse there if the node lacks her latest 32; both end when it has caught up, and if a lost disk or a hostile host has left the ban naming an event that never comes, a second ban by someone else stops the posts.
+- **Status:** fixed
+- **Test:** `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again
+- **Cost:** a ban takes 20 bytes for each event of its subject, up to 2.6 kB for an attendee and 5 kB for an organiser. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds 171 of the latter. No format changes
 
-**How it showed.** In an attack on [the fix of P25](bug-p25-ban-before-its-tip.md). The subject can lengthen the wait with a flood before the ban: 5 MB took [some 20 minutes on Bluetooth](bug-r4-one-badge-holds-up-talk.md).
-The posts stand before the ban in the order, but a stock client shows a late message as new. The second case needs no attacker.
+**How it showed.** In an attack on the first fix of [P25](bug-p25-ban-before-its-tip.md). The subject could lengthen the wait with a flood before the ban, and a browser's hostile host could make it endless with a made-up tip.
+The second case needed no attacker.
 
-**Cause.** A ban is placed before its tips, so that nothing waits for a flood. Without them, a node cannot tell the events that lead to a tip from a branch that was signed later.
-It keeps talk, since withdrawing honest talk is worse. It keeps no unnamed action on others, since a backdated ban is worse.
+**Cause.** A ban is placed before its tips, so that nothing waits for a flood. Without them, a node could not tell the events that lead to a tip from a branch that was signed later. It kept all earlier talk, and no action on others but the latest 32.
 
-**Fix.** None was built. The node holds the same ban and the same message whether the missing tip leads to that message or not, so with cuts as they are, every rule errs on one side.
+**Fix.** That exception is gone: a ban keeps only what its placed tips lead to, so nothing that is signed after it is ever shown, however long the flood. To keep what it should, an honest ban names every event of its subject,
+within the share of tips that a subject could already make it spend. These are whole ids, so there is nothing to grind. What happens beyond that share is [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md).
 
-- *Waiting for the tips,* as `6803a93` did, binds nothing at all meanwhile, and holds up the moderator's talk.
-- *Keeping what a node had placed before the ban* would be nearly exact. But if a tip never comes, nodes would differ for good.
-- *Left to try:* a cut that also holds a digest of all that it keeps, such as a Bloom filter or a Merkle root with proofs. That changes the format of events, and browsers would have to check it.
+Two things keep so many tips cheap. A tip that keeps nothing new but itself does not make a node judge the room again. And sync leaves a ban's tips to the catch-up if more than five are missing:
+fetched as live talk, they delayed the moderator's next message from 18 s to 48 s in `HeldUpTalkTest`.
+
+Once its tips have come, a ban keeps just what it did before, so stored histories keep their verdicts.
