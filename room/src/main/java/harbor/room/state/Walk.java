@@ -113,7 +113,7 @@ final class Walk {
     LevelChange change = graph.changeBy(event);
     PowerLevels next = levels.table();
     if (StateGraph.replacesWholeTable(event))
-      next = changed.keptIn(StateGraph.levelsListedIn(event), next);
+      next = changed.keptIn(graph.levelsGrantedBy(event).table(), next);
     if (next != null && !stands(graph.powerOf(event))) {
       PowerLevels standing = graph.levelsGrantedBy(standingPower(event).event()).table();
       next = new LevelChange(standing, graph.levelsGrantedBy(event).table()).applyGrantsTo(next);

@@ -63,6 +63,11 @@ class ConvergenceTest {
     anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(2956958023192923597L);
   }
 
+  @Example
+  void aDefaultThatIsInForceCanBeUsed() {
+    anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(-1664329452525485320L);
+  }
+
   /** Wholly shuffled, backwards, or roughly as signed: each makes the engine wait differently. */
   static List<Event> jumbled(List<Event> events, Dice dice) {
     if (dice.percent(35)) return dice.shuffled(events);

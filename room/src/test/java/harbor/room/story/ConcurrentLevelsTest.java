@@ -509,6 +509,18 @@ class ConcurrentLevelsTest extends Story {
     hall.act(ben, new Action.Ban(cy.user()));
   }
 
+  @Test
+  void theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite() {
+    PowerLevels madeUp = withDefault(50);
+    Event base = hall.forge(admin, new Body.SetPower(madeUp, Cut.KEEPS_NOTHING, madeUp));
+
+    Event older = hall.forge(admin, new Body.SetPower(madeUp, Cut.KEEPS_NOTHING));
+
+    assertThat(hall.placed(older).power()).isEqualTo(base.id());
+    assertThat(hall.verdict(topicByBenUnder(older))).isEqualTo(Verdict.LEVEL_TOO_LOW);
+    assertThat(hall.room.levels()).isEqualTo(levels);
+  }
+
   private PowerLevels withDefault(int level) {
     return new PowerLevels(levels.needed(), level, levels.users());
   }
