@@ -199,6 +199,35 @@ class WrongClocksTest {
     assertThat(leadAfterLosingEverything()).isLessThan(10_000);
   }
 
+  @Test
+  @ExpectedToFail("it takes the age of its own event by a clock that has been set since")
+  void norDoesItAddTheErrorThatItsOwnClockHad() {
+    ana.skewMillis = -DAY / 8;
+    ana.post("Three hours slow");
+    venue.meet(ana, ben);
+    ben.post("On time");
+    ana.skewMillis = 0;
+
+    assertThat(leadAfterLosingEverything()).isLessThan(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("after a jump, one witness is enough, even to a node that has seen it arrive")
+  void norOneSlowSpeakersInARoomThatIsAhead() {
+    Peer slow = venue.member("slow");
+    venue.meet(ana, ben, slow);
+    venue.pass(3_600_000);
+    ana.loseOrderMarks();
+    ana.restartWith(new MemoryStore());
+    fromTomorrow();
+    slow.skewMillis = -600_000;
+    venue.meet(ana, ben, slow);
+    slow.post("Ten minutes slow");
+    venue.meet(ana, ben, slow);
+
+    assertThat(timeOf(ana.post("Anew"), ana) - venue.wallMillis()).isLessThan(DAY + 10_000);
+  }
+
   private long leadAfterLosingEverything() {
     ana.loseOrderMarks();
     ana.restartWith(new MemoryStore());
