@@ -11,4 +11,6 @@
 **Fix.** `TlsRecordLimit` passes records on one by one, and closes a connection after 512 bytes of records that carry no data. After 8 KiB of a handshake it reads no more until that is over. It guards the HTTPS port and the home server's port for nodes.
 That still lets one full record through, and a stranger could prepare thousands of connections. Nothing outside the JDK can look into a record first, so HTTPS now uses TLS 1.2, which has no key updates.
 
-The port for nodes keeps TLS 1.3, which hides the badges' names. Only a badge gets as far as a key update there, on eight streams at most, and each such record costs it the stream.
+The port for nodes keeps TLS 1.3, which hides the badges' names. Only a badge gets as far as a key update there, and [it is charged for them](bug-m70-key-updates-by-redialling.md).
+
+**Review.** A badge got round the limit on the port for nodes by redialling, which is M70.

@@ -45,6 +45,16 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
     pipeline.addBefore(name, null, limit).addAfter(name, WATCH, limit.dataWatch());
   }
 
+  /** What TLS was given before the handshake was over. It may have yet to read some of that. */
+  public int handshakeBytes() {
+    return handshakeBytes;
+  }
+
+  /** The records since then that carried no data. */
+  public int laterBytes() {
+    return laterBytes;
+  }
+
   /** The name of the handler after which a pipeline's decrypted bytes are to be taken. */
   public static String sourceOfPlaintext(ChannelPipeline pipeline) {
     return pipeline.get(WATCH) != null ? WATCH : pipeline.context(SslHandler.class).name();

@@ -23,9 +23,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,16 @@ public final class HomeListener extends InternetLink {
   /** The turnstile takes 5 s to let so many in, so no flood leaves a caller less time than that. */
   static final int HANDSHAKES_MAX = 500;
 
+  /**
+   * A badge pays a millisecond for each byte of TLS that is not data, beyond an honest handshake,
+   * and may owe so much. Otherwise it could redial for ever, with thousands of key updates each
+   * time.
+   */
+  private static final long DEBT_MILLIS_MAX = 128_000;
+
+  private static final int FREE_HANDSHAKE_BYTES = 2_048;
+
+  private final Map<UserId, Long> paidUntil = new HashMap<>();
   private final Tls tls;
   private final Channel socket;
   private final Turnstile<SocketChannel> turnstile =
@@ -118,16 +131,25 @@ public final class HomeListener extends InternetLink {
     Handshake.begin(
         channel,
         handler,
-        () -> admit(channel, Origin.of(address), tls.enrolmentBehind(handler)),
+        () -> admit(channel, Origin.of(address), handler),
         cause -> LOG.debug("turned away {}: {}", address, cause.getClass().getSimpleName()));
     TlsRecordLimit.imposeOn(handler, channel.pipeline());
     channel.config().setAutoRead(true);
   }
 
-  private void admit(Channel channel, Origin origin, Enrolment enrolment) {
+  private void admit(Channel channel, Origin origin, SslHandler handler) {
     greeting.remove(channel);
+    Enrolment enrolment = tls.enrolmentBehind(handler);
     DeviceId device = enrolment.device();
     UserId user = device.user();
+    if (paidUntil.getOrDefault(user, nowMillis()) - nowMillis() > DEBT_MILLIS_MAX) {
+      turnAway(channel, handler);
+      return;
+    }
+    TlsRecordLimit records = channel.pipeline().get(TlsRecordLimit.class);
+    if (records == null) return;
+    charge(user, Math.max(0, records.handshakeBytes() - FREE_HANDSHAKE_BYTES));
+    channel.closeFuture().addListener(closed -> charge(user, records.laterBytes()));
     if (enrolment.badge().role() == Role.GATEWAY) turnstile.sawGateway(user, origin);
     // A badge's oldest stream is the likeliest to be one that stalled and was redialled.
     List<Channel> earlier = guests.from(user);
@@ -135,5 +157,20 @@ public final class HomeListener extends InternetLink {
     else if (guests.size() >= STREAMS_MAX) Stream.cut(guests.greediest().get(0));
     guests.add(user, channel);
     adopt(channel, device);
+  }
+
+  private void charge(UserId user, int bytes) {
+    long now = nowMillis();
+    paidUntil.put(user, Math.max(now, paidUntil.getOrDefault(user, now)) + bytes);
+  }
+
+  /** TLS would otherwise still read the records that came with the handshake. */
+  private static void turnAway(Channel channel, SslHandler handler) {
+    try {
+      handler.engine().closeInbound();
+    } catch (SSLException noGoodbye) {
+      // It is closed all the same.
+    }
+    Stream.cut(channel);
   }
 }

@@ -25,11 +25,13 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,34 @@ class HomeListenerTest {
     }
 
     assertThat(node.next()).isEqualTo("0 left");
+  }
+
+  /** Key updates that are sent close behind a handshake count as this padding does. */
+  @Test
+  void aBadgeThatKeepsRediallingWithRecordsThatCarryNoDataIsTurnedAway() throws Exception {
+    int streams = 0;
+    while (streams < 200 && isAdmittedWithAPaddedHello(ana)) streams++;
+
+    assertThat(streams).isBetween(10, 199);
+    assertThat(isAdmittedWithAPaddedHello(organiser.device(Role.ATTENDEE))).isTrue();
+  }
+
+  private boolean isAdmittedWithAPaddedHello(Device device) throws Exception {
+    SSLSocket socket = (SSLSocket) dial(Impostor.honestAs(device), TLS);
+    SSLParameters padded = socket.getSSLParameters();
+    padded.setApplicationProtocols(Collections.nCopies(30, "x".repeat(200)).toArray(String[]::new));
+    socket.setSSLParameters(padded);
+    try {
+      // The length of too long a frame, which ends a stream that was admitted.
+      socket.getOutputStream().write(new byte[] {-1, -1});
+    } catch (IOException refusedAlready) {
+      // Under TLS 1.3 the client learns of it only later.
+    }
+    assertHungUp(socket);
+    if (node.unread().isEmpty()) return false;
+    assertThat(node.next()).endsWith("came");
+    assertThat(node.next()).endsWith("left");
+    return true;
   }
 
   /** The arithmetic is counted in the bytes that it allocates. */
