@@ -1,9 +1,9 @@
 # K9. The fuzzer's extras were in no test, and four known seeds failed with them
 
 - **Status:** partly fixed
-- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
+- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
 - **Cost:** one unsynced write to `keys/order` for each commit that stores an event
-- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone.
+- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 
@@ -21,8 +21,8 @@ A connection took up to 512 frames, which then waited for minutes while sync tho
 **Fix.** `ExtrasTest` now simulates a few seeds of each extra alone, of all together, and of the new `lab fuzz --endless`. That generator fails 4 of its first 30 seeds on the code before these fixes, and none with them.
 Of seeds 31 to 150, only 106 fails. Its members show all their messages in time, but three minutes after the talk has ended, the phones still lack events of rooms that they have not joined, which the audit counts.
 
-**A ban after a restart.** A node now keeps the number of its events beside its keys, with that file's inode and time of writing (`StoreAge`). If the machine has run on and all three agree, it lacks nothing that it has shown, and a ban, kick or demotion does not wait. If they show an old store or a copied folder, it waits while earlier events keep coming, and a second restart does not end that.
-After a reboot, a node that was started from an image of its whole disk is in the very state of one that was only off. So it must either wait or risk withdrawing what its moderator had seen. It waits, for 150 s at most.
+**A ban after a restart.** A node now keeps the number of its events beside its keys, with that file's inode and time of writing (`StoreAge`). If they show an old store or a copied folder, a ban, kick or demotion waits while earlier events keep coming, and a second restart does not end that.
+Otherwise it waits for 150 s at most. It cannot do without the wait, since [a node that starts from a snapshot](bug-n54-snapshot-passes-for-a-restart.md) is in the very state of one that was only stopped.
 
 **Second copies.** Sync now hands a connection a frame only while at most 1,000 bytes wait there, and does not send an event again that may still be on its way (`LosslessConnectionTest`).
 The small venue then catches up in 535 to 595 s on five seeds of six, and not within 600 s on the other, nor on the test's.
@@ -32,4 +32,4 @@ naming such events to the feeder on a full channel, answering requests through t
 
 Left to try: the delay there exceeds the 5 s that a time stamp can show, so `OneWayDelay` wraps round and reports no queue, and the paced feed sits at its floor while unpaced answers take the air. Give the stamp a second byte, and have a fed phone ask only its feeder while the channel is full.
 
-**Review.** Seeds 104 and 923929 pass, and 62 still fails. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106.
+**Review.** Seeds 104 and 923929 pass, and 62 still fails. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106. Two old stores got round the wait of a ban: [N50](bug-n50-old-store-bans-before-it-hears.md) and [N54](bug-n54-snapshot-passes-for-a-restart.md).

@@ -3,16 +3,21 @@ package harbor.node;
 /**
  * Whether the store that a node starts with lacks something that the node has shown. The order
  * marks count the events in it, and stay behind when it is put back from a copy.
+ *
+ * <p>Nothing can show that a store is current: a snapshot or an image of the disk takes the marks
+ * back with it.
  */
 enum StoreAge {
-  /** The machine has run on, and the store and the marks are as the last run left them. */
-  CURRENT,
-
-  /** The machine may have started from an image of its whole disk, and nothing would show that. */
+  /** Nothing speaks against the store. */
   UNKNOWN,
 
-  /** The store is empty or an old copy, and the node has not caught up since. */
+  /** The device began with an empty store, and has not caught up since. */
+  NEW,
+
+  /** The store was lost or is an old copy, and the node has not caught up since. */
   OLD;
+
+  private static final long NEW_MARK = -1;
 
   /** A file's time of change and the write that set it are no further apart. */
   private static final long WRITE_MILLIS = 1_000;
@@ -23,13 +28,18 @@ enum StoreAge {
   static StoreAge of(OrderMarks marks, long heldCount, boolean machineRanOn) {
     long marked = marks.get(OrderMarks.HELD_COUNT);
     boolean copied = marks.changedLaterByMillis() > (machineRanOn ? WRITE_MILLIS : UNSYNCED_MILLIS);
-    if (copied || heldCount == 0 || heldCount < marked) return OLD;
-    return machineRanOn && heldCount == marked ? CURRENT : UNKNOWN;
+    if (copied || heldCount < marked) return OLD;
+    return heldCount == 0 || marked == NEW_MARK ? NEW : UNKNOWN;
   }
 
   /** Leaves word for the next start, so that a restart does not end a doubt. */
   void mark(OrderMarks marks, long heldCount) {
-    long count = this == CURRENT ? heldCount : this == OLD ? Long.MAX_VALUE : 0;
+    long count =
+        switch (this) {
+          case UNKNOWN -> heldCount;
+          case NEW -> NEW_MARK;
+          case OLD -> Long.MAX_VALUE;
+        };
     if (count != marks.get(OrderMarks.HELD_COUNT)) marks.put(OrderMarks.HELD_COUNT, count);
   }
 }

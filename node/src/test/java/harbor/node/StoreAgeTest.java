@@ -39,7 +39,7 @@ class StoreAgeTest {
   private Path markedFile() throws IOException {
     Path path = folder.resolve("order");
     OrderFile marks = new OrderFile(path);
-    StoreAge.CURRENT.mark(marks, 7);
+    StoreAge.UNKNOWN.mark(marks, 7);
     marks.flush();
     return path;
   }

@@ -94,7 +94,7 @@ public final class OrderFile extends OrderMarks {
     try {
       if (!Files.exists(path)) PrivateFiles.write(path, new byte[0]);
       if (has(HELD_COUNT)) {
-        // The count vouches for the store only as long as this file is no copy itself.
+        // The count cannot show an old store if this file is a copy too.
         put(FILE_IDENTITY, identity());
         put(WRITTEN_AT, System.currentTimeMillis());
       }

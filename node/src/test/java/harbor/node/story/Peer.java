@@ -20,8 +20,10 @@ import harbor.room.event.RoomEvent;
 import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -29,6 +31,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One device: a replica, its disk and its radio. */
 final class Peer implements Clock {
+  private static final class Marks extends OrderMarks {
+    final Map<EventId, Long> written = new HashMap<>();
+
+    @Override
+    public void put(EventId key, long value) {
+      super.put(key, value);
+      written.put(key, value);
+    }
+  }
+
   final Device device;
   final Air.Radio radio;
   MemoryStore disk = new MemoryStore();
@@ -38,7 +50,7 @@ final class Peer implements Clock {
 
   private final Conference conference;
   private final List<Link> links = new ArrayList<>();
-  private OrderMarks marks = new OrderMarks();
+  private Marks marks = new Marks();
   private @Nullable Replica replica;
   private long wakeAt;
   private int starts;
@@ -75,6 +87,17 @@ final class Peer implements Clock {
     start(otherDisk, false);
   }
 
+  /** Returns what rolls the whole data folder back to this moment, and restarts the process. */
+  Runnable snapshot() {
+    MemoryStore oldDisk = disk.copy();
+    Map<EventId, Long> oldMarks = Map.copyOf(marks.written);
+    return () -> {
+      marks = new Marks();
+      oldMarks.forEach(marks::put);
+      restartProcessWith(oldDisk);
+    };
+  }
+
   /** It hears nothing for so long, and its steady clock stands still. */
   void sleepFor(long millis) {
     sleptMillis += millis;
@@ -89,7 +112,7 @@ final class Peer implements Clock {
 
   /** As when only the keys are saved from a device: what lay beside them is gone too. */
   void loseOrderMarks() {
-    marks = new OrderMarks();
+    marks = new Marks();
   }
 
   void restartWith(MemoryStore otherDisk) {

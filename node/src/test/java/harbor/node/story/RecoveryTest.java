@@ -205,16 +205,65 @@ class RecoveryTest {
     assertThat(ben.timeline()).hasSize(200);
   }
 
-  /** It may have started from an image of its disk, so it waits, but not without end. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 300})
+  void evenIfTheBanIsAskedForBeforeAnyOfItHasComeBack(int secondsAlone) {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    MemoryStore backup = moderator.disk.copy();
+    for (int i = 0; i < 20; i++) ben.post("Seen " + i);
+    venue.meet(moderator, ben);
+    moderator.restartProcessWith(backup);
+    venue.pass(secondsAlone * 1_000L);
+    venue.air.hall(moderator, ben);
+    if (secondsAlone > 60)
+      venue.within(30_000, () -> moderator.replica().status().neighbours() > 0);
+
+    venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, ben);
+    assertThat(ben.timeline()).hasSize(20);
+  }
+
   @Test
-  void aModeratorWhoRebootedBansWithinTheBoundThoughOlderEventsKeepComing() {
+  void aNodeThatHasNeverMetAnyoneBansAtOnceAfterARestart() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    moderator.publish(ben.device.enrolment());
+    venue.pass(15_000);
+    moderator.restart();
+    venue.pass(15_000);
+
+    assertThat(banBen(moderator).confirmations).hasSize(1);
+  }
+
+  /** The marks go back with the store, as they do in a folder that was set aside and renamed. */
+  @Test
+  void aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    venue.meet(moderator, ben);
+    Runnable rollBack = moderator.snapshot();
+    Random noise = new Random(1);
+    for (int i = 0; i < 200; i++) ben.post(new BigInteger(6_000, noise).toString(36));
+    venue.meet(moderator, ben);
+    venue.air.hall(moderator, ben);
+    rollBack.run();
+
+    venue.within(120_000, () -> !banBen(moderator).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, ben);
+    assertThat(ben.timeline()).hasSize(200);
+  }
+
+  /** It may have started from a snapshot, so it waits, but not without end. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing(boolean reboots) {
     Peer moderator = new Peer(venue, venue.organiser);
     venue.meet(moderator, ben);
     Random noise = new Random(1);
     for (int i = 0; i < 2_500; i++) ben.post(new BigInteger(6_000, noise).toString(36));
     venue.pass(1_000);
     venue.air.hall(moderator, ben);
-    moderator.reboot();
+    if (reboots) moderator.reboot();
+    else moderator.restart();
     venue.pass(60_000);
     assertThat(banBen(moderator).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
 
@@ -222,19 +271,6 @@ class RecoveryTest {
 
     assertThat(banBen(moderator).confirmations).hasSize(1);
     assertThat(moderator.held().size()).as("still far behind").isLessThan(2_400);
-  }
-
-  @Test
-  void aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind() {
-    Peer moderator = new Peer(venue, venue.organiser);
-    venue.meet(moderator, ben);
-    for (int i = 0; i < 2_000; i++) ben.post("Never seen by her " + i);
-    venue.pass(1_000);
-    venue.air.hall(moderator, ben);
-    moderator.restart();
-    venue.pass(10_000);
-
-    venue.within(15_000, () -> !banBen(moderator).confirmations.isEmpty());
   }
 
   @Test
