@@ -15,3 +15,5 @@
 - Nothing times a reboot. There the node drops an unconfirmed lead, and a correction of over ten minutes, if the wall clock has leapt by at least as much. If it was told that its clock is slow, it takes the whole leap off a longer lead. It also drops a correction by which the time would go back.
 
 The last rule is a choice between two cases that look the same, until someone can be asked: see [where P4 has no fix](bug-p4-order-across-hosts.md). It takes the earlier time, since the next event mends a late clock, while an early one moves everybody's.
+
+**Review.** A clock that is set right just after the reboot, and not during it, was not believed: [N51](bug-n51-clock-set-right-after-a-reboot.md).

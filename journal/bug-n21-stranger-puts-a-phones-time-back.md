@@ -17,3 +17,5 @@
 While a stranger goes on lying he can still put a phone behind, as he can delay its messages. Its events then still follow all that it has seen.
 
 The test of a stranger's lie to a gateway showed nothing: that lie was early, and so could not have moved it under any rule but the one for phones. It now lies in both directions, and fails if a gateway takes a neighbour's word.
+
+**Review.** The rule that no neighbour puts a phone ahead also kept a slow phone slow: [N52](bug-n52-slow-phone-stays-slow.md).

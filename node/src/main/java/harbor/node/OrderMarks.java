@@ -22,6 +22,7 @@ public class OrderMarks {
   protected static final EventId HELD_COUNT = key(7);
   protected static final EventId FILE_IDENTITY = key(8);
   protected static final EventId WRITTEN_AT = key(9);
+  static final EventId LOST_TIME = key(10);
 
   private final Map<EventId, Long> marks = new HashMap<>();
 

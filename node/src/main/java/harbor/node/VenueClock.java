@@ -17,7 +17,7 @@ import java.util.Map;
  * <p>The home server is believed. After a reboot or a takeover it first gets the time back from a
  * gateway. A gateway that it has not told goes by any two users whose sealed answers agree, so that
  * no one clock decides. A phone takes any neighbour's word, which anyone in range can forge, and so
- * never goes beyond its wall clock for it.
+ * never goes beyond its wall clock for it. If that word is later, it polls as a gateway does.
  */
 final class VenueClock implements TimeExchange.Source {
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
@@ -58,6 +58,9 @@ final class VenueClock implements TimeExchange.Source {
   private final boolean rebooted;
   private long correction;
 
+  /** How far reboots have set this clock back at least, and nobody has made up for. */
+  private long lostMillis;
+
   /** This clock less the steady one, when it was last read. */
   private long offset;
 
@@ -91,6 +94,8 @@ final class VenueClock implements TimeExchange.Source {
     }
     stoppedMillis = ranOn ? 0 : wall + correction - last;
     rebooted = !ranOn && last != 0;
+    lostMillis = marks.get(OrderMarks.LOST_TIME);
+    if (!ranOn && wall + correction < last) lostMillis += last - (wall + correction);
   }
 
   /**
@@ -126,12 +131,20 @@ final class VenueClock implements TimeExchange.Source {
       long epochBefore = epoch;
       epoch = clock.steadyEpoch();
       if (epoch != epochBefore && jump > 0) sleptMillis += jump;
-      else correctTo(steady + offset, wall);
+      else if (!mendsReboot(jump)) correctTo(steady + offset, wall);
       // The jump may have set the wall clock right, or the steady one was paused. Others will know.
       doubt();
     }
     offset = wall + correction - steady;
     return wall + correction;
+  }
+
+  /** Time does not go back, so a jump that makes up for that is the better of the two readings. */
+  private boolean mendsReboot(long jumpMillis) {
+    if (lostMillis <= TOLERANCE_MILLIS || jumpMillis < lostMillis) return false;
+    lostMillis = 0;
+    correction = 0;
+    return true;
   }
 
   private void correctTo(long millis, long wall) {
@@ -209,7 +222,8 @@ final class VenueClock implements TimeExchange.Source {
 
   @Override
   public boolean needsVotes() {
-    return !agreesWithOthers() && (role == Role.GATEWAY || (role == Role.HOME && rebooted));
+    if (agreesWithOthers()) return false;
+    return role == Role.HOME ? hasRebooted() : role == Role.GATEWAY || seemsSlow;
   }
 
   @Override
@@ -232,7 +246,9 @@ final class VenueClock implements TimeExchange.Source {
     // Two gateways that disagree, and have nobody else to ask, must at least settle on one time.
     boolean yields = weight == Weight.GATEWAY && correction == 0 && chosen < now;
     if (decides || yields || chosen == wall) correctTo(chosen, wall);
-    if (decides) basis = Basis.NEIGHBOURS;
+    if (!decides) return;
+    basis = Basis.NEIGHBOURS;
+    seemsSlow = false;
   }
 
   /**
@@ -272,15 +288,18 @@ final class VenueClock implements TimeExchange.Source {
    */
   boolean save(boolean timesStops) {
     long now = nowMillis();
+    if (agreesWithOthers()) lostMillis = 0;
     boolean changed =
         correction != marks.get(OrderMarks.CORRECTION)
             || epoch != marks.get(OrderMarks.STEADY_EPOCH)
+            || lostMillis != marks.get(OrderMarks.LOST_TIME)
             || basis.ordinal() != marks.get(OrderMarks.TIME_BASIS)
             || Math.abs(offset - marks.get(OrderMarks.STEADY_OFFSET)) > TOLERANCE_MILLIS / 2
             || ((timesStops || correction != 0)
                 && now - marks.get(OrderMarks.LAST_VENUE_TIME) > SAVED_EVERY_MILLIS);
     if (!changed) return false;
     marks.put(OrderMarks.CORRECTION, correction);
+    if (lostMillis != marks.get(OrderMarks.LOST_TIME)) marks.put(OrderMarks.LOST_TIME, lostMillis);
     marks.put(OrderMarks.STEADY_OFFSET, offset);
     marks.put(OrderMarks.TIME_BASIS, basis.ordinal());
     marks.put(OrderMarks.LAST_VENUE_TIME, now);

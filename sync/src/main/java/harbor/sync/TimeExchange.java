@@ -106,7 +106,9 @@ public final class TimeExchange {
       if (!lane.isStream()) poll.heard(from);
     } else if (source.isConfirmed()) {
       tries = 0;
-    } else if (!turn.isSet() && isDue(lane)) {
+    } else {
+      if (!lane.isStream()) poll.heard(from);
+      if (turn.isSet() || !isDue(lane)) return;
       toAsk = from;
       turn.after(lane.turnMillis());
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway that the home server has not told the time asks one user after another for theirs. All
  * its guests and the phones around it depend on the result, so the answers are sealed. A home
- * server that may have another clock than before asks its gateways in the same way.
+ * server that may have another clock than before asks its gateways in the same way. So does a phone
+ * whose clock seems slow, since no unsealed answer may put it forward.
  */
 final class TimePoll {
   private static final String PURPOSE = "time";
@@ -53,7 +54,7 @@ final class TimePoll {
     this.seals = new Seals(local.device);
   }
 
-  /** For every frame that a gateway hears from a neighbour. */
+  /** For every frame that is heard from a neighbour. */
   void heard(Neighbour from) {
     long gap = GAP_MILLIS_MIN << Math.max(0, Math.min(unanswered - QUICK_TRIES, 16));
     if (source.needsVotes()
@@ -95,7 +96,7 @@ final class TimePoll {
     if (millis < 0 || millis > Event.CLOCK_MAX) return;
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
     List<Enrolment> enrolments = local.trustedEnrolments(from.device);
-    if (enrolments.isEmpty() || !RoomTimeExchange.isHost(enrolments.get(0))) return;
+    if (enrolments.isEmpty()) return;
     boolean confirmed = source.isConfirmed();
     long seal = seals.issue(PURPOSE, enrolments.get(0), content(query.nonce(), millis, confirmed));
     from.lane.send(

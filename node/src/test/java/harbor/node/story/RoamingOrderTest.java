@@ -484,6 +484,44 @@ class RoamingOrderTest {
     assertThat(times).hasSizeGreaterThan(30).isSorted();
   }
 
+  /** As a machine with no battery for its clock, which somebody sets once it is up. */
+  @Test
+  void aClockThatARebootHasSetBackCountsOnceItIsSetRight() {
+    Peer gateway = cutOffGateway(0);
+    gateway.skewMillis = -1_000 * HOUR;
+    gateway.reboot();
+    venue.pass(60_000);
+    gateway.skewMillis = 0;
+    venue.pass(60_000);
+
+    assertRoamsInOrder(home, gateway, home);
+  }
+
+  @Test
+  void aSlowPhoneBesideAGatewayFollowsWhatItsOwnerSaidElsewhere() {
+    Peer gateway = cutOffGateway(0);
+    Peer phone = new Peer(venue, Device.enrol(badge, SigningKey.generate(venue.random)), -HOUR);
+    venue.meet(gateway, phone);
+
+    assertRoamsInOrder(home, phone, home);
+  }
+
+  @Test
+  @ExpectedToFail("A phone that has signed anything asks the time only near a gateway")
+  void aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones() {
+    Peer gateway = cutOffGateway(0);
+    Peer carrier = venue.bystander("carrier");
+    venue.meet(gateway, carrier);
+    Peer fast = new Peer(venue, venue.enrol("fast", Role.ATTENDEE), HOUR);
+    rename(fast);
+    venue.meet(carrier, fast);
+    fast.act(new Action.Join());
+    venue.meet(carrier, fast);
+    venue.meet(gateway, carrier);
+
+    assertRoamsInOrder(gateway, home);
+  }
+
   private RoomEvent rename(Peer phone) {
     Reply reply = new Reply();
     Action action = new Action.Rename("At " + venue.steadyMillis());
