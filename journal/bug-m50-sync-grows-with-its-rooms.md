@@ -13,3 +13,5 @@ Both grow with the number of rooms or threads, and the node holds an answer seve
 
 **Invitations** were tried as a way to force such a sync on someone. They carry no timeline, and state weighs 64 times its bytes. Thirty with long topics, which is most of what an honest device may sign, made a sync of 0.4 MB, so a whole allowance makes about 1.5 MB.
 State is still given whole, so like all that [a badge can cost](../SECURITY.md#what-badges-can-cost), this grows with the number of hostile badges.
+
+**Review.** A bot in 150 rooms heard all of 900 short and long messages, though more came during its catch-up and the node restarted (`SyncSizeTest`).

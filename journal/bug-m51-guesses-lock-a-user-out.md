@@ -9,3 +9,5 @@
 **Cause.** The limit on wrong passwords was checked before the password was.
 
 **Fix.** The password is checked first, and the right one always passes. The limit protected nothing: a drawn password has 100 bits, and the node's own is also a token, which never had such a limit.
+
+**Review.** Guessing now has no limit of its own, and the 429 only advises. By reading, a guest cannot choose a password, and the node's own is drawn with 120 bits. An operator who replaces that one must give 16 characters, and it could always be guessed as a token.

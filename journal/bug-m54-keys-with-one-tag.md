@@ -16,3 +16,4 @@ The test counts one check for the 490 enrolments, four for four keys, and none a
 More keys of an overdrawn badge are stored if retained events need them. Eight of those are tried at a time, chosen at random, and such an event is fetched until it is stored.
 
 **Review.** The proof of such an overdraft is enrolments alone, which comparisons leave out. `SharedTagOverdraftTest` shares the five keys between two nodes in three ways, by radio and over the internet. Both nodes learn of the overdraft, and a restart keeps it.
+Five keys were spread over two nodes, one of which then restarted. They, a third node and a newcomer all found the badge overdrawn (`FloodTest`). Only the badge's key signs an enrolment. A host could get five by five sign-ins, but the one device that it hosts can overdraw the badge anyway.

@@ -1,7 +1,7 @@
 # T20. Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up
 
 - **Status:** fixed
-- **Test:** `ExtrasTest.venuesWithAllExtrasKeepEveryPromise`
+- **Test:** `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap`
 - **Cost:** such a phone may say that it is catching up for events of rooms that it has not joined
 
 **How it showed.** The simulator's audit failed on seed 4 with all extras. The bug came with the comparison of single rooms, and was never released.
@@ -10,4 +10,4 @@
 
 **Fix.** What a listing names is always noted as a gap. The seed passes.
 
-**Review.** Seeds 5 to 10 with all extras pass too. But with the fix taken out, seeds 1 to 4 now pass as well, since other changes have altered their course. So the test above no longer guards this fix. One that does would need a node that is level and in a flood, and a listing of events that it lacks.
+**Review.** Seeds 5 to 10 with all extras pass too. With the fix taken out, seeds 1 to 4 now pass as well, since other changes have altered their course. So the test above gives such a listing to a node that is level and in a flood, and it fails without the fix.

@@ -66,6 +66,26 @@ class SyncSizeTest {
   }
 
   @Test
+  void noneIsSkippedThoughMoreComeAndTheNodeRestartsMeanwhile() {
+    joinRooms(150);
+    String since = ana.get("/sync").path("next_batch").asText();
+    Set<String> said = new HashSet<>();
+    Set<String> heard = new HashSet<>();
+    for (int round = 0; round < 3; round++) {
+      for (String room : rooms) {
+        said.add(ben.says(room, "short"));
+        said.add(ben.says(room, round == 1 ? "short too" : LONG_TEXT));
+      }
+      ben.tells(phone);
+      if (round == 2) phone.restart();
+      since = sync(since, heard);
+    }
+
+    heard.addAll(messagesInSmallSyncs(since));
+    assertThat(heard).isEqualTo(said);
+  }
+
+  @Test
   void aCatchUpCountsEscapesAndTheLatestMessagesOfThreads() {
     joinRooms(1);
     String room = rooms.get(0);
@@ -96,15 +116,17 @@ class SyncSizeTest {
   private Set<String> messagesInSmallSyncs(String from) {
     Set<String> heard = new HashSet<>();
     String since = from;
-    for (int i = 0; i < 20; i++) {
-      JsonNode sync = ana.get("/sync?since=" + since);
-      assertThat(sync.toString().length()).isLessThan(BYTES_MAX);
-      since = sync.path("next_batch").asText();
-      for (JsonNode news : sync.at("/rooms/join")) {
-        for (JsonNode event : news.at("/timeline/events"))
-          if (event.at("/content/body").isTextual()) heard.add(event.path("event_id").asText());
-      }
-    }
+    for (int i = 0; i < 20; i++) since = sync(since, heard);
     return heard;
+  }
+
+  private String sync(String since, Set<String> heard) {
+    JsonNode sync = ana.get("/sync?since=" + since);
+    assertThat(sync.toString().length()).isLessThan(BYTES_MAX);
+    for (JsonNode news : sync.at("/rooms/join")) {
+      for (JsonNode event : news.at("/timeline/events"))
+        if (event.at("/content/body").isTextual()) heard.add(event.path("event_id").asText());
+    }
+    return sync.path("next_batch").asText();
   }
 }

@@ -14,6 +14,7 @@ import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.parcel.Courier;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The two ends of a feed on Wi-Fi without multicast, while the gateway has much in its queue. */
@@ -34,6 +35,27 @@ class FedPhoneTest {
     }
     assertThat(wifi.sent(Item.Want.class)).hasSizeGreaterThan(2);
     assertThat(wifi.sent(Item.Ask.class)).isEmpty();
+  }
+
+  @Test
+  void inAFloodAListingOfWhatItLacksIsStillAGap() {
+    Rig rig = new Rig(Samples.ANA, List.of());
+    Tap feeder = rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true));
+    Item level = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 0, 0)));
+    for (int i = 0; i < 30; i++) {
+      rig.hear(
+          feeder, Samples.BEN, level, new Item.Stand(1, 0, Item.Role.NONE, false, List.of(), true));
+      rig.pass(1_000);
+    }
+    assertThat(rig.sync.isLevel()).isTrue();
+    assertThat(rig.sync.knowsOfGaps()).isFalse();
+
+    List<Integer> hints = IntStream.range(1, 30).boxed().toList();
+    rig.hear(feeder, Samples.BEN, new Item.Listing(Range.ALL, 1, 1, hints, null, null));
+    rig.pass(2_000);
+
+    assertThat(feeder.sent(Item.Want.class)).as("it is left to the rooms").isEmpty();
+    assertThat(rig.sync.knowsOfGaps()).isTrue();
   }
 
   @Test

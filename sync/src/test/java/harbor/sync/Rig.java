@@ -28,9 +28,12 @@ public final class Rig {
   }
 
   public Tap attach(Link.Medium medium, Link.Mode mode, int mtu) {
-    Tap tap = new Tap(medium, mode, mtu);
+    return attach(new Tap(medium, mode, mtu));
+  }
+
+  public Tap attach(Tap tap) {
     sync.attach(tap);
-    if (mode == Link.Mode.UNICAST) sync.peerCame(tap, PEER);
+    if (tap.mode() == Link.Mode.UNICAST) sync.peerCame(tap, PEER);
     return tap;
   }
 

@@ -9,10 +9,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A link that keeps what is sent, and insists that every frame fits and can be read. */
-public record Tap(Link.Medium medium, Link.Mode mode, int mtu, List<Item> sent, Fragments fragments)
+public record Tap(
+    Link.Medium medium,
+    Link.Mode mode,
+    int mtu,
+    boolean isLossless,
+    List<Item> sent,
+    Fragments fragments)
     implements Link {
   public Tap(Link.Medium medium, Link.Mode mode, int mtu) {
-    this(medium, mode, mtu, new ArrayList<>(), new Fragments());
+    this(medium, mode, mtu, medium == Link.Medium.INTERNET);
+  }
+
+  public Tap(Link.Medium medium, Link.Mode mode, int mtu, boolean isLossless) {
+    this(medium, mode, mtu, isLossless, new ArrayList<>(), new Fragments());
   }
 
   @Override

@@ -3,11 +3,14 @@ package harbor.node.story;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import harbor.sync.frame.Frame;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +49,39 @@ class FloodTest {
     }
     assertThat(ana.held()).isNotEqualTo(ben.held());
     assertThat(quietBytes).as("beacons only").isLessThan(20_000);
+  }
+
+  /** No node is given all five, and the last has restarted since it took its own. */
+  @Test
+  void fiveKeysUnderOneTagOverdrawABadgeEverywhereWhoeverWasGivenWhich() {
+    List<Device> devices =
+        IntStream.of(210347, 261271, 702175, 775528, 1144808)
+            .mapToObj(seed -> new SigningKey(ByteBuffer.allocate(32).putInt(seed).array()))
+            .map(key -> Device.enrol(badge, key))
+            .toList();
+    Device first = devices.get(0);
+    Peer flooder = new Peer(venue, first);
+    flooder.act(new Action.Join());
+    Event spam = flooder.post("Spam");
+    venue.meet(ana, ben, cy, flooder);
+    Event reply = cy.act(new Action.Post("Who is this?", spam.id()));
+    for (Device each : devices.subList(1, 4)) ana.publish(each.enrolment());
+    ben.publish(devices.get(4).enrolment());
+    Set<Peer> hall = venue.air.hall(ana, ben);
+    venue.pass(2 * MINUTE);
+    hall.clear();
+    ben.restart();
+
+    Peer newcomer = venue.bystander("dee");
+    venue.air.hall(ben, cy, newcomer);
+    venue.pass(5 * MINUTE);
+
+    assertThat(ana.replica().history().isOverdrawn(spam.id())).isTrue();
+    for (Peer each : List.of(ben, cy, newcomer)) {
+      assertThat(each.replica().history().isOverdrawn(spam.id())).isTrue();
+      assertThat(each.timeline()).contains(reply).isEqualTo(ben.timeline());
+      assertThat(each.replica().status().catchingUp()).isFalse();
+    }
   }
 
   @Test
