@@ -10,3 +10,5 @@
 
 **Fix.** The token remembers where each unfinished gap began (`GapStarts`). The search for withdrawals also resolves the room with only the events that had arrived by then (`History.rejectedAt`), and gives what was rejected then and is accepted now.
 The time of an overdraft is not recorded, so both possibilities are tried.
+
+**Review.** A plain message that changes older verdicts got round the search: [M71](bug-m71-bans-tip-comes-in-a-gap.md).

@@ -128,6 +128,11 @@ final class Attendee {
     phone.receive(held);
   }
 
+  /** All that it holds but one event. */
+  void tellsAllBut(Phone phone, String eventId) {
+    phone.receive(held.stream().filter(each -> !Ids.event(each.id()).equals(eventId)).toList());
+  }
+
   /** The first of the events that it holds, as when a catch-up is cut short. */
   void tellsSome(Phone phone, double share) {
     phone.receive(held.subList(0, (int) (share * held.size())));

@@ -85,6 +85,28 @@ class StockGapTest {
     assertThat(screen.heardByABot()).doesNotContain("spam");
   }
 
+  /** Until then the ban keeps all of its subject's earlier talk. */
+  @Test
+  void andOfOneThatWasWithdrawnWhenABansLastKeptMessageCameInAGap() {
+    Attendee fork = new Attendee(3, "Cy");
+    fork.hears(cy);
+    fork.says(room, "spam");
+    fork.tells(phone);
+    for (int i = 0; i < 300; i++) ben.says(room, "talk");
+    String tip = cy.says(room, "seen by the moderator");
+    ben.hears(cy);
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.tellsAllBut(phone, tip);
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).contains("spam");
+
+    cy.tells(phone);
+    phone.restart();
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).contains("seen by the moderator").doesNotContain("spam");
+  }
+
   @Test
   void aBotIsToldOfAnOldMessageThatAVenueBanWithdrewInAGap() {
     for (int i = 0; i < 2_100; i++) ben.says(room, "talk");

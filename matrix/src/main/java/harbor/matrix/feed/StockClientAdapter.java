@@ -12,6 +12,7 @@ import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Entry;
 import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
@@ -232,7 +233,8 @@ final class StockClientAdapter {
     boolean isLast = count == arrived.size();
     if (!isLast) leaveBehind(room.id(), arrivals.arrivalOf(arrived.get(count - 1)));
     if (lastVenueSanction() > from
-        || arrived.subList(0, count).stream().anyMatch(id -> placed(id).kind().governs()))
+        || arrived.subList(0, count).stream().anyMatch(id -> placed(id).kind().governs())
+        || lastTipOfABan(replica.history().stateEvents(room.id())) > from)
       toSearch.put(room.id(), ArrivalOrder.START);
 
     List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
@@ -413,14 +415,24 @@ final class StockClientAdapter {
   /** The arrival number of the last event that may have withdrawn talk in every room. */
   private long lastVenueSanction() {
     if (lastVenueSanction == null) {
+      List<Placed> sanctions = replica.history().venueSanctions();
       lastVenueSanction =
           replica.history().hasOverdrafts()
               ? arrivals.latestArrival()
-              : replica.history().venueSanctions().stream()
+              : sanctions.stream()
                   .mapToLong(sanction -> arrivals.arrivalOf(sanction.id()))
-                  .reduce(ArrivalOrder.START, Math::max);
+                  .reduce(lastTipOfABan(sanctions), Math::max);
     }
     return lastVenueSanction;
+  }
+
+  /** A ban is placed before its tips, and what it keeps changes when they come. */
+  private long lastTipOfABan(List<Placed> events) {
+    return events.stream()
+        .filter(each -> each.kind() == Kind.BAN)
+        .flatMap(ban -> ((Body.SetMembership) ban.roomEvent().body()).cut().tips().stream())
+        .mapToLong(arrivals::arrivalOf)
+        .reduce(ArrivalOrder.START, Math::max);
   }
 
   private void addWithdrawals(RoomBatch news) {
