@@ -5,7 +5,7 @@
 - **Cost:** format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s
 - **Known issue:** If someone speaks on both sides of a split, with a stock client or with two devices, the two messages can be reversed where a wrong clock has had nobody to ask since it went wrong, and has signed on one side of that split. One device that runs the app is not affected.
 
-That case has no fix, and the proof is below. It does not cover [N53](bug-n53-fast-phone-stops-asking.md), in which a fast phone has somebody to ask.
+That case has no fix, and the proof is below.
 
 **How it showed.** A guest said "first" at a gateway that was cut off, and "second" at the home server. If the gateway's clock was fast, or that of any phone that had spoken in its hall, every node showed "second, first".
 
@@ -22,7 +22,7 @@ That case has no fix, and the proof is below. It does not cover [N53](bug-n53-fa
 - **A room that is made under a fast clock** is not ahead. A creation has the time 0, a node sets the room up by its venue time, and `venue make` now does so by no clock at all.
 - **An event from the future** sets a room's clock when it arrives, so hosts that got it at different times differed until somebody next spoke there. Hosts now tell one another of the rooms that are ahead (`RoomTimeExchange`), and keep that through a restart even for a room that nobody has opened.
 
-The reproduction passed. When every phone asked for itself, *keynote* used 3.9 times its message bytes. So a question that is overheard counts for all, and a phone that has signed before asks only near a gateway or after a jump.
+The reproduction passed. When every phone asked for itself, *keynote* used 3.9 times its message bytes. So a question that is overheard counts for all.
 
 **Where no fix can exist.** A stock client carries nothing from one host to the next, and a node that is cut off signs the same bytes whatever is said elsewhere. Nodes that hold the same events show one order, and two messages never swap, so the order of two events depends only on them and on what they need.
 
@@ -35,4 +35,4 @@ X and "second" are the same bytes in both runs, so one run breaks a rule. If "fi
 
 *A host whose own clock is wrong, and that has had nobody to ask.* Take one that first starts alone, or whose clock changed during a reboot. If it reads 11:00 when it is 10:00, its disk, its clocks and all that it hears are those of a right host that was started an hour later. The same two runs apply, with "first" as X. One neighbour that disagrees does not settle it either, since either clock may be the wrong one.
 
-**Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md). A test now gives one node a clock that jumps at random, also during restarts and reboots, with and without a home server. At first it failed on 4 of 80 seeds, where a node that had rebooted signed before it was answered. With the hold above, 200 seeds passed, and twelve are kept. An answer that takes longer than the hold still leaves a node with nobody to ask. The proof holds, given that a confirmed event is never signed again and is shown without waiting for its time. Three wrong clocks that it does not cover still reversed messages: [N51](bug-n51-clock-set-right-after-a-reboot.md), [N52](bug-n52-slow-phone-stays-slow.md) and N53.
+**Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md). A test now gives one node a clock that jumps at random, also during restarts and reboots, with and without a home server. At first it failed on 4 of 80 seeds, where a node that had rebooted signed before it was answered. With the hold above, 200 seeds passed, and twelve are kept. An answer that takes longer than the hold still leaves a node with nobody to ask. The proof holds, given that a confirmed event is never signed again and is shown without waiting for its time. Three wrong clocks that it does not cover still reversed messages: [N51](bug-n51-clock-set-right-after-a-reboot.md), [N52](bug-n52-slow-phone-stays-slow.md) and [N53](bug-n53-fast-phone-stops-asking.md).

@@ -55,7 +55,7 @@ final class VenueClock implements TimeExchange.Source {
   private final boolean ranOn;
   private final long stoppedMillis;
 
-  private final boolean rebooted;
+  private final boolean hasRunBefore;
   private long correction;
 
   /** How far reboots have set this clock back at least, and nobody has made up for. */
@@ -93,7 +93,7 @@ final class VenueClock implements TimeExchange.Source {
       offset = wall + correction - clock.steadyMillis();
     }
     stoppedMillis = ranOn ? 0 : wall + correction - last;
-    rebooted = !ranOn && last != 0;
+    hasRunBefore = last != 0;
     lostMillis = marks.get(OrderMarks.LOST_TIME);
     if (!ranOn && wall + correction < last) lostMillis += last - (wall + correction);
   }
@@ -174,7 +174,12 @@ final class VenueClock implements TimeExchange.Source {
 
   @Override
   public boolean hasRebooted() {
-    return rebooted;
+    return hasRunBefore && !ranOn;
+  }
+
+  @Override
+  public boolean hasRunBefore() {
+    return hasRunBefore;
   }
 
   @Override

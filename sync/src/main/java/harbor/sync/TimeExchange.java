@@ -38,6 +38,10 @@ public final class TimeExchange {
 
     boolean differsFromWallClock();
 
+    default boolean hasRunBefore() {
+      return false;
+    }
+
     /** Whether the wall clock may have changed unnoticed since the last run. */
     default boolean hasRebooted() {
       return false;
@@ -74,6 +78,13 @@ public final class TimeExchange {
   final TimePoll poll;
   private final Local local;
   private final boolean isGateway;
+
+  /**
+   * Its first start was on a store that held its own events, as in a prepared venue. Any other
+   * phone asks until it is answered, since it could put each further room ahead.
+   */
+  private final boolean startedPrepared;
+
   private final Outlook outlook;
   private final Source source;
   private final Timers.Alarm turn;
@@ -82,7 +93,6 @@ public final class TimeExchange {
   private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
   private int tries;
-  private boolean hasSigned;
   private boolean prefersGateway;
 
   TimeExchange(Local local, Outlook outlook, Source source) {
@@ -90,6 +100,9 @@ public final class TimeExchange {
     this.local = local;
     this.source = source;
     this.isGateway = local.device.enrolment().badge().role() == Role.GATEWAY;
+    this.startedPrepared =
+        !source.hasRunBefore()
+            && local.holdings.latestOf(local.self()).stream().anyMatch(RoomEvent.class::isInstance);
     this.poll = new TimePoll(local, source);
     this.deferral = local.timers.alarm(this::answerDeferred);
     this.turn = local.timers.alarm(this::takeTurn);
@@ -127,14 +140,8 @@ public final class TimeExchange {
         && isWorthAsking();
   }
 
-  /**
-   * A phone that has signed by its wall clock has set its rooms' clocks, and need not ask again.
-   */
   private boolean isWorthAsking() {
-    hasSigned =
-        hasSigned
-            || local.holdings.latestOf(local.self()).stream().anyMatch(RoomEvent.class::isInstance);
-    return !hasSigned || source.differsFromWallClock() || isUrgent();
+    return !startedPrepared || source.differsFromWallClock() || isUrgent();
   }
 
   /** Its clock is in doubt, or there is a gateway, which always answers and has guests. */

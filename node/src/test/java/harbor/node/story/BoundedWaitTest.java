@@ -9,6 +9,7 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
@@ -20,10 +21,13 @@ import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +162,22 @@ class BoundedWaitTest {
     speakUnderFaults(100 + seed, true);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfAStrangerForgesAnswersToEveryRecall(int seed) {
+    forgeRecalls(new Random(seed));
+    speakUnderFaults(200 + seed, true);
+  }
+
+  /** In turn they name nothing, which can end a hold early, and events that do not exist. */
+  private void forgeRecalls(Random dice) {
+    for (Peer node : List.of(ana, gateway)) {
+      List<Integer> hints = dice.nextBoolean() ? List.of() : List.of(dice.nextInt());
+      hear(node, ben.device.id(), new Item.Recalled(node.device.id(), hints));
+    }
+    venue.after(500, () -> forgeRecalls(dice));
+  }
+
   private void speakUnderFaults(int seed, boolean moreFaults) {
     Random dice = new Random(seed);
     List<Speaker> speakers = List.of(new Speaker(ana, ana.device), new Speaker(gateway, arrive()));
@@ -231,6 +251,12 @@ class BoundedWaitTest {
     final List<Long> times = new ArrayList<>();
     private long refusedSince = Long.MAX_VALUE;
 
+    /** What its host has held, and then started without. */
+    private final Set<EventId> lost = new HashSet<>();
+
+    /** How many events its host held at each of its last tries, since the start. */
+    private final NavigableMap<Long, Integer> heldAt = new TreeMap<>();
+
     /** In all, since the start. */
     private long refusedMillis;
 
@@ -240,6 +266,7 @@ class BoundedWaitTest {
     }
 
     void restartWith(MemoryStore disk) {
+      noteStartWith(disk);
       host.restartWith(disk);
       refusedSince = Long.MAX_VALUE;
       refusedMillis = 0;
@@ -253,9 +280,22 @@ class BoundedWaitTest {
     }
 
     void restartProcessWith(MemoryStore disk) {
+      noteStartWith(disk);
       host.restartProcessWith(disk);
       refusedSince = Long.MAX_VALUE;
       refusedMillis = 0;
+    }
+
+    private void noteStartWith(MemoryStore disk) {
+      lost.addAll(host.held());
+      lost.removeIf(disk.events()::holds);
+      heldAt.clear();
+    }
+
+    /** An old store has gained 14 events in 14 s, as nearly as tries every 2 s can tell. */
+    private boolean isGettingItsHistoryBack() {
+      Map.Entry<Long, Integer> before = heldAt.floorEntry(venue.steadyMillis() - 14_000);
+      return !lost.isEmpty() && before != null && host.held().size() - before.getValue() >= 14;
     }
 
     /** Nobody is refused while nobody asks. */
@@ -264,6 +304,7 @@ class BoundedWaitTest {
     }
 
     void speak() {
+      heldAt.put(venue.steadyMillis(), host.held().size());
       Reply reply = ask(host, device, NEXT);
       if (reply.refusals.isEmpty()) {
         times.add(requireNonNull(host.disk.events().placed(reply.event().id())).time());
@@ -273,9 +314,9 @@ class BoundedWaitTest {
       assertThat(reply.refusal()).isEqualTo(CATCHING_UP);
       refusedMillis += Math.max(0, venue.steadyMillis() - refusedSince);
       refusedSince = venue.steadyMillis();
-      // No history here takes long enough to come back for guests to be given more than a minute.
       assertThat(refusedMillis)
-          .isLessThanOrEqualTo(device.equals(host.device) ? BOUND_MILLIS : MINUTE);
+          .isLessThanOrEqualTo(
+              device.equals(host.device) || isGettingItsHistoryBack() ? BOUND_MILLIS : MINUTE);
     }
   }
 
@@ -296,9 +337,11 @@ class BoundedWaitTest {
 
   private void hearFalseCount(Peer node) {
     Item count = new Item.Summary(0, List.of(new Item.Digest(Range.ALL, 10_000, 0)));
-    DeviceId nobody = new DeviceId(new UserId(9_999), 1);
-    byte[] frame =
-        new Frame(Frame.tagOf(node.device.venue()), nobody, false, List.of(count)).encode();
+    hear(node, new DeviceId(new UserId(9_999), 1), count);
+  }
+
+  private void hear(Peer node, DeviceId from, Item item) {
+    byte[] frame = new Frame(Frame.tagOf(node.device.venue()), from, false, List.of(item)).encode();
     node.tell(each -> each.heard(node.radio, Link.EVERYONE, frame));
   }
 

@@ -506,14 +506,15 @@ class RoamingOrderTest {
     assertRoamsInOrder(home, phone, home);
   }
 
-  @Test
-  @ExpectedToFail("A phone that has signed anything asks the time only near a gateway")
-  void aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones(boolean restarts) {
     Peer gateway = cutOffGateway(0);
     Peer carrier = venue.bystander("carrier");
     venue.meet(gateway, carrier);
     Peer fast = new Peer(venue, venue.enrol("fast", Role.ATTENDEE), HOUR);
     rename(fast);
+    if (restarts) fast.restart();
     venue.meet(carrier, fast);
     fast.act(new Action.Join());
     venue.meet(carrier, fast);

@@ -434,8 +434,13 @@ public final class Lane {
 
   /** Sends a second copy of a small item, late enough to be in another frame. */
   public void sendAgain(Item item) {
+    doAgain(() -> send(Priority.CONTROL, item));
+  }
+
+  /** As {@link #sendAgain}, for whatever this sends. */
+  public void doAgain(Runnable sending) {
     if (!link.isLossless() && !isCongested() && !answersSlowly())
-      local.timers.alarm(() -> send(Priority.CONTROL, item)).after(roundTripMillis() / 16 + 1);
+      local.timers.alarm(sending).after(roundTripMillis() / 16 + 1);
   }
 
   /** As {@link #sendWithin}, for a hint in a {@link Item.Have}. */

@@ -19,6 +19,11 @@ final class Unspoken {
   private static final int HEARD_MAX = 2_048;
   private static final int OWN_MAX = 64;
   private static final int COPIES_MAX = 3;
+
+  /** Among so few there is air to spare, and hardly anyone else to offer an event. */
+  private static final int FEW_OTHERS = 3;
+
+  private static final long LONG_ROUND_TRIP_MILLIS = 1_000;
   private static final double DUE_ROUND_TRIPS = 1.3;
 
   /** The round trip is slow to show a queue, in which the event and its name both stand. */
@@ -75,6 +80,11 @@ final class Unspoken {
     return !lane.ledger.wasSpokenOf(sent.event().id().hint()) && sent.copies() < COPIES_MAX;
   }
 
+  /** Each further try costs over a round trip. */
+  private boolean isWorthAPair() {
+    return lane.crowd.size() <= FEW_OTHERS && lane.roundTripMillis() >= LONG_ROUND_TRIP_MILLIS;
+  }
+
   private void repeat(Sent sent) {
     int hint = sent.event().id().hint();
     if (!isOwed(sent)) return;
@@ -82,7 +92,10 @@ final class Unspoken {
     if (!lane.ledger.mayServe(hint, lane.roundTripMillis())) return;
     if (lane.fitsWhole(sent.event())) {
       lane.ledger.served(hint);
-      lane.sendEvent(sent.event(), false, sent.claimed(), Item.Slice.HOPS_MAX);
+      Runnable send =
+          () -> lane.sendEvent(sent.event(), false, sent.claimed(), Item.Slice.HOPS_MAX);
+      send.run();
+      if (sent.copies() == 1 && isWorthAPair()) lane.doAgain(send);
     } else if (sent.copies() > 0) {
       // The hub has most likely heard some of it, and is asking for the rest.
       lane.mentionWithin(0, Item.Tone.LIVE, hint);
