@@ -128,9 +128,9 @@ final class Attendee {
     phone.receive(held);
   }
 
-  /** All that it holds but one event. */
-  void tellsAllBut(Phone phone, String eventId) {
-    phone.receive(held.stream().filter(each -> !Ids.event(each.id()).equals(eventId)).toList());
+  /** All that it holds but these events. */
+  void tellsAllBut(Phone phone, List<String> ids) {
+    phone.receive(held.stream().filter(each -> !ids.contains(Ids.event(each.id()))).toList());
   }
 
   /** The first of the events that it holds, as when a catch-up is cut short. */

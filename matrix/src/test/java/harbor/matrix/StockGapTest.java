@@ -11,6 +11,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.identity.Role;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -85,26 +86,23 @@ class StockGapTest {
     assertThat(screen.heardByABot()).doesNotContain("spam");
   }
 
-  /** Until then the ban keeps all of its subject's earlier talk. */
+  /** The ban cannot name them all, and the others are rejected until a later one comes. */
   @Test
-  void andOfOneThatWasWithdrawnWhenABansLastKeptMessageCameInAGap() {
-    Attendee fork = new Attendee(3, "Cy");
-    fork.hears(cy);
-    fork.says(room, "spam");
-    fork.tells(phone);
-    for (int i = 0; i < 300; i++) ben.says(room, "talk");
-    String tip = cy.says(room, "seen by the moderator");
+  void aBotHearsTheMessagesThatABansTipsBringBackInAGap() {
+    List<String> said = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) said.add(cy.says(room, "kept " + i));
     ben.hears(cy);
     ben.does(room, new Action.Ban(cy.user()));
-    ben.tellsAllBut(phone, tip);
+    ben.tellsAllBut(phone, said);
+    ben.tellsAllBut(phone, said.subList(300, 1_000));
     screen.syncUntilSilent();
-    assertThat(screen.heardByABot()).contains("spam");
+    assertThat(screen.heardByABot()).hasSizeLessThan(300);
 
     cy.tells(phone);
     phone.restart();
 
     screen.syncUntilSilent();
-    assertThat(screen.heardByABot()).contains("seen by the moderator").doesNotContain("spam");
+    assertThat(new HashSet<>(screen.heardByABot())).hasSize(1_000);
   }
 
   @Test
