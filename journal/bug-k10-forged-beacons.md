@@ -34,16 +34,16 @@ An item is a bug if a node stays stuck after the attack, or a trickle stops deli
 | Forged counter, office, crowd, landmarks, partition | `miscount`, `depose`, `outrank`, `haunt`, `bridge`, `unite`, `disown`, `scramble` | Was this bug, where two leaves are the only link. Elsewhere a p90 of 14 s at worst |
 | Forged orphans, objectors, distant leaves; round trips | `plead`, `round_trip` | Costs air, under 100 bytes a second three minutes later. Talk is in time |
 | A false hub, in its first seconds | `hub` | Delay only |
-| A false hub that does some real work | none | Not run. Leaves go on sending digests to each other, and name what no hub has named |
+| A false hub that does some real work | `HostileNeighboursTest` | Relays that keep back one phone's talk only delay it. They did not also claim to hold it |
 | "Still catching up"; false listings; a slow catch-up | `summary`, `have`, `listing`, `sketch`, `hide`, `usurp`, `encore`, `taint`, `parcel`, `shortage` | The wiped phone caught up while the attack went on. Between two leaves, `sketch` made some messages wait over four minutes |
-| A forged answer to recall | `recalled` | The restarted and the wiped phone posted during the attack, and nothing was lost. A restored phone was not run |
+| A forged answer to recall | `recalled` | The restarted and the wiped phone posted during the attack, and nothing was lost. `BoundedWaitTest` forges answers to nodes with old and lost stores too: the bound and the order hold |
 | Forged congestion | `pulse`, `pong`, `backlog` | Delay only, and it ends with the attack |
-| False routes | `lure`, `unseat`, `flap`, `gaps` | Talk is in time during and after. A liar that relays just enough was not run |
+| False routes | `lure`, `unseat`, `flap`, `gaps` | Talk is in time during and after. One that relays all but one phone's talk only delays it (`HostileNeighboursTest`); one that also lies about routes was not run |
 | False stands | `well`, `greed` | Talk is in time during and after. A well that relays other rooms was not run |
 | Feigned sleep; spoiled tours | `asleep`, `tour` | Talk is in time. The history was too short for a long tour |
 | Probes that hide a node | a test of the local network | A bug: [Y61](bug-y61-probes-hide-a-node.md) |
 | Forged reports of large frames, and of a full disk | tests of their own | Were bugs: [Y42](bug-y42-forged-report-of-large-frames.md), [Y43](bug-y43-forged-storage-claim-lasts.md) |
 | False time stamps on connections | a model of one channel | [A bug of its own](bug-k10-false-time-stamps.md) |
-| Crowding out Bluetooth neighbours | none | Not run: the lab's attacker cannot forge an advertisement. By reading, a phone keeps its two oldest connections and the broadcasts |
+| Crowding out Bluetooth neighbours | `HostileNeighboursTest` | An open bug: [N55](bug-n55-false-listeners-keep-phones-apart.md) |
 | Jamming; CPU and battery; many peers at once | none | No trickle, and nothing is left when it ends |
 | Similar names, false times, two events with one id | none | These stop no delivery |

@@ -9,3 +9,5 @@
 **Cause.** Arrival numbers are indexed only by room, since [a phone's store has no page for another index](bug-h9-bot-misses-a-late-message.md). So `hasArrival` looked in each room.
 
 **Fix.** The store reads the numbers once, when one is first looked for, and keeps them in memory. A hundred made-up numbers now take one query in all.
+
+**Review.** By reading, the numbers in memory follow a rollback, and a token cannot make them be read twice.

@@ -9,3 +9,5 @@
 **Cause.** The fix of [H8](bug-h8-https-handshakes.md) covered only the HTTPS port.
 
 **Fix.** These handshakes go through a `StrangersQueue` too, with the same key exchanges.
+
+**Review.** A badge could still hold that thread with key updates, which is [M70](bug-m70-key-updates-by-redialling.md).

@@ -9,3 +9,5 @@
 **Cause.** [M43](bug-m43-forged-signatures.md) charges a link for the events that its frames bring. These were released later, outside any link's slice.
 
 **Fix.** `Intake` takes back 256 of them for each commit.
+
+**Review.** By reading, a forged event that is taken back is refused, and does not become an orphan again, so the batches end.

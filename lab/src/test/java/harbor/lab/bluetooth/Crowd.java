@@ -122,6 +122,10 @@ final class Crowd {
     return phones.stream().filter(each -> each.station.isOn()).toList();
   }
 
+  List<Phone> honest() {
+    return present().stream().filter(Phone::isHonest).toList();
+  }
+
   List<Phone> away() {
     return phones.stream().filter(each -> !each.station.isOn()).toList();
   }
@@ -206,6 +210,12 @@ final class Crowd {
         .sum();
   }
 
+  /** Messages that this phone does not show. */
+  long missingAt(Phone phone) {
+    Set<EventId> ids = requireNonNull(shown.get(phone));
+    return sent.keySet().stream().filter(id -> !ids.contains(id)).count();
+  }
+
   private void explore(Phone phone, Set<Phone> found) {
     if (!found.add(phone)) return;
     for (Station station : phone.radio.partners()) {
@@ -249,7 +259,7 @@ final class Crowd {
 
   private void talk() {
     if (!talking) return;
-    Phone author = any(present());
+    Phone author = any(honest());
     Action post = new Action.Post("%060d".formatted(messages()), null);
     Request request = new Request(author.replica.device(), room, post, null);
     Answer answer =

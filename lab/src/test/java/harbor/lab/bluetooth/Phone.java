@@ -13,10 +13,15 @@ import harbor.node.link.bluetooth.Bluetooth;
 import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.MemoryStore;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
 import harbor.room.event.Notary;
+import harbor.room.identity.Venue;
+import harbor.room.identity.VerifyingKey;
 import harbor.sync.link.Link;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The shipping replica and Bluetooth code, on one of the lab's radios. */
 final class Phone implements Receiver, Clock {
@@ -29,6 +34,12 @@ final class Phone implements Receiver, Clock {
 
   /** Android may stop a scan without saying so. */
   boolean deaf;
+
+  /** It keeps its connections as any phone does, but takes in nothing and so relays nothing. */
+  boolean mute;
+
+  /** It does all its work, except for this device's events, which it will not store or pass on. */
+  @Nullable VerifyingKey censored;
 
   private final Agenda agenda;
   private boolean listens = true;
@@ -45,10 +56,33 @@ final class Phone implements Receiver, Clock {
     this.station = station;
     this.agenda = agenda;
     radio = requireNonNull(station.bluetooth());
-    replica = new Replica(device, disk, notary, this, random);
+    replica = new Replica(device, disk, censoring(notary), this, random);
     bluetooth = new Bluetooth(used, this, device.venue(), it -> agenda.after(0, it), this, random);
     tell(each -> bluetooth.links().forEach(each::attach));
     agenda.after(random.nextLong(Bluetooth.TICK_MILLIS * Micros.MILLISECOND), this::tick);
+  }
+
+  boolean isHonest() {
+    return !mute && censored == null;
+  }
+
+  private Notary censoring(Notary notary) {
+    return new Notary() {
+      @Override
+      public Event decode(byte[] bytes) {
+        return notary.decode(bytes);
+      }
+
+      @Override
+      public boolean isGenuine(Enrolment enrolment, Venue venue) {
+        return notary.isGenuine(enrolment, venue);
+      }
+
+      @Override
+      public boolean isSignedBy(Event event, Venue venue, VerifyingKey key) {
+        return !key.equals(censored) && notary.isSignedBy(event, venue, key);
+      }
+    };
   }
 
   void removeExtendedAdvertising() {
@@ -95,17 +129,17 @@ final class Phone implements Receiver, Clock {
 
   @Override
   public void peerCame(Link link, long peer) {
-    tell(each -> each.peerCame(link, peer));
+    if (!mute) tell(each -> each.peerCame(link, peer));
   }
 
   @Override
   public void peerLeft(Link link, long peer) {
-    tell(each -> each.peerLeft(link, peer));
+    if (!mute) tell(each -> each.peerLeft(link, peer));
   }
 
   @Override
   public void heard(Link link, long peer, byte[] frame) {
-    tell(each -> each.heard(link, peer, frame));
+    if (!mute) tell(each -> each.heard(link, peer, frame));
   }
 
   @Override
