@@ -5,6 +5,7 @@ import harbor.room.Change;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,6 +22,11 @@ final class Group {
   final List<EventId> resets = new ArrayList<>();
   final List<OwnEvent> deliveries = new ArrayList<>();
   final List<Runnable> answers = new ArrayList<>();
+
+  /** An event was signed here, for the node's own user or for a guest. */
+  record Signed(DeviceId device, EventId room) {}
+
+  final List<Signed> signed = new ArrayList<>();
 
   /** The events that were held before, and have stopped being void. */
   final Set<EventId> retained = new LinkedHashSet<>();

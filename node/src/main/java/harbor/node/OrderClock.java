@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.LongStream;
+import java.util.function.ToLongFunction;
 
 /**
  * The clock by which this node's events are ordered, one for each room. It is the {@link
@@ -248,7 +248,6 @@ final class OrderClock implements RoomTimeExchange.Source {
     long venueTime = venueMillis();
     long ownAge = clock.wallMillis() - lastOwn.event().clock();
     boolean dated = 0 <= ownAge && ownAge < AGE_MAX_MILLIS;
-    long known = Math.max(venueTime, dated ? lastOwn.time() + ownAge : 0);
     long ageMax = dated ? ownAge + CLOCK_ERROR_MILLIS : AGE_MAX_MILLIS;
 
     List<Placed> witnesses = new ArrayList<>();
@@ -257,15 +256,18 @@ final class OrderClock implements RoomTimeExchange.Source {
       if (each.time() <= lastOwn.time() || !history.verdict(each).isAccepted()) continue;
       latest = Math.max(latest, each.time());
       long age = venueTime - each.event().clock();
-      if (0 <= age && age < ageMax) witnesses.add(each);
+      if (-CLOCK_ERROR_MILLIS <= age && age < ageMax) witnesses.add(each);
     }
+    ToLongFunction<Placed> estimate = each -> each.time() + venueTime - each.event().clock();
+    // If no later event bears its own out, its clock was slow then and has been set since.
+    long borneOut = witnesses.stream().mapToLong(estimate).max().orElse(Long.MAX_VALUE);
+    long known = Math.max(venueTime, dated ? Math.min(lastOwn.time() + ownAge, borneOut) : 0);
+
     // The room's clock is as known if somebody has just spoken by it, and ahead if beyond it.
     if (Math.abs(latest - known) <= CLOCK_ERROR_MILLIS) return known;
     if (latest > known) witnesses.removeIf(each -> each.time() <= known + CLOCK_ERROR_MILLIS);
     else if (witnesses.stream().map(each -> each.event().author()).distinct().count() < 2)
       return known;
-    LongStream estimates =
-        witnesses.stream().mapToLong(each -> each.time() + venueTime - each.event().clock());
-    return Math.max(known, estimates.min().orElse(0));
+    return Math.max(known, witnesses.stream().mapToLong(estimate).min().orElse(0));
   }
 }

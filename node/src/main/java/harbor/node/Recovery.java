@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import harbor.node.store.Store;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Latest;
 import java.util.LinkedHashSet;
@@ -140,22 +141,29 @@ final class Recovery {
     else if (now - unprovedAt >= PROBATION_MILLIS) stage = Stage.OVER;
   }
 
-  void write(Archive archive) {
+  void write(Archive archive, DeviceId self) {
     if (restoreNoted && !restored) {
       archive.store.putNote(RESTORED_NOTE, null);
       archive.group().answers.add(() -> restoreNoted = false);
     }
-    writeSignedRooms(archive);
+    writeSignedRooms(archive, self);
     Stage written = stage;
     if (written == noted) return;
     archive.store.putNote(NOTE, written.note);
     archive.group().answers.add(() -> noted = written);
   }
 
-  private void writeSignedRooms(Archive archive) {
-    int count = isUnderway() ? Math.min(signedRooms.size(), SIGNED_ROOMS_NOTED_MAX) : 0;
+  /** A room is noted in the commit of its first new event, so that no crash comes between. */
+  private void writeSignedRooms(Archive archive, DeviceId self) {
+    Set<EventId> signed = new LinkedHashSet<>();
+    if (isUnderway()) {
+      signed.addAll(signedRooms);
+      for (Group.Signed each : archive.group().signed)
+        if (each.device().equals(self)) signed.add(each.room());
+    }
+    int count = Math.min(signed.size(), SIGNED_ROOMS_NOTED_MAX);
     if (count == signedRoomsNoted) return;
-    String rooms = signedRooms.stream().limit(count).map(EventId::toString).collect(joining(" "));
+    String rooms = signed.stream().limit(count).map(EventId::toString).collect(joining(" "));
     archive.store.putNote(SIGNED_NOTE, count == 0 ? null : rooms);
     archive.group().answers.add(() -> signedRoomsNoted = count);
   }

@@ -282,7 +282,6 @@ public final class Replica {
         if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
       }
       receipts.forEach(deliveries::take);
-      recovery.write(archive);
       if (homeReceipts != null) homeReceipts.write(!readiness.isHolding());
     }
     for (Write write : writes) {
@@ -295,6 +294,7 @@ public final class Replica {
         group.answers.add(() -> write.refuse(refusal));
       }
     }
+    if (canStore()) recovery.write(archive, device.id());
     deliveries.takeEarlyReceipts();
   }
 

@@ -57,6 +57,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     archive.store.putOwn(own);
     if (event.kind() != Kind.CREATE) archive.store.putNote(lastSignedKey(), event.id().toString());
     group.deliveries.add(own);
+    group.signed.add(new Group.Signed(event.device(), request.room()));
     return event;
   }
 

@@ -24,7 +24,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node may say, and sign, while it is getting its history back. */
 class RecoveryTest {
@@ -377,7 +376,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("the room is noted in the commit after its message")
   void norAfterACrashJustAsItsMessageIsConfirmed() {
     ana.post("Before");
     venue.meet(ana, ben);

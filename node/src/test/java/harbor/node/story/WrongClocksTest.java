@@ -200,7 +200,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail("it takes the age of its own event by a clock that has been set since")
   void norDoesItAddTheErrorThatItsOwnClockHad() {
     ana.skewMillis = -DAY / 8;
     ana.post("Three hours slow");
