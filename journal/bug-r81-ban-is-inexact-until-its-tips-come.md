@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again
-- **Cost:** a ban takes 20 bytes for each event of its subject, up to 2.6 kB for an attendee and 5 kB for an organiser. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds 171 of the latter. No format changes
+- **Cost:** a ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes
 
 **How it showed.** In an attack on the first fix of [P25](bug-p25-ban-before-its-tip.md). The subject could lengthen the wait with a flood before the ban, and a browser's hostile host could make it endless with a made-up tip.
 The second case needed no attacker.
@@ -13,6 +13,7 @@ The second case needed no attacker.
 within the share of tips that a subject could already make it spend. These are whole ids, so there is nothing to grind. What happens beyond that share is [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md).
 
 Two things keep so many tips cheap. A tip that keeps nothing new but itself does not make a node judge the room again. And sync leaves a ban's tips to the catch-up if more than five are missing:
-fetched as live talk, they delayed the moderator's next message from 18 s to 48 s in `HeldUpTalkTest`.
+256 of them, fetched as live talk, delayed the moderator's next message by 48 s in `HeldUpTalkTest`.
+Even so it took up to 18 s in ten seeds, for the size of the ban. With 128, the limit now, it takes 2 to 5 s.
 
 Once its tips have come, a ban keeps just what it did before, so stored histories keep their verdicts.

@@ -3,13 +3,13 @@
 - **Status:** open
 - **Test:** `PlacingTest.aBanHidesNothingThatItKeepsHoweverFarBehindANodeIs` (expected to fail); `oneThatIsFarBehindInTheMiddleOfABurstHidesAFewMessagesUntilTheNextTipHasCome` holds the bound
 - **Cost:** none
-- **Known issue:** if a banned user had signed over 120 events in the room (250 if an organiser bans) and a node lacks over 60 of them, it can hide the last few of that user's messages and deletions that it has, about a 30th of them at most; they come back by themselves as it catches up.
+- **Known issue:** if a banned user had signed over 120 events in the room and a node lacks over 60 of them, it can hide the last few of that user's messages and deletions that it has, about a 30th of all that the user signed at most; they come back by themselves as it catches up.
 
 **How it showed.** It is what is left of [P25](bug-p25-ban-before-its-tip.md) and of the deletions in [R81](bug-r81-ban-is-inexact-until-its-tips-come.md). The numbers are lower for a moderator who has spent much of her allowance, or a subject with many actions on others.
 A ban that an older version signed names fewer events, so it hides more until its tips come. So does a browser's, of events that its host lacks.
 If no later tip ever comes, since every disk that held one is lost, those events stay hidden on every node alike.
 
-**Cause.** A ban has room for 125 to 256 ids. A node cannot tell the events after the last tip that it has from a branch that was signed after the ban.
+**Cause.** A ban has room for about 125 ids. A node cannot tell the events after the last tip that it has from a branch that was signed after the ban.
 
 **Fix.** The tips go where a node is most likely to stand: to the actions on others, the latest events, and those before the longest pauses. So a node that has missed a whole burst hides nothing. The rest are at even steps.
 

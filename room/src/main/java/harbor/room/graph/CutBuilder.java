@@ -37,8 +37,8 @@ public final class CutBuilder {
   /** How many of its subject's latest actions on others a cut names, besides the cited ones. */
   private static final int ACTIONS_NAMED = 32;
 
-  /** A ban names further events up to this many tips, which leaves room for a browser's own. */
-  private static final int BAN_TIPS_MAX = 256;
+  /** A ban names further events up to this many tips, since a larger one is slow on Bluetooth. */
+  private static final int BAN_TIPS_MAX = 128;
 
   /** The last event of a chain, and the last in it that is an {@link #isActionOnOthers action}. */
   private record Chain(Placed end, @Nullable Placed lastAction) {}
