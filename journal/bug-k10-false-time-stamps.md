@@ -1,8 +1,9 @@
 # K10. A stranger's false time stamps could slow all of a radio's connections to a crawl
 
-- **Status:** fixed
-- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`
+- **Status:** partly fixed
+- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`; expected to fail: `SharedChannelTest.norDoTheyIfTheyPauseEveryFewSeconds`
 - **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format
+- **Known issue:** A stranger who holds two of a node's connections, and feigns a queue for a few seconds at a time, can slow what the node sends on its other connections, in a model to between a tenth and a third of the channel. Nothing is lost, and it ends with the attack.
 
 **How it showed.** In a model of one channel, two peers of three feigned a queue of 2 s for 25 s in every 30. While they did, the node sent at 2% of what the channel carries. A steady lie is learnt as a long path ([T1](bug-t1-longer-delay-stops-wifi.md)), but this one never was.
 

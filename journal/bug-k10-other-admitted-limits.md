@@ -13,7 +13,7 @@
 | A stock client skips a message for a moment after a wipe (the audit's seed 20106) | Fixed: [M8](bug-m8-stock-client-is-not-told-to-read-again.md). The last case of seed 9302 looks like the held-back news that M8 also mends, but was not traced |
 | Hydrogen and nio miss a late message after a restart; matrix-js-sdk lacks one while a mark is held | Fixed: [H9](bug-h9-bot-misses-a-late-message.md), [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) |
 | An honest step in delay makes catch-up crawl | Fixed: [T1](bug-t1-longer-delay-stops-wifi.md). So is a gateway that jitter stalled: [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) |
-| False time stamps, beacons, stands, routes, listings and recall answers | Fixed: [time stamps](bug-k10-false-time-stamps.md) and [beacons](bug-k10-forged-beacons.md), whose account covers the rest. False counts are bounded: [X5](bug-x5-false-counts-mute-guests.md) |
+| False time stamps, beacons, stands, routes, listings and recall answers | Partly fixed: [time stamps](bug-k10-false-time-stamps.md). Fixed: [beacons](bug-k10-forged-beacons.md), whose account covers the rest. False counts are bounded: [X5](bug-x5-false-counts-mute-guests.md) |
 | Three addresses take all of a host's connections | Fixed: [M7](bug-m7-one-address.md) |
 | CPU is not rationed | Each frame's work is bounded, and time is shared: [X2](bug-x2-costly-frames.md). A stranger can still keep a core busy |
 | One guest delays everyone's news | The admission was out of date: syncs have taken turns by user since e1245bf (`StampedeTest.oneUsersManySyncsTakeOneTurn`). One sync's work is now bounded too: [M3](bug-m3-push-rules-hold-the-node.md) |

@@ -9,7 +9,9 @@ import harbor.lab.time.RealTime;
 import harbor.node.link.Network;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -59,6 +61,27 @@ class MirrorTest {
 
     assertThat(leader.get().quickestTickMicros()).containsKey(1);
     assertThat(follower.get().quickestTickMicros()).containsKey(0);
+  }
+
+  @Test
+  void oneTickMakesUpTheWholeLead() throws Exception {
+    Scenario hall = Scenario.parse(SCENARIO.replace('\'', '"'));
+    Share share = new Share(hall, 1, List.of(host(7504), host(7506)), 0, true);
+    try (Network network = new Network()) {
+      Wires wires = new Wires(share, Set.of(), network, news -> {}, peer -> {});
+      RealTime time = new RealTime(START_MICROS);
+      Air air = new Air(hall, time.agenda(), new SplittableRandom(1));
+      Mirror mirror =
+          new Mirror(share, air, time, new Audience(share), wires, new Gauges(share, time));
+      time.skipTo(START_MICROS);
+
+      mirror.heard(new News.Tick(0, share.fingerprint(), START_MICROS + LEAD_MICROS, new BitSet()));
+      CountDownLatch turn = new CountDownLatch(1);
+      time.execute(turn::countDown);
+      time.runUntil(() -> turn.getCount() == 0);
+
+      assertThat(time.agenda().nowMicros()).isGreaterThanOrEqualTo(START_MICROS + LEAD_MICROS);
+    }
   }
 
   private FutureTask<Pace> start(Share share, RealTime time, BooleanSupplier goal) {

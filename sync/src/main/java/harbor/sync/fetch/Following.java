@@ -101,6 +101,11 @@ final class Following {
     return deficit > 0 || wantsNames();
   }
 
+  /** Whether the speaker has come to rest, and this node has missed even the names of some. */
+  boolean restsUnnamed() {
+    return restsAt == transcript.end() && !transcript.isLate() && !transcript.isAllNamed();
+  }
+
   /** When waiting for the running mixes stops making sense. Streams that are due take turns. */
   long dueAt(long patienceMillis) {
     if (!isBehind() || !isOfUse()) return Timers.NEVER;

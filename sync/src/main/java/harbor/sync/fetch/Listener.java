@@ -129,7 +129,7 @@ public final class Listener {
     dropStale();
     Following first = streams.get(parent);
     long dueAt = first == null ? Timers.NEVER : Math.max(answerDueAt, first.dueAt(patience));
-    if (first == null || dueAt > now || !reliesOnStreams()) {
+    if (first == null || dueAt > now || !asksForMore(first)) {
       turnAt = Timers.NEVER;
       if (dueAt != Timers.NEVER && dueAt > now) review.within(dueAt - now);
       return;
@@ -137,6 +137,11 @@ public final class Listener {
     if (turnAt == Timers.NEVER) turnAt = now + turnMillis(first);
     if (turnAt > now) review.within(turnAt - now);
     else if (!lane.holdsBack(review)) ask(first);
+  }
+
+  /** A small crowd asks by name, but the last names before a rest are not said again. */
+  private boolean asksForMore(Following stream) {
+    return reliesOnStreams() || (lane.crowd.size() < SMALL_CROWD && stream.restsUnnamed());
   }
 
   /** Whoever lacks most goes first. After a try, few are left to make way for. */

@@ -8,6 +8,7 @@ import harbor.sync.lane.Priority;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +18,11 @@ public final class Courier {
   private static final int SHARE_OVERHEAD_BYTES = 7;
   private static final int SHARE_BYTES_MAX = 4_096;
   private static final int SMALL_CROWD = 8;
-  private static final int PARCELS_KEPT = 6;
+
+  /** Small ones count by their size, since a dozen can go before the first shortage comes. */
+  private static final int FULL_PARCELS_KEPT = 6;
+
+  private static final int PARCELS_KEPT = 48;
   private static final long KEEP_MILLIS = 60_000;
 
   /**
@@ -87,12 +92,23 @@ public final class Courier {
     boolean affordable = lane.budget.affordsEvents(spares, consignment.parcel.share(0).length);
     consignment.owed = size + (affordable ? spares : 0);
     consignments.put(local.random.nextInt(1 << 16), consignment);
+    dropOldest();
     for (Event event : events) {
       lane.ledger.parcelled(event.id().hint());
       // That a parcel was sent to one peer does not show that the peer has it.
       if (!lane.isBroadcast()) lane.ledger.lacked(event.id().hint());
     }
     spare = Math.max(SPARE_MIN, spare - SPARE_DECAY * size / Parcel.SIZE_MAX);
+  }
+
+  private void dropOldest() {
+    int bytes = 0;
+    for (Consignment each : consignments.values()) bytes += each.parcel.size() * shareBytesMax();
+    Iterator<Consignment> oldest = consignments.values().iterator();
+    while (consignments.size() > FULL_PARCELS_KEPT && bytes > FULL_PARCELS_KEPT * capacity()) {
+      bytes -= oldest.next().parcel.size() * shareBytesMax();
+      oldest.remove();
+    }
   }
 
   /** Returns whether more shares are now owed. */
