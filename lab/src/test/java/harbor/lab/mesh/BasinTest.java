@@ -22,6 +22,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -79,8 +81,10 @@ class BasinTest {
         "{'check': 'caught_up', 'since': 243, 'within_s': 1}");
   }
 
-  @Test
-  void aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass() {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 6})
+  void aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(int seed) {
+    this.seed = seed;
     for (int i = 0; i < 240; i++) say(20 + i / 40.0, phones.get(i % phones.size()), "all");
     expect("{'check': 'caught_up', 'since': 70, 'within_s': 100}");
     // Behind the rush they would wait for a minute.

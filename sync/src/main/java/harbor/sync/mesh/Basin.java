@@ -366,7 +366,9 @@ final class Basin {
   }
 
   private void review() {
+    // On a full channel a feeder's backlog comes as a trickle, and would be lost by leaving it.
     if (local.held.hasJustCaughtUp()
+        || local.timers.since(caughtUpAt) < FLOW_MILLIS
         || partners.stream().anyMatch(partner -> partner.queue.lag() > Flood.BACKLOG_MIN))
       topics.noteBacklog();
     findPlace();
