@@ -92,6 +92,13 @@ class BasinTest {
   }
 
   @Test
+  @ExpectedToFail("A phone that is also in the foyer takes more than its share of its hall's air")
+  void soItDoesWhateverTheSeed() {
+    for (int each = 9; each <= 40; each++)
+      new BasinTest().aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(each);
+  }
+
+  @Test
   void phonesFindOtherFeedersWhenTheirsLoseTheWifi() {
     step(25, "'do': 'exit', 'cell': 'east-wifi', 'nodes': %s".formatted(east.subList(2, 4)));
     step(25, "'do': 'exit', 'cell': 'east', 'nodes': %s".formatted(east.subList(4, 5)));

@@ -60,6 +60,16 @@ final class QueueCheck {
     return timers.now() < trustedUntil ? Math.min(medianMillis, firstsMillis) : medianMillis;
   }
 
+  /** Whether the majority shows a queue. */
+  boolean isDisputed() {
+    return disputed;
+  }
+
+  /** Whether it does, and one peer's stamps count instead. */
+  boolean isOverruling() {
+    return disputed && timers.now() < trustedUntil;
+  }
+
   /** The peer that should be pinged now, if any. */
   @Nullable Lane takeLaneToPing(long stepMillis) {
     if (!disputed || (!isStanding() && promptPongs < PONGS_TO_TRUST)) return null;

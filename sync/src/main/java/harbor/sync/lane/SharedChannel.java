@@ -74,6 +74,9 @@ public final class SharedChannel {
   /** What was being sent before the delay rose. */
   private double provenRate;
 
+  /** The rate when the majority last showed no queue. */
+  private double undisputedRate;
+
   private boolean slowStart = true;
   private int shares = 1;
   private boolean spare;
@@ -202,6 +205,7 @@ public final class SharedChannel {
     Arrays.sort(queues);
     long delayMillis =
         check.note(lane, millis, queues[(queues.length - 1) / 2], pathDelay.millis(), aimMillis());
+    if (!check.isDisputed()) undisputedRate = rate;
     boolean limited = timers.since(limitedAt) < 2 * stepMillis();
     boolean pressing = limited && rate > HARMLESS_RATE;
     if (pathDelay.note(delayMillis, aimMillis(), pressing)) undoCuts();
@@ -260,6 +264,8 @@ public final class SharedChannel {
     adjustedAt = timers.now();
     double before = rate;
     double factor = factor(step);
+    // One peer's free air can undo the cuts, but the others may be where the air is really full.
+    if (check.isOverruling() && rate >= undisputedRate) factor = Math.min(1, factor);
     formerQueueMillis = queueMillis;
     if (queueMillis > aimMillis()) slowStart = false;
     // A rate that was not used has not been tested, and cutting it would change nothing.

@@ -1,0 +1,14 @@
+# Y75. A phone with peers in two places overran the channel in the fuller one
+
+- **Status:** partly fixed
+- **Test:** `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed`
+- **Cost:** while liars feign a queue, a node that was sending little speeds up only slowly
+- **Known issue:** After a rush that fills a hall's Bluetooth connections for a minute, the last phones catch up in 70 to 110 s. On about one seed in six that is over the test's 100 s. Nothing is lost.
+
+**How it showed.** That test failed at 101 s after changes that had nothing to do with it. One phone, which had peers in the hall and in an empty foyer, had raised its rate sixfold while all the others were cutting theirs. The queue overflowed, and the channel was then half empty for 40 s.
+
+**Cause.** The fix for [false time stamps](bug-k10-false-time-stamps.md) lets one peer's prompt pongs overrule the queue that the others show. That peer may be honest and in other air. Without that check, twelve seeds took 78 s on average; with it, 88 s.
+
+**Fix.** While it overrules the majority, a node soon regains the rate that it had before the dispute, but goes beyond it only slowly. The twelve seeds take 84 s on average, and two miss instead of three. Before that check and [Y52](bug-y52-detours-outlast-heavy-talk.md), they took 83 s and one missed. So few seeds do not show that the average has improved.
+
+What remains is older: a radio has one rate, set by the median of its last three peers, and two of those may be in the foyer. A faster recovery after an overflow was tried in two forms, and gained nothing.
