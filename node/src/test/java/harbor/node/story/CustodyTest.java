@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CustodyTest {
   private final Conference venue = new Conference(7);
@@ -115,6 +116,20 @@ class CustodyTest {
     venue.air.jam(item -> false);
     venue.within(120_000, () -> home.shows(second));
     venue.within(10_000, () -> home.deliveryOf(second) == REACHED_HOME);
+  }
+
+  @Test
+  @ExpectedToFail("a host keeps what a browser has carried as if it had been made there")
+  void aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost() {
+    Peer host = venue.gateway("gateway");
+    venue.meet(ana, ben, host);
+    Event note = ana.post("Hello");
+    venue.meet(ana, ben);
+
+    host.tell(each -> each.adopt(note, refusal -> assertThat(refusal).isNull()));
+
+    var told = host.replica().own(note.id());
+    assertThat(told == null ? null : told.delivery()).isNotEqualTo(ONLY_ON_THIS_DEVICE);
   }
 
   @Test
