@@ -16,3 +16,5 @@ In the model, the node now keeps over half of the channel. A node whose only pee
 Pinging at every disagreement was tried first. Honest peers disagree whenever a queue builds up or drains, and the catch-up after `BasinTest`'s rush then took 108 s instead of 79.
 
 The fix has been shown only in that model, and not with a stranger in a simulated venue. [Forged beacons](bug-k10-forged-beacons.md) have their own account.
+
+**Review.** Thirteen rhythms of the lie were tried in the model. Liars who pause every few seconds are never checked, since the check takes 5 s and two pongs. The node then kept between 11% and 99% of the channel, and about a quarter at 3 s on and 3 s off. A shorter wait is what the fix had tried first. The check also trusts an honest peer that is in other air: see [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).

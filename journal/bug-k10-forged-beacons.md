@@ -47,3 +47,5 @@ An item is a bug if a node stays stuck after the attack, or a trickle stops deli
 | Crowding out Bluetooth neighbours | `HostileNeighboursTest` | An open bug: [N55](bug-n55-false-listeners-keep-phones-apart.md) |
 | Jamming; CPU and battery; many peers at once | none | No trickle, and nothing is left when it ends |
 | Similar names, false times, two events with one id | none | These stop no delivery |
+
+**Review.** 52 random pairs of cells that touch through two leaves were simulated, with 6 to 60 phones, one of 14 attacks at 0.5 to 10 frames a second, restarts and full disks. One still had different views 210 s after the attack: see [X40](bug-x40-made-up-crowd-outlasts-its-forger.md). Of the 20 that were also run before the fix, two had failed.

@@ -27,3 +27,5 @@ Deputies take turns, and the hub takes one too. The attacker smears an event of 
 
 On seed 41 one hub in the doorway serves both rooms, and nothing tells it so. It is missed 17 s after it has left, and its successor leaves 4 s after its election. Not counting on a hub that has given notice was tried, and did not help.
 Left to try: let unanswered claims for receipts count towards missing a hub.
+
+**Review.** The three tests had been cut down to 7, 3 and 8 seeds, and run on their 39, 27 and 28 again. The doorway and `smear` passed on all. The long catch-up failed on six seeds of 28, its usual one among them, which led to [Y72](bug-y72-end-of-a-catch-up-is-late.md) and [Y73](bug-y73-small-crowd-misses-the-last-names.md). Two more tests had passed by their seed: see [Y71](bug-y71-second-gateway-repeats-the-hub.md) and [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).

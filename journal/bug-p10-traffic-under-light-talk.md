@@ -1,9 +1,9 @@
 # P10. At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes
 
-- **Status:** no fix exists
+- **Status:** open
 - **Test:** `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds`
 - **Cost:** none measured
-- **Known issue:** below about 1.2 messages a second in a hall of 100 on Wi-Fi, traffic is over three times the message bytes, though only about 600 bytes a second in all, or fewer. No design can hold that ratio as the talk goes to nothing. Nobody need do anything.
+- **Known issue:** below about 1.2 messages a second in a hall of 100 on Wi-Fi, traffic is over three times the message bytes, though only about 600 bytes a second in all, or fewer. No design can hold that ratio below about one message in 80 s. Nobody need do anything.
 
 **How it showed.** With 100 processes, multicast and 10% loss, and counting Ethernet headers, traffic was 3.13 times the message bytes at one message a second, 3.99 at one in 2 s, and 6.53 at one in 5 s.
 
@@ -15,3 +15,5 @@ Giving up *T* does not help. Every node must get the message in the end, and any
 One that does not stop sends ever more frames for that one message as the silence grows, however it spaces them. Either way the ratio passes 3.
 
 **Fix.** Nothing was changed. **Harbor keeps within 3 times from two messages a second**, by measurement, and from about 1.2 by the fit. Run again, the check gave 2.59 at two a second and 3.19 at one; a silent hall took 25 bytes a second. Those two figures cross 3 at 1.2 as well. Between 1.2 a second and the bound above a better design could do better, by slowing the hub's beacons and the end of each repair with the talk. That makes repairs later, and 90% within 1 s holds only narrowly as it is, so it was not tried.
+
+**Review.** The arithmetic is right, but it shows that no fix exists only below about one message in 80 s. The argument from acknowledgements is about a lone message, since one can cover many. The test that is expected to fail is at one message in 5 s, where nothing rules out a fix and none was tried. So the entry is open for that range.

@@ -19,3 +19,5 @@ Where answers are slow, the local network greets one address at a time, does not
 
 The venue now delivers everything, and is idle at under 500 B/s. While its gateway is away and every phone changes its peers, it still offers the channel about 3.3 kB/s, and messages are slow.
 That is back under the channel's rate about 200 s after the gateway's return, on each of the four seeds that were run.
+
+**Review.** 200 random venues of 3 to 24 phones were simulated, at 16 to 2,000 kbit/s, with round trips of 3 to 7 s, up to 20% loss, restarts, pauses and full disks. Nothing was lost and no views differed. On the 100 that were also run before the fix, traffic has fallen by 13% and the mean p90 has risen from 17 to 21 s. At 20% loss, two had a p90 that was twice and four times as long as before.

@@ -11,3 +11,5 @@ it sent a third of what was due.
 
 **Fix.** When such traffic has waited behind an even delay for 30 s, at under 100 kbit/s, the delay is set apart on trial, and the rate grows quickly. On a channel that is really full, the delay then rises, which ends the trial.
 Those halls now send all that is due. A sender that fills the channel by itself also ends its trial so, and then gets only part of the channel.
+
+**Review.** The halls that [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) was tried with had other rooms in about half of the runs, and none failed. Its trial was also switched off in the rush of [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md), which made no clear difference. How fast the carried rooms came was not measured.

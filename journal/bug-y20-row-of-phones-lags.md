@@ -11,3 +11,5 @@
 **Fix.** A well that only listens tells a swamped peer that it is three connections from a network, which is what that peer counts for itself. The peer therefore goes on relaying, and dials others. Only the peer that claims to be swamped is told so, and a false claim harms nobody else.
 
 Seed 20 now catches up in 21 s. On eight seeds of the same venue the worst case fell from 250 s to 62 s, and no message was late in the 51 venues with a floor among seeds 1 to 150.
+
+**Review.** 199 random rows of four to nine Android phones were simulated, with pockets, other rooms, wrong clocks, outages, restarts and full disks. Nothing was lost and no views differed. On the 97 that were also run before the fix, the waits were much the same.

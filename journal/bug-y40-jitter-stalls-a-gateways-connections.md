@@ -23,3 +23,5 @@ Those who share a true queue see it too and do the same, so it drains, and the c
 Calling a higher rate harmless for a node with many peers was tried first. That takes a true queue for the path, and was dropped.
 
 Seed 770014 passes, and so do all 58 halls of the sweep, the slowest in 45 s. `real-phones` ends with equal views, and caught up in 101 s on the last run, which had other fixes too.
+
+**Review.** 194 random halls of 3 to 22 phones were simulated, on Bluetooth connections and Wi-Fi without multicast. The round trip stepped up and down as far as 5 s and the jitter as far as 4 s, with restarts, pauses and full disks. Nothing was lost and no views differed. Of the 98 that were also run before the fix, two failed then, and the mean p90 has fallen from 41 to 27 s.

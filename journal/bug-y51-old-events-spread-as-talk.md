@@ -14,3 +14,5 @@
 | --- | --- | --- | --- | --- |
 | The usual seed | 2.5 s | 1.5 s | 194 s | 65 s |
 | Seed 20270107 | 52 s | 1.4 s | 243 s | 191 s |
+
+**Review.** It took the talk of phones with slow clocks for old: see [Y70](bug-y70-slow-clocks-talk-taken-for-catch-up.md), with which it was then tried.

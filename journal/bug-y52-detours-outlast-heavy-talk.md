@@ -9,3 +9,5 @@
 **Cause.** Under heavy talk, events follow one tree from the gateway, and not the shortest paths from each author. A node counted the talk as heavy for 15 minutes, so that no feeder would leave that tree before its children had the backlog.
 
 **Fix.** The state ends a minute after the heavy talk, or after the node's own backlog if that is later. A feeder stays for as long as it has a child, so the tree comes apart from its edge. The same venue now has 3.1 and 5.4 s.
+
+**Review.** The fix made phones leave a slow feed too early, which is [Y74](bug-y74-child-leaves-a-slow-feed.md).

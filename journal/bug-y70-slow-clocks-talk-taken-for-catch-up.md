@@ -9,3 +9,5 @@
 **Cause.** That fix took an event's age from its `clock`, which is its author's uncorrected wall clock. A phone that was 15 s slow wrote nothing but old events.
 
 **Fix.** An event must also be old by its room's order clock, which a slow phone follows (`Ages`). That time would not do alone, since one fast phone puts it ahead of the venue's. The same run now has a p90 of 3.0 s, and 30 s at most.
+
+**Review.** Both tests fail without the fix. Forty random floors of 18 to 36 Android phones were simulated, with pockets, outages, walk-outs, restarts and full disks. In most, clocks were up to a day wrong, or jumped, on phones or on the gateway. Nothing was lost, no views differed, and the waits were as before Y51.
