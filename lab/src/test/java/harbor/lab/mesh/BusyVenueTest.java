@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,34 @@ class BusyVenueTest {
   }
 
   @Test
+  void theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind() {
+    begin(240);
+    List<String> phones = hall(90, 40, 9);
+    for (int i = 0; i < 30; i++) {
+      plan.room("session" + i, all(online, phones.subList(3 * i, 3 * i + 3)));
+      plan.talk("session" + i, online, 5, 120, 0.4);
+    }
+    plan.assertHolds();
+
+    int channelBytesPerSecond = 125_000;
+    for (int at = 120; at < 240; at += 15)
+      assertThat(plan.airBytes("floor", at, at + 15) / 15)
+          .as("at %d s", at)
+          .isLessThan(channelBytesPerSecond * 2 / 3);
+  }
+
+  @Test
+  void aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart() {
+    begin(200);
+    List<String> phones = hall(180, 12, 3);
+    plan.otherRooms(online, 5, 45, 10);
+    plan.room("plenary", phones);
+    plan.talk("plenary", phones, 100, 160, 3.5, 160);
+    plan.expect("'check': 'latency', 'from': 100");
+    plan.assertHolds();
+  }
+
+  @Test
   void aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries() {
     begin(200);
     List<String> phones = plan.nodes("p", "phone", 18, 5, 10);
@@ -182,6 +211,17 @@ class BusyVenueTest {
             .average()
             .orElseThrow();
     assertThat(meanWait).isLessThan(5);
+  }
+
+  /** Phones in a square of this side, of which one in so many is on the gateway's Wi-Fi. */
+  private List<String> hall(int count, double side, int perWifiUser) {
+    List<String> phones = plan.nodes("p", "phone", count, 0, side);
+    List<String> onWifi =
+        IntStream.range(0, count / perWifiUser).mapToObj(i -> phones.get(perWifiUser * i)).toList();
+    List<List<String>> pairs = onWifi.stream().map(each -> all(gateway, List.of(each))).toList();
+    plan.cell("floor", Plan.ANDROID, all(gateway, phones));
+    plan.cell("wifi", Plan.GUEST_WIFI + ", 'pairs': " + pairs, all(gateway, onWifi));
+    return phones;
   }
 
   private void begin(int seconds) {

@@ -78,6 +78,7 @@ final class Basin {
   private Link.Reliance reliance = Link.Reliance.USUAL;
   private long starvedAt = Timers.LONG_AGO;
   private int name;
+  private boolean wasSwamped;
   private int depth = Item.Stand.NO_DEPTH;
   private @Nullable Partner feeder;
   private int wellName;
@@ -134,10 +135,41 @@ final class Basin {
     return link.isLossless() && (isSwamped() || flood.hasLeftBacklog());
   }
 
-  /** Whether so much is being said that broadcasts cannot carry it. */
+  /** Whether broadcasts cannot carry what is being said, or the backlog that it has left. */
   private boolean isSwamped() {
-    return topics.isSwamped()
-        || (feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful());
+    return isSwampedHere() || isToldOfFlood();
+  }
+
+  private boolean isSwampedHere() {
+    return topics.isSwamped() || staysForBacklog();
+  }
+
+  /**
+   * Listeners that are each behind in their own way would have their hubs broadcast the whole
+   * backlog, at no set pace. So a crowd keeps to its feeds until it has caught up, unless its own
+   * talk needs the broadcasts.
+   */
+  private boolean staysForBacklog() {
+    return wasSwamped && flood.hasLeftBacklog() && !topics.needsBroadcasts();
+  }
+
+  /**
+   * A peer's word that this node is behind can keep it from the broadcasts, but not take it off
+   * them.
+   */
+  private void reviewFlood() {
+    topics.weighOwn(link.radiosInRange());
+    if (topics.isSwamped() || isToldOfFlood()) {
+      wasSwamped = true;
+      // Until its neighbours have had time to say how far behind it is.
+      heardBehind();
+    } else if (!flood.hasLeftBacklog() || (feeder != null && isFloodDoubtful())) {
+      wasSwamped = false;
+    }
+  }
+
+  private boolean isToldOfFlood() {
+    return feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful();
   }
 
   boolean hadCrowdsRush() {
@@ -395,7 +427,7 @@ final class Basin {
     boolean feedsNobody =
         !isDense() && partners.stream().noneMatch(partner -> partner.tie.isChild());
     boolean isFar = feeder == null || depth > SWAMPED_DEPTH;
-    if (topics.isSwamped() && (isOnNetwork() ? feedsNobody : isFar)) starvedAt = local.timers.now();
+    if (isSwampedHere() && (isOnNetwork() ? feedsNobody : isFar)) starvedAt = local.timers.now();
     Link.Reliance now =
         prefersFeed()
             ? Link.Reliance.CONNECTIONS_ONLY
@@ -450,8 +482,7 @@ final class Basin {
     boolean takesPart = local.canStore() && isActive();
     int ownDepth = takesPart && isWell() ? wellDepth : Item.Stand.NO_DEPTH;
     feeder = takesPart ? nearestPeer(ownDepth) : null;
-    // Until its neighbours have had time to say how far behind it is.
-    if (isSwamped()) heardBehind();
+    reviewFlood();
     // A well is part of the flood for as long as it has a backlog to take in, or to pass on.
     if (isOnNetwork()
         && isFlooded()

@@ -61,6 +61,7 @@ final class Topics {
   private final Fading foreignTalk;
   private final Fading steadyTalk;
   private final Fading bytes;
+  private final Fading ownBytes;
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
   private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
   private final Map<Integer, ArrayDeque<Integer>> latest = new Latest<>(ROOMS_MAX);
@@ -69,12 +70,14 @@ final class Topics {
   private long heavyAt = Timers.LONG_AGO;
   private long backlogAt = Timers.LONG_AGO;
   private long swampedAt = Timers.LONG_AGO;
+  private long neededBroadcastsAt = Timers.LONG_AGO;
 
   Topics(Local local) {
     this.local = local;
     this.foreignTalk = new Fading(local.timers, SPAN_MILLIS);
     this.steadyTalk = new Fading(local.timers, SPAN_MILLIS);
     this.bytes = new Fading(local.timers, BYTES_SPAN_MILLIS);
+    this.ownBytes = new Fading(local.timers, SPAN_MILLIS);
   }
 
   static int roomOf(Event event) {
@@ -98,7 +101,8 @@ final class Topics {
     }
     Fading inRoom = talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS));
     inRoom.add(1);
-    if (!own().contains(room)) foreignTalk.add(1);
+    if (own().contains(room)) ownBytes.add(Math.min(event.bytes().length, COUNTED_BYTES_MAX));
+    else foreignTalk.add(1);
     if (inRoom.perSecond() > CROWDS_RUSH_PER_SECOND) crowdsRushAt = local.timers.now();
     // A rush in one room, or a crowd that joins the next sessions, is soon over.
     if (!own().contains(room) && isCalm(room) && event.kind() != Kind.JOIN) steadyTalk.add(1);
@@ -125,6 +129,17 @@ final class Topics {
     if (bytes.perSecond() > SWAMPED_BYTES_PER_SECOND
         && bytes.perSecond() * radiosInRange < COPIES_BYTES_PER_SECOND_MAX)
       swampedAt = local.timers.now();
+  }
+
+  /** Notes whether a copy of its own rooms' talk for each radio in range would be too much. */
+  void weighOwn(int radiosInRange) {
+    if (ownBytes.perSecond() * radiosInRange > COPIES_BYTES_PER_SECOND_MAX)
+      neededBroadcastsAt = local.timers.now();
+  }
+
+  /** Whether its own rooms have lately had more talk than connections carry for such a crowd. */
+  boolean needsBroadcasts() {
+    return local.timers.since(neededBroadcastsAt) < CATCH_UP_MILLIS;
   }
 
   List<Integer> latestOf(int room, int count) {
