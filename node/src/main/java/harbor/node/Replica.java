@@ -389,7 +389,7 @@ public final class Replica {
     archive.history().requireAllowanceFor(event);
     Admission admission = archive.add(new Arrival(event, null, false, false, 0));
     if (admission != Admission.STORED || event instanceof Enrolment) return;
-    OwnEvent own = new OwnEvent(event.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
+    OwnEvent own = OwnEvent.carried(event.id());
     archive.store.putOwn(own);
     archive.group().deliveries.add(own);
   }
@@ -424,7 +424,8 @@ public final class Replica {
 
   /** Null if the event was not made on this node, or its disk has been lost since. */
   public @Nullable OwnEvent own(EventId id) {
-    return archive.store.own(id);
+    OwnEvent own = archive.store.own(id);
+    return own == null || own.isCarried() ? null : own;
   }
 
   public @Nullable String note(String key) {

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CustodyTest {
   private final Conference venue = new Conference(7);
@@ -119,7 +118,6 @@ class CustodyTest {
   }
 
   @Test
-  @ExpectedToFail("a host keeps what a browser has carried as if it had been made there")
   void aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost() {
     Peer host = venue.gateway("gateway");
     venue.meet(ana, ben, host);
