@@ -29,3 +29,4 @@ On seed 41 one hub in the doorway serves both rooms, and nothing tells it so. It
 Left to try: let unanswered claims for receipts count towards missing a hub.
 
 **Review.** The three tests had been cut down to 7, 3 and 8 seeds, and run on their 39, 27 and 28 again. The doorway and `smear` passed on all. The long catch-up failed on six seeds of 28, its usual one among them, which led to [Y72](bug-y72-end-of-a-catch-up-is-late.md) and [Y73](bug-y73-small-crowd-misses-the-last-names.md). Two more tests had passed by their seed: see [Y71](bug-y71-second-gateway-repeats-the-hub.md) and [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).
+The gate `changeover` is marginal too. Of three builds on its usual seed, one missed: the p90 across Bluetooth and the internet was 17.8 s, against 12 s. That was not traced.
