@@ -21,7 +21,7 @@ public final class HomeDialler extends InternetLink {
   private final List<HomeAddress> addresses = new ArrayList<>();
 
   public HomeDialler(Network network, Inbox inbox, Device device, List<InetSocketAddress> homes) {
-    super(inbox);
+    super(inbox, UnsentLimit.forThisHeap());
     this.loop = network.loop();
     this.tls = new Tls(device);
     aimAt(homes);

@@ -71,7 +71,13 @@ public final class HomeListener extends InternetLink {
 
   public HomeListener(Network network, Inbox inbox, Device device, InetSocketAddress address)
       throws IOException {
-    super(inbox);
+    this(network, inbox, device, address, UnsentLimit.forThisHeap());
+  }
+
+  HomeListener(
+      Network network, Inbox inbox, Device device, InetSocketAddress address, UnsentLimit unsent)
+      throws IOException {
+    super(inbox, unsent);
     // Under TLS 1.2 a client could otherwise order one costly handshake after another.
     System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
     tls = new Tls(device);

@@ -11,16 +11,18 @@ import java.util.concurrent.ConcurrentHashMap;
 abstract class InternetLink implements Link {
   private final Inbox inbox;
   private final Map<Long, Stream> streams = new ConcurrentHashMap<>();
+  private final UnsentLimit unsent;
   private long nextPeer;
 
-  InternetLink(Inbox inbox) {
+  InternetLink(Inbox inbox, UnsentLimit unsent) {
     this.inbox = inbox;
+    this.unsent = unsent;
   }
 
   /** Makes a peer of a connection whose handshake has just succeeded. */
   final void adopt(Channel channel, DeviceId device) {
     long peer = nextPeer++;
-    Stream stream = new Stream(channel, this, peer, inbox);
+    Stream stream = new Stream(channel, this, peer, inbox, unsent);
     streams.put(peer, stream);
     stream.open(device);
     channel.closeFuture().addListener(closed -> streams.remove(peer));

@@ -28,6 +28,8 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int LENGTH_BYTES = 2;
   // What a frame costs however small it is, so that empty ones are no way round the limits.
   private static final int FRAME_COST_BYTES = 64;
+  // The buffer, the promise and the entry in a queue that an unsent frame also takes.
+  private static final int UNSENT_FRAME_BYTES = 400;
   // 4 MB a second.
   private static final long NANOS_PER_BYTE_READ = 250;
 
@@ -35,15 +37,17 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
   private final Link link;
   private final long peer;
   private final Inbox inbox;
+  private final UnsentLimit unsent;
   private boolean failed;
   private int untakenBytes;
   private long paidUntilNanos = System.nanoTime();
 
-  Stream(Channel channel, Link link, long peer, Inbox inbox) {
+  Stream(Channel channel, Link link, long peer, Inbox inbox, UnsentLimit unsent) {
     this.channel = channel;
     this.link = link;
     this.peer = peer;
     this.inbox = inbox;
+    this.unsent = unsent;
   }
 
   /** Reports the peer, and starts to read. On the network's thread. */
@@ -53,12 +57,15 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
         .setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES_MAX, UNSENT_BYTES_MAX));
     channel
         .pipeline()
+        .addFirst(new RecordTrimmer())
         .addAfter(
             TlsRecordLimit.sourceOfPlaintext(channel.pipeline()),
             "frames",
             new LengthFieldBasedFrameDecoder(
                 Link.STREAM_MTU + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES))
         .addAfter("frames", "stream", this);
+    unsent.add(this);
+    channel.closeFuture().addListener(closed -> unsent.remove(this));
     inbox.streamOpened(link, peer, device);
   }
 
@@ -68,8 +75,12 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
       cut(channel);
       return;
     }
+    int cost = frame.length + UNSENT_FRAME_BYTES;
+    if (!unsent.reserve(this, cost)) return;
     ByteBuf sized = Unpooled.buffer(LENGTH_BYTES + frame.length);
-    var unused = channel.writeAndFlush(sized.writeShort(frame.length).writeBytes(frame));
+    channel
+        .writeAndFlush(sized.writeShort(frame.length).writeBytes(frame))
+        .addListener(written -> unsent.release(this, cost));
   }
 
   /** Closes at once. A TLS goodbye would wait behind all that a stalled peer has not read. */

@@ -12,6 +12,9 @@ import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
 import harbor.sync.link.Link;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetric;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.DataOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -41,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HomeListenerTest {
   private static final InetAddress HERE = InetAddress.getLoopbackAddress();
   private static final String TLS = "TLSv1.3";
+  private static final int UNSENT_IN_ALL_BYTES_MAX = 8 << 20;
 
   private final Organiser organiser = new Organiser(1);
   private final Device ana = organiser.device(Role.ATTENDEE);
@@ -52,7 +56,13 @@ class HomeListenerTest {
 
   HomeListenerTest() throws IOException {
     Device device = organiser.device(Role.HOME);
-    home = new HomeListener(network, node, device, new InetSocketAddress(HERE, 0));
+    home =
+        new HomeListener(
+            network,
+            node,
+            device,
+            new InetSocketAddress(HERE, 0),
+            new UnsentLimit(UNSENT_IN_ALL_BYTES_MAX));
     home.start();
   }
 
@@ -216,6 +226,67 @@ class HomeListenerTest {
       network.loop().submit(() -> home.send(0, new byte[Link.STREAM_MTU])).get();
     }
     assertThat(node.next()).isEqualTo("0 left");
+  }
+
+  /** TLS asks for room for the longest record, however short the frame. */
+  @Test
+  void shortFramesThatAPeerDoesNotReadTakeNoMoreMemoryThanLongOnes() throws Exception {
+    stall(ana);
+    long before = bufferBytes();
+    long most = 0;
+
+    for (int frames = 0; node.unread().isEmpty() && most < 32 << 20; frames += 100) {
+      sendAtOnce(0, 100, 100);
+      most = Math.max(most, bufferBytes() - before);
+      assertThat(frames).isLessThan(1_000_000);
+    }
+
+    assertThat(most).isLessThan(2L * Stream.UNSENT_BYTES_MAX);
+    assertThat(node.next()).isEqualTo("0 left");
+  }
+
+  @Test
+  void peersThatDoNotReadAreBoundedInSumAndOneThatReadsIsKept() throws Exception {
+    Socket reader = dial(Impostor.honestAs(ana), TLS);
+    send(reader, new byte[0]);
+    assertThat(List.of(node.next(), node.next())).containsExactly("0 came", "0: ");
+    int stalled = 24;
+    for (int i = 0; i < stalled; i++) stall(organiser.device(Role.ATTENDEE));
+    long before = bufferBytes();
+    long most = 0;
+
+    for (int round = 0; node.unread().size() < stalled; round++) {
+      for (int peer = 0; peer <= stalled; peer++) sendAtOnce(peer, 1, Link.STREAM_MTU);
+      most = Math.max(most, bufferBytes() - before);
+      assertThat(reader.getInputStream().readNBytes(2 + Link.STREAM_MTU))
+          .hasSize(2 + Link.STREAM_MTU);
+      assertThat(round).isLessThan(10_000);
+    }
+
+    assertThat(most).isLessThan(UNSENT_IN_ALL_BYTES_MAX + (1 << 20));
+    assertThat(node.unread()).doesNotContain("0 left");
+  }
+
+  private void stall(Device device) throws Exception {
+    send(dial(Impostor.honestAs(device), TLS), new byte[0]);
+    assertThat(node.next()).endsWith("came");
+    assertThat(node.next()).endsWith(": ");
+  }
+
+  private void sendAtOnce(long peer, int frames, int frameBytes) throws Exception {
+    network
+        .loop()
+        .submit(
+            () -> {
+              for (int i = 0; i < frames; i++) home.send(peer, new byte[frameBytes]);
+            })
+        .get();
+  }
+
+  private static long bufferBytes() {
+    ByteBufAllocatorMetric metric =
+        ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+    return metric.usedHeapMemory() + metric.usedDirectMemory();
   }
 
   @Test
