@@ -216,6 +216,39 @@ class StockGapTest {
   }
 
   @Test
+  void everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince() {
+    for (int i = 0; i < 2_100; i++) ben.says(room, "talk");
+    ben.tells(phone);
+    List<String> said = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      said.add(ana.say(room, "said alone"));
+      screen.sync();
+    }
+    screen.syncUntilSilent();
+    assertThat(said).allMatch(screen::marks);
+    phone.restartWithAllDelivered();
+
+    for (int i = 0; i < 8; i++) {
+      screen.sync();
+      screen.skipToTheReading();
+      // A reaction can no longer be redacted once the room has been read again.
+      if (said.stream().noneMatch(screen::marks)) break;
+      assertThat(screen.wasToldToReadAgain()).isFalse();
+    }
+    assertThat(said).noneMatch(screen::marks);
+  }
+
+  @Test
+  void aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft() {
+    List<String> said = new ArrayList<>();
+    for (int i = 0; i < 300; i++) said.add(ana.say(room, "said alone"));
+    StockScreen fresh = new StockScreen(ana, room);
+
+    fresh.syncUntilSilent();
+    assertThat(said).allMatch(fresh::marks);
+  }
+
+  @Test
   void aCatchUpMissesNothingOnANewDiskThatHasTheSameEventsInAnotherOrder() {
     for (int i = 0; i < 40; i++) ben.says(room, "talk");
     ben.tells(phone);

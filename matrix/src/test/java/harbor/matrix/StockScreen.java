@@ -20,6 +20,7 @@ final class StockScreen {
   private final Client client;
   private final String room;
   private String since = "";
+  private boolean toldToReadAgain;
 
   StockScreen(Client client, String room) {
     this.client = client;
@@ -39,6 +40,7 @@ final class StockScreen {
     List<JsonNode> events = new ArrayList<>(news.at("/timeline/events").valueStream().toList());
     for (JsonNode event : events) Follower.putState(state, event);
     apply(events, heard);
+    toldToReadAgain = false;
     if (news.at("/timeline/limited").asBoolean()) {
       // It goes on from the last event that it knows, and reads the room again if there is none.
       int known = events.size() - 1;
@@ -46,6 +48,7 @@ final class StockScreen {
       if (known >= 0) {
         events = events.subList(known, events.size());
       } else {
+        toldToReadAgain = true;
         timeline.clear();
         events.addAll(0, client.history(room, "f", 1_000));
       }
@@ -70,6 +73,11 @@ final class StockScreen {
 
   void loseAResponse() {
     client.get("/sync?timeout=0&since=" + since);
+  }
+
+  /** By the last sync. */
+  boolean wasToldToReadAgain() {
+    return toldToReadAgain;
   }
 
   String token() {

@@ -13,8 +13,10 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.sync.custody.Receipted;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -59,13 +61,13 @@ final class Deliveries {
     return id.equals(underway.get(id.high()));
   }
 
-  int messagesOnlyHere() {
-    int count = 0;
+  List<Placed> messagesOnlyHere() {
+    List<Placed> messages = new ArrayList<>();
     for (EventId id : onlyHere) {
       Placed placed = archive.history().placed(id);
-      if (placed != null && placed.kind() == Kind.MESSAGE) count++;
+      if (placed != null && placed.kind() == Kind.MESSAGE) messages.add(placed);
     }
-    return count;
+    return messages;
   }
 
   void take(Receipted receipt) {

@@ -484,6 +484,11 @@ public final class Replica {
 
   /** Own messages that no other node is known to hold. Joins, reactions and so on do not count. */
   public int messagesOnlyHere() {
+    return deliveries.messagesOnlyHere().size();
+  }
+
+  /** Those messages, in no order. */
+  public List<Placed> listMessagesOnlyHere() {
     return deliveries.messagesOnlyHere();
   }
 

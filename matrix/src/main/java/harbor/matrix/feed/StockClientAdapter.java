@@ -42,12 +42,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>gap</em> is where the feed cannot list a room's changes, as after a restart. The client
  * is then told to read the room again, and is <em>behind</em> there until it has been given all
- * that the store gained since its token. If any of that may have changed older verdicts, the room
- * is then <em>searched</em> for those, a page in each sync. No step waits for anything. See
- * journal/stock-clients.md for what else was tried.
+ * that the store gained since its token. If any of that may have changed older verdicts or marks,
+ * the room is then <em>searched</em> for those, a page in each sync. No step waits for anything.
+ * See journal/stock-clients.md for what else was tried.
  */
 final class StockClientAdapter {
-  /** How many of a user's own events are looked at for marks, and what counts as a room's end. */
+  /**
+   * How many of a user's own events have their marks mended without a search, and what counts as a
+   * room's end.
+   */
   private static final int RECENT = 256;
 
   private static final char BEHIND = 'r';
@@ -69,6 +72,7 @@ final class StockClientAdapter {
   private final SortedSet<Long> gapStarts;
   private final Set<EventId> withdrawn = new HashSet<>();
   private @Nullable Long lastVenueSanction;
+  private @Nullable Set<EventId> roomsWithUnsent;
   private ReloadSchedule reloads = ReloadSchedule.NONE;
 
   StockClientAdapter(Replica replica, ReadCache cache, SyncQuery query, long nowMillis) {
@@ -117,7 +121,7 @@ final class StockClientAdapter {
     if (reloads.waitMillis(nowMillis) == 0) {
       List<Room> rooms = joinedRooms(reloads::covers);
       // matrix-js-sdk keeps a reaction through a reading, but can no longer redact it afterwards.
-      if (!batch.deliveries().isEmpty() || rooms.stream().anyMatch(this::hasUnsent)) {
+      if (!batch.deliveries().isEmpty() || rooms.stream().anyMatch(this::mayHoldAMark)) {
         reloads = reloads.postponed(nowMillis);
       } else if (!holdsUpOtherRooms(batch) || reloads.isOverdue(nowMillis)) {
         return reread(rooms, batch);
@@ -268,18 +272,35 @@ final class StockClientAdapter {
     return marked.contains(RoomTag.ANY) || marked.contains(RoomTag.nameOf(room));
   }
 
+  private boolean mayHoldAMark(Room room) {
+    return hasUnsent(room)
+        || (isMarked(room.id()) && hasOldEvents(room) && isUnfinished(RoomTag.nameOf(room.id())));
+  }
+
+  /** Whether the client's token has the room behind, or still to be searched. */
+  private boolean isUnfinished(String name) {
+    return new RoomPositions(query.since(), BEHIND).of(name) != null
+        || new RoomPositions(query.since(), SEARCHING).of(name) != null;
+  }
+
+  /** A room stays marked until the search has come to the last of its old messages. */
+  private boolean keepsMark(Room room) {
+    return hasUnsent(room)
+        || (searching.containsKey(RoomTag.nameOf(room.id())) && hasOldEvents(room));
+  }
+
   private void noteMarks() {
     // The rooms are found again, unless the client may hold marks that this disk knows nothing of.
     if (!cursor.followedOtherDisk() && marked.remove(RoomTag.ANY)) {
       for (Room room : joinedRooms(id -> true)) {
         String name = RoomTag.nameOf(room.id());
-        if (behind.containsKey(name) || hasUnsent(room)) marked.add(name);
+        if (behind.containsKey(name) || keepsMark(room)) marked.add(name);
       }
     }
     for (SyntheticEvent synthetic : synthetics)
       if (synthetic instanceof SyntheticEvent.Sent) unmarkedIn.add(synthetic.about().room());
     for (EventId id : unmarkedIn)
-      if (isMarked(id) && !hasUnsent(room(id))) marked.remove(RoomTag.nameOf(id));
+      if (isMarked(id) && !keepsMark(room(id))) marked.remove(RoomTag.nameOf(id));
     for (SyntheticEvent synthetic : synthetics)
       if (synthetic instanceof SyntheticEvent.Unsent)
         marked.add(RoomTag.nameOf(synthetic.about().room()));
@@ -333,7 +354,9 @@ final class StockClientAdapter {
     unmarkedIn.add(news.id());
     Room room = room(news.id());
     // Where the token knows of no mark, only the room's end is worth a removal for each message.
-    boolean mayHoldOldMark = isMarked(room.id()) || cursor.followedOtherDisk();
+    boolean mayHoldOldMark = mayHoldOldMark(room.id());
+    if ((mayHoldOldMark || hasUnsent(room)) && hasOldEvents(room))
+      toSearch.put(room.id(), ArrivalOrder.START);
     List<Entry> end = view(room).page(true, null, RECENT);
     OrderKey endBegins = end.get(end.size() - 1).placed().key();
     for (Placed message : recentOwnMessages(room)) {
@@ -341,6 +364,22 @@ final class StockClientAdapter {
       if (isUnsent(message)) synthetics.add(new SyntheticEvent.Unsent(message));
       else if (query.since() != null && (mayHoldOldMark || message.key().compareTo(endBegins) >= 0))
         synthetics.add(new SyntheticEvent.Sent(message));
+    }
+  }
+
+  private boolean mayHoldOldMark(EventId room) {
+    return isMarked(room) || cursor.followedOtherDisk();
+  }
+
+  /** For the part of a search's page that {@link #markOwnMessages} does not look at. */
+  private void markOldMessages(Room room, List<Placed> own) {
+    if (own.isEmpty() || !hasOldEvents(room)) return;
+    Set<EventId> recent = new HashSet<>();
+    for (Placed message : recentOwnMessages(room)) recent.add(message.id());
+    for (Placed message : own) {
+      if (recent.contains(message.id())) continue;
+      if (isUnsent(message)) synthetics.add(new SyntheticEvent.Unsent(message));
+      else if (mayHoldOldMark(room.id())) synthetics.add(new SyntheticEvent.Sent(message));
     }
   }
 
@@ -372,20 +411,24 @@ final class StockClientAdapter {
         List<EventId> page = arrivals.arrivedAfter(room, reached, left);
         Predicate<Placed> wasRejected = page.isEmpty() ? placed -> false : wasRejectedAtAGap(room);
         List<EventId> returned = new ArrayList<>();
+        List<Placed> own = new ArrayList<>();
         int count = 0;
         while (count < page.size() && bytesLeft > 0) {
           Placed placed = placed(page.get(count++));
           Verdict verdict = replica.history().verdict(placed);
           addWithdrawal(placed, verdict);
+          if (verdict.isAccepted() && isOwnMessage(placed)) own.add(placed);
           if (!verdict.isAccepted() || !wasRejected.test(placed)) continue;
           returned.add(placed.id());
           bytesLeft -= weightBytes(view(room(room)), placed.id());
         }
         if (!returned.isEmpty()) giveLate(room(room), returned, given);
+        markOldMessages(room(room), own);
         boolean isDone = count == page.size() && count < left;
         left -= count;
         // To resolve a room again is about as much work as to read its state.
         if (count > 0 && !gapStarts.isEmpty()) left -= replica.history().stateEvents(room).size();
+        if (isDone && marked.contains(name) && hasOldEvents(room(room))) unmarkedIn.add(room);
         if (isDone) continue;
         reached = arrivals.arrivalOf(page.get(count - 1));
       }
@@ -511,7 +554,21 @@ final class StockClientAdapter {
   }
 
   private boolean hasUnsent(Room room) {
-    return recentOwnMessages(room).stream().anyMatch(this::isUnsent);
+    if (recentOwnMessages(room).stream().anyMatch(this::isUnsent)) return true;
+    if (!hasOldEvents(room)) return false;
+    if (roomsWithUnsent == null) {
+      roomsWithUnsent = new HashSet<>();
+      for (Placed each : replica.listMessagesOnlyHere()) {
+        if (isOwnMessage(each) && replica.history().verdict(each).isAccepted())
+          roomsWithUnsent.add(each.room());
+      }
+    }
+    return roomsWithUnsent.contains(room.id());
+  }
+
+  /** Whether the user has more events there than the recent ones. */
+  private boolean hasOldEvents(Room room) {
+    return replica.history().lastOfSender(room.id(), query.user(), RECENT + 1).size() > RECENT;
   }
 
   private List<Placed> recentOwnMessages(Room room) {
