@@ -12,7 +12,7 @@
 The cut names the last such action of each chain, and no talk, so the ban waits for no flood. See section 5.3 of the protocol. The reproduction with real processes now passes, and so do the three stories of R6.
 `LateFloodTest` bans or revokes a user after a random history, and holds that no other user's verdict changes.
 
-**What no rule can keep.** A guest whose invitation the organiser had not seen still falls with it. Take two stories. In one, Ben invites Cy across a split, just before the ban. In the other, Ben has seen the ban,
+**What no rule can keep.** A guest whose invitation the organiser had not seen [still falls with it](bug-k25-unseen-invitation-falls-with-a-venue-ban.md). Take two stories. In one, Ben invites Cy across a split, just before the ban. In the other, Ben has seen the ban,
 and signs the same invitation with the same earlier clock for an accomplice. They leave the same events, so a rule must accept both or neither. To accept both would let a banned user admit people to closed rooms for ever.
 For the same reason a ban that an older Harbor signed, whose cut is empty, keeps no invitation. The public rooms of its subject do come back.
 

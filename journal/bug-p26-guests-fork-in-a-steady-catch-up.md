@@ -10,4 +10,4 @@
 
 **Fix.** A node [can now tell an old store](bug-k9-fuzzer-extras.md) from a restart. While such a store gets back at least an event a second, guests whose chains could fork wait for up to the 150 s that the node's own user has. After a plain restart they still wait for a minute at most. `BoundedWaitTest` holds them to that minute under all its faults, except while a store that lacks what it once held is gaining 14 events in 14 s.
 
-A catch-up that takes longer still ends in a fork. A chain can take longer to come back than any bound, so a node must either fork or refuse without one. The fork loses nothing and changes no order. The audit does not replay a seed, so that run was not repeated.
+A catch-up that takes longer [still ends in a fork](bug-k26-chain-comes-back-too-late.md). A chain can take longer to come back than any bound, so a node must either fork or refuse without one. The fork loses nothing and changes no order. The audit does not replay a seed, so that run was not repeated.

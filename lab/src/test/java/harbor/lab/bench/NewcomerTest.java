@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fifth of {@code harbor bench newcomer}, and what else may happen to a phone far behind. */
 class NewcomerTest {
@@ -45,6 +46,19 @@ class NewcomerTest {
 
     assertThat(seconds[18]).isLessThanOrEqualTo(NewcomerBenchmark.POST_SECONDS_MAX);
     assertThat(seconds[19]).isLessThan(30);
+  }
+
+  /** It ends at the first that is late. There are so many that no change of timing hides that. */
+  @Test
+  @ExpectedToFail("About one in 500 loses too many frames in a row")
+  void everyNewcomerHasPostedWithinTwentySeconds() {
+    NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
+    for (int seed = 1; seed <= 5_000; seed++) {
+      for (Link.Mode mode : Link.Mode.values())
+        assertThat(NewcomerBenchmark.joinAndPost(small.arrive(mode, seed)))
+            .as("%s, seed %d", mode, seed)
+            .isLessThanOrEqualTo(NewcomerBenchmark.POST_SECONDS_MAX);
+    }
   }
 
   @ParameterizedTest

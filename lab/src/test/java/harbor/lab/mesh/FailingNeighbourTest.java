@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six phones talk from 10 to 300 s, and at 60 s the node between them fails. */
 class FailingNeighbourTest {
@@ -26,6 +27,14 @@ class FailingNeighbourTest {
     onGuestWifi(
         150,
         "{'at': 60.5, 'do': 'attack', 'node': 'g', 'id': 'a', 'room': 'r', 'kind': 'garbage', 'count': 1}");
+  }
+
+  @Test
+  @ExpectedToFail("Any frame of sync counts as a sign that the gateway passes events on")
+  void phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents() {
+    onGuestWifi(
+        150,
+        "{'at': 60.5, 'do': 'attack', 'node': 'g', 'id': 'a', 'room': 'r', 'kind': 'pong', 'count': 330, 'for_s': 330}");
   }
 
   @Test

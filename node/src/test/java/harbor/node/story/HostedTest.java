@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a host may sign for its guests. Nobody recalls their events, as they do its own. */
 class HostedTest {
@@ -95,6 +96,16 @@ class HostedTest {
     comeOneByOne(19);
 
     assertThat(askAs(guest, NEXT).refusals).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("At the end of its bounded wait a host signs, whatever it still lacks")
+  void aChainThatTakesLongerThanTheBoundToComeBackIsNotForked() {
+    RoomEvent last = restoreAndJamTheLastPost();
+    comeOneByOne(19);
+
+    assertThat(askAs(guest, NEXT).confirmations)
+        .noneMatch(next -> next.sequence() <= last.sequence());
   }
 
   /** One every eight seconds, each with talk from before the gateway's start. */
