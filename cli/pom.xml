@@ -150,7 +150,7 @@
             </goals>
             <configuration>
               <excludes>
-                <exclude>**/SummitIT.java</exclude>
+                <exclude>**/Summit*IT.java</exclude>
               </excludes>
             </configuration>
           </execution>
@@ -182,7 +182,8 @@
                 </goals>
                 <phase>verify</phase>
                 <configuration>
-                  <test>SummitIT</test>
+                  <test>Summit*IT</test>
+                  <forkCount>1</forkCount>
                 </configuration>
               </execution>
             </executions>
