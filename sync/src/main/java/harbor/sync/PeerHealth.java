@@ -9,7 +9,8 @@ import harbor.sync.time.Timers;
 
 /**
  * Whether a peer passes events on, and telling it whether this node does. A node that cannot store,
- * or whose own thread hangs, keeps its connections, so its peers would go on relying on it.
+ * or whose own thread hangs, keeps its connections, so its peers would go on relying on it. A peer
+ * that restarts comes back on a new lane, with nothing held against it.
  */
 final class PeerHealth {
   /** A disk that is nearly full fails and recovers by turns, and peers must not follow each. */
@@ -61,8 +62,6 @@ final class PeerHealth {
     check.cancel();
     if (item instanceof Item.Storage storage)
       peerFailedAt = storage.works() ? Timers.LONG_AGO : local.timers.now();
-    // It has started again, and knows nothing of what it said before.
-    else if (item instanceof Item.Recall) peerFailedAt = Timers.LONG_AGO;
     review();
   }
 

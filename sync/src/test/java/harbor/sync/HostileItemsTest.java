@@ -132,6 +132,15 @@ class HostileItemsTest {
     assertThat(verdicts).containsExactly(false);
   }
 
+  @Test
+  void aTrueClaimStandsThoughThePeerAsksForItsOwnEvents() {
+    List<Boolean> verdicts = new ArrayList<>();
+    Link link = wifiThatNotes(verdicts);
+    hear(link, new Item.Storage(false));
+    hear(link, new Item.Recall(0));
+    assertThat(verdicts).containsExactly(false);
+  }
+
   private void assertRationed(Link.Mode mode, Supplier<Item> lie) {
     Tap tap = rig.attach(Link.Medium.BLUETOOTH, mode, 244);
     if (mode == Link.Mode.BROADCAST) rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244);

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six phones talk from 10 to 300 s, and at 60 s the node between them fails. */
@@ -18,6 +20,17 @@ class FailingNeighbourTest {
   void phonesOnGuestWifiTalkPastAGatewayWithAFullDisk() {
     onGuestWifi(
         80,
+        "{'at': 60.5, 'do': 'fill_disk', 'nodes': ['g']}",
+        "{'at': 320, 'do': 'free_disk', 'nodes': ['g']}");
+  }
+
+  /** Such a gateway never finishes its recovery, and keeps asking for its own latest events. */
+  @ParameterizedTest
+  @ValueSource(doubles = {55.5, 59.5, 60.25})
+  void phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull(double wipedAt) {
+    onGuestWifi(
+        100,
+        "{'at': %s, 'do': 'wipe', 'nodes': ['g']}".formatted(wipedAt),
         "{'at': 60.5, 'do': 'fill_disk', 'nodes': ['g']}",
         "{'at': 320, 'do': 'free_disk', 'nodes': ['g']}");
   }

@@ -294,7 +294,10 @@ public sealed interface Item {
 
   record Pong(@Nullable DeviceId to, int serial) implements Addressed {}
 
-  /** I have just started. The latest event that I know myself to have signed has this clock. */
+  /**
+   * I have just started, or am still recovering a lost disk. The latest event that I know myself to
+   * have signed has this clock.
+   */
   record Recall(long clock) implements Item {}
 
   /**
