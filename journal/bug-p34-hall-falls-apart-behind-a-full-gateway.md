@@ -1,14 +1,15 @@
 # P34. On guest Wi-Fi, a hall whose only gateway is full can fall into islands for minutes
 
-- **Status:** open
-- **Test:** none yet; the outside check's "a path is used" shows it on some runs with `--lan guest`
-- **Cost:** none measured
-- **Known issue:** on Wi-Fi with neither multicast nor broadcast, while a hall's only gateway has a full disk, its phones can need two or three minutes to reach each other. Nothing is lost. Make room on the gateway, or give the hall a second one.
+- **Status:** fixed
+- **Test:** `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull`; `HostileItemsTest.aTrueClaimStandsThoughThePeerAsksForItsOwnEvents`
+- **Cost:** none
 
 **How it showed.** In the outside check, with seed 4405. A gateway was wiped, and 12 s later was full for three minutes. Half the deliveries between its hall's phones took over 95 s, and the slowest 154 s.
-One phone's messages did not leave it for 131 s, though it showed each of them to its user within 0.3 s, so it was not short of processor time. In seed 4402 the same fault left the median at 0.1 s.
+Messages crossed the hall in bursts, up to a minute apart. In seed 4402 the gateway was full without having been wiped, and the median stayed at 0.1 s.
 
-**Cause.** Not proved. Since [P5](bug-p5-y7-full-neighbour-is-relied-on.md), phones search for each other beside a full gateway. That search slows to a probe every 8 s, and further once a phone has any peer. Here half the addresses were in another hall, and phones walked in and out.
-`FailingNeighbourTest` has six phones that stay in one hall.
+**Cause.** Since [P5](bug-p5-y7-full-neighbour-is-relied-on.md), a full gateway says that it cannot store, and its phones turn to each other. `PeerHealth` took a `Recall` item for a sign that the peer had restarted, and forgot that claim.
+But a node that is recovering a lost disk repeats its `Recall` every 8 s while it has gaps, and one that cannot store never fills them. So within 8 s of each claim the phones relied on the gateway again and parted from each other,
+until it repeated the claim up to a minute later. The pace of the local network's search, which was suspected first, is not the cause.
 
-**Fix.** None yet.
+**Fix.** A `Recall` no longer takes the claim back. Nothing needs to: on Wi-Fi and on the internet, where the claim counts, a peer that restarts comes back on a new lane.
+In the simulator, 3 to 6% of the talk was in time without the fix, and the test's 1 s check passes with it.
