@@ -5,7 +5,7 @@
 - **Cost:** none
 
 **How it showed.** In the outside check, with seed 4405. A gateway was wiped, and 12 s later was full for three minutes. Half the deliveries between its hall's phones took over 95 s, and the slowest 154 s.
-Messages crossed the hall in bursts, up to a minute apart. In seed 4402 the gateway was full without having been wiped, and the median stayed at 0.1 s.
+Messages crossed the hall in bursts, up to a minute apart. In seed 4402 the gateway had 56 s to recover before it was full, and the median stayed at 0.1 s.
 
 **Cause.** Since [P5](bug-p5-y7-full-neighbour-is-relied-on.md), a full gateway says that it cannot store, and its phones turn to each other. `PeerHealth` took a `Recall` item for a sign that the peer had restarted, and forgot that claim.
 But a node that is recovering a lost disk repeats its `Recall` every 8 s while it has gaps, and one that cannot store never fills them. So within 8 s of each claim the phones relied on the gateway again and parted from each other,
