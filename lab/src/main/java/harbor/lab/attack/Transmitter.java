@@ -51,7 +51,9 @@ final class Transmitter {
 
   void send(byte[] frame) {
     for (Route route : routes) {
-      if (frame.length > Math.max(MTU, route.link.mtu())) continue;
+      // An attack may copy an honest frame, and on a small link those fill their last fragment.
+      int bytesMax = Math.max(route.link.mtu(), Fragments.frameBytesMax(route.link));
+      if (frame.length > Math.max(MTU, bytesMax)) continue;
       for (byte[] part : Fragments.split(frame, route.link.mtu())) {
         route.link.send(route.peer, part);
         bytesSent += Air.cost(route.link.medium(), part);
