@@ -2,9 +2,11 @@ package harbor.sync;
 
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
+import harbor.sync.link.Power;
 import harbor.sync.reconcile.Reconciler;
 import harbor.sync.time.Timers;
 
@@ -23,6 +25,8 @@ final class Diversion {
   private final Ports ports;
   private final Reconciler reconciler;
   private long differedAt = Timers.LONG_AGO;
+  private long backlogAt = Timers.LONG_AGO;
+  private long backlogBeganAt;
   private long progressAt;
   private long lead;
   private long leadShrankAt;
@@ -56,14 +60,31 @@ final class Diversion {
     differedAt = local.timers.now();
     boolean flooded = ports.all().stream().anyMatch(port -> port.mesh.isFlooded());
     if (flooded) progressAt = local.timers.now();
+    else noteBacklog();
     if (local.timers.since(progressAt) > PATIENCE_MILLIS) return;
     lane.floor.leaveToTour(HOLD_MILLIS);
     if (!flooded && local.timers.since(askedAt) > ASK_GAP_MILLIS) askPeers();
   }
 
   /** Catch-up has come over a connection. */
-  void noteProgress() {
+  void noteProgress(Arrival arrival) {
     progressAt = local.timers.now();
+    if (arrival.cameQuickly()
+        && local.power() == Power.MAINS
+        && local.held.hasJustCaughtUp()
+        && ports.broadcastsSlowly()) noteBacklog();
+  }
+
+  /**
+   * A listener keeps one connection and a gateway none, which seldom joins those who lack a backlog
+   * to those who hold it. So when one lasts, both look for more.
+   */
+  private void noteBacklog() {
+    if (local.timers.since(backlogAt) > PATIENCE_MILLIS) backlogBeganAt = local.timers.now();
+    backlogAt = local.timers.now();
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    if (connections != null && local.timers.since(backlogBeganAt) > PATIENCE_MILLIS)
+      connections.mesh.seekPeers();
   }
 
   /** Whether the parent has long failed to gain on this node, which holds so many more events. */

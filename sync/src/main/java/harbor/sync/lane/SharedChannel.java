@@ -90,6 +90,7 @@ public final class SharedChannel {
   private long formerQueueMillis;
   private long adjustedAt = Timers.LONG_AGO;
   private long limitedAt = Timers.LONG_AGO;
+  private long spareHeldAt = Timers.LONG_AGO;
   private long emptyAt;
   private long fullAt = Timers.LONG_AGO;
   private long congestedAt = Timers.LONG_AGO;
@@ -155,6 +156,11 @@ public final class SharedChannel {
     this.spare = spare;
   }
 
+  /** Events of rooms that no peer wants are waiting, and may not go at any rate. */
+  public void noteSpareHeld() {
+    spareHeldAt = timers.now();
+  }
+
   public long stepMillis() {
     return 100 + roundTripMillis() * 3 / 4 + queueMillis;
   }
@@ -209,7 +215,8 @@ public final class SharedChannel {
     boolean limited = timers.since(limitedAt) < 2 * stepMillis();
     boolean pressing = limited && rate > HARMLESS_RATE;
     if (pathDelay.note(delayMillis, aimMillis(), pressing)) undoCuts();
-    boolean starved = limited && spare && rate < STARVED_RATE;
+    boolean held = timers.since(spareHeldAt) < 2 * stepMillis();
+    boolean starved = held || (limited && spare && rate < STARVED_RATE);
     if (starved && pathDelay.tryIfStarved()) slowStart = true;
     if (pathDelay.isTolerable()) provenRate = sentUsually.perSecond();
     queueMillis = pathDelay.queueIn(delayMillis, aimMillis());
@@ -228,9 +235,12 @@ public final class SharedChannel {
   /**
    * A hub's broadcasts have waited so long. On a floor the air is short only in places, and all who
    * hear that hub add to its queue, even if their own peers are where the air is free.
+   *
+   * @return how much of that is a queue, and not delay that the connections know to be the path's
    */
-  public void overheard(long millis) {
-    overheardMillis = millis;
+  public long overheard(long millis) {
+    overheardMillis = millis - pathDelay.millis();
+    return overheardMillis;
   }
 
   void sent(int bytes) {

@@ -76,6 +76,11 @@ final class AirShare {
     return (long) (1_000.0 * bytes * radiosInRange / rate);
   }
 
+  /** The longest that so many radios may need to send so much wanted catch-up each. */
+  static long wantedMillisMax(int bytes, int radiosInRange) {
+    return (long) (1_000.0 * bytes * radiosInRange / WANTED_MIN);
+  }
+
   /** Whether wanted catch-up gets less than a channel carries. */
   boolean isShort() {
     return wanted() < 2 * WANTED_IN_A_RUSH;

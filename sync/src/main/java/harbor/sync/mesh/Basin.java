@@ -185,13 +185,26 @@ final class Basin {
     return partner == feeder && !hasTrees() && local.timers.since(caughtUpAt) < FLOW_MILLIS;
   }
 
-  void heardBehind() {
+  /**
+   * A phone in a pocket sights only part of a crowd. It must still compare as its feeder does,
+   * which heeds no digests.
+   */
+  void heardBehind(Partner from) {
+    if (from == feeder && !isFloodDoubtful()) flood.noteBacklog();
+    else heardBehind();
+  }
+
+  private void heardBehind() {
     if (flood.isDense()) flood.noteBacklog();
   }
 
   /** A neighbour on the lane holds so many more events than this node, or fewer if negative. */
   void heardCount(Lane lane, long more) {
-    if (isFlooded() && flood.wouldJam(more)) flood.noteBacklog();
+    if (isFlooded() && flood.wouldJam(more)) {
+      flood.noteBacklog();
+      // The broadcasts will not bring it, and a listener's one peer may lack it too.
+      if (lane.isBroadcast() && feeder == null && !isOnNetwork()) seekPeers();
+    }
     for (Partner partner : partners)
       if (partner.lane == lane && flood.wouldJam(-more)) flood.noteBacklogOf(partner);
   }
@@ -214,6 +227,11 @@ final class Basin {
   void adopt(int room) {
     if (room == HeldRooms.VENUE || local.rooms.of(room) == null) return;
     if (adoptedAt.put(room, local.timers.now()) == null) reviewSoon();
+  }
+
+  void seekPeers() {
+    starvedAt = local.timers.now();
+    review.within(REVIEW_MILLIS);
   }
 
   void tellBacklogs() {

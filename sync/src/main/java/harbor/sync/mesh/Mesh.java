@@ -105,11 +105,11 @@ public final class Mesh {
 
   /** A hub's broadcasts have waited so long. */
   public void overheardQueue(long millis) {
-    channel.overheard(millis);
+    long queueMillis = channel.overheard(millis);
     if (!basin.isDense()) return;
     // Only after a rush is everyone owed a backlog. Otherwise a share each would starve the few.
     if (basin.hadCrowdsRush()) scheduler.airShare.limit();
-    if (millis <= JAM_MILLIS && !channel.isFull()) return;
+    if (queueMillis <= JAM_MILLIS && !channel.isFull()) return;
     scheduler.holdSpare();
     if (scheduler.airShare.isShort()) scheduler.airShare.cut();
   }
@@ -157,6 +157,11 @@ public final class Mesh {
   /** Its own rooms, and those of the nodes that depend on it. */
   public Set<Integer> wantedRooms() {
     return basin.wanted();
+  }
+
+  /** Has the link keep more connections for a while. */
+  public void seekPeers() {
+    basin.seekPeers();
   }
 
   /** Wants a room for a while, on behalf of a neighbour that is not a child. */

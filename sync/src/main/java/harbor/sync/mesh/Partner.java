@@ -88,7 +88,7 @@ public final class Partner {
     else if (item instanceof Item.Origin origin) mesh.heard(origin);
     else if (item instanceof Item.Routes told) heard(told);
     else if (item instanceof Item.Stand stand) heard(stand);
-    else if (item instanceof Item.Behind) mesh.basin.heardBehind();
+    else if (item instanceof Item.Behind) mesh.basin.heardBehind(this);
     else if (item instanceof Item.Want want) tellTrees(want.hints());
   }
 

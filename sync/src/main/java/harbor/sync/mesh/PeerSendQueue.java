@@ -229,7 +229,9 @@ final class PeerSendQueue {
           partner.tie.isTrunk()
               ? TRUNK_SHARES
               : Math.max(1, partner.tie.heard().rooms().size() - 1);
-    if (pause > 0) freeAt[rank] = Math.max(freeAt[rank], local.timers.now()) + pause;
+    // The scheduler may have come this much late, which must not be taken from the peer's share.
+    long dueAt = Math.max(freeAt[rank], local.timers.now() - Scheduler.RETRY_MILLIS);
+    if (pause > 0) freeAt[rank] = dueAt + pause;
     return bytes;
   }
 

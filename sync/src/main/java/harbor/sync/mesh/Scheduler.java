@@ -2,6 +2,7 @@ package harbor.sync.mesh;
 
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
+import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,8 +17,10 @@ final class Scheduler {
   /** A turn takes several events, since each run is followed by a tally and a confirmation. */
   private static final int TURN_BYTES_MIN = 400;
 
+  /** How often it looks again while no queue may send. */
+  static final long RETRY_MILLIS = 200;
+
   private static final long GAP_MIN_MILLIS = 20;
-  private static final long RETRY_MILLIS = 200;
   private static final long SPARE_HOLD_MILLIS = 10_000;
 
   /** For so many steps of the controller, cutting what can wait is given time to work. */
@@ -60,6 +63,7 @@ final class Scheduler {
     waiting.removeIf(queue -> queue.isEmpty() || !queue.lane().isOpen());
     if (waiting.isEmpty()) return;
     List<PeerSendQueue> due = mostUrgent();
+    if (due.isEmpty() && timers.now() < spareHeldUntil) channel.noteSpareHeld();
     serve.after(due.isEmpty() ? RETRY_MILLIS : Math.max(GAP_MIN_MILLIS, serveInTurn(due)));
   }
 
@@ -87,14 +91,21 @@ final class Scheduler {
   private int takeTurn(PeerSendQueue queue) {
     int rank = queue.rank();
     if (rank != Arrears.TALK && queue.isFeed()) backlogSentAt = timers.now();
-    // The neighbours most likely have catch-up to send too, and need the spare air for it.
-    if (rank == Arrears.TALK + 1 && queue.lane().link.isInDenseCrowd()) holdSpare();
     int bytes = 0;
     int bytesMax = Math.max(TURN_BYTES_MIN, queue.lane().room() * 7 / 8);
     while (bytes < bytesMax && queue.rank() == rank) bytes += queue.sendNext();
+    Link link = queue.lane().link;
+    // The neighbours most likely have as much catch-up to send, and need the spare air for it.
+    if (rank == Arrears.TALK + 1 && link.isInDenseCrowd())
+      prolongHold(AirShare.wantedMillisMax(bytes, link.radiosInRange()));
     waiting.remove(queue);
     waiting.add(queue);
     return bytes;
+  }
+
+  private void prolongHold(long millis) {
+    long now = timers.now();
+    spareHeldUntil = Math.min(Math.max(spareHeldUntil, now) + millis, now + SPARE_HOLD_MILLIS);
   }
 
   /** The queues whose next event has the best rank, in their turn. */

@@ -1,0 +1,11 @@
+# Y83. A pocketed phone sent digests to a feeder that compared only by room
+
+- **Status:** fixed
+- **Test:** `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes`
+- **Cost:** a false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer
+
+**How it showed.** In `lab fuzz --endless --seeds 874915`, one phone fell 2,200 events behind in rooms that it had not joined, and its feeder owed it nothing.
+
+**Cause.** A node that is far behind in a crowd heeds no digests, and tells its children to compare by room. A child believed that only among 16 radios or more, and a phone in a pocket sights fewer than there are.
+
+**Fix.** A child takes its feeder's word for it.

@@ -1,0 +1,13 @@
+# Y85. Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts
+
+- **Status:** open
+- **Test:** expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain`
+- **Cost:** none
+- **Known issue:** When a Bluetooth hall's delay grows or varies by a second or more under heavy talk, phones can need over three minutes after the talk to get the rooms that they have not joined. Nothing is lost, and a room comes first once its user joins it.
+
+**How it showed.** With Y80 to Y83 mended, `lab fuzz --endless --seeds 873864` and `876356` still ended with phones that lacked a few hundred events of such rooms, and were getting them. Which seeds fail changes with the code; about one in 2,000 does.
+
+**Cause.** Where frames are few, a run of quick ones looks like the end of the jitter. `PathDelay` then forgets it, takes it for a queue for 45 s or more, and those rooms wait. The backlog that this leaves comes only at a peer's share of the air.
+Among 20 radios that is about eight events a second, so 1,700 take over 200 s, though the channel could carry them sooner.
+
+**Tried.** Forgetting the delay only when the mean has fallen to a tenth of it, and not a quarter, shortened one run, lengthened two, and did not mend 873864. Left to try: judge the end of jitter by a number of frames, and lend a peer the share that the others do not use.

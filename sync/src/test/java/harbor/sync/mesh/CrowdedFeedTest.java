@@ -1,0 +1,255 @@
+package harbor.sync.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.Bench;
+import harbor.sync.Samples;
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.SharedChannel;
+import harbor.sync.link.Attachments;
+import harbor.sync.link.Link;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** How rooms that nobody there has joined reach the phones of a crowd. This node has two peers. */
+class CrowdedFeedTest {
+  private static final EventId WANTED = new EventId(1L << 32, 0, 0);
+  private static final EventId CARRIED = new EventId(2L << 32, 0, 0);
+
+  /** One peer's share of the air, among twenty radios. */
+  private static final int SHARE_BYTES_PER_SECOND = 1_250;
+
+  private final Bench bench = new Bench();
+  private final Link radio = new Radio();
+  private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
+  private final Mesh mesh = new Mesh(radio, bench.local, new Listener(), channel);
+  private final Partner first = mesh.add(bench.lane(radio, 1, channel));
+  private final Partner second = mesh.add(bench.lane(radio, 2, channel));
+  private int radiosInRange = 20;
+  private OptionalInt partition = OptionalInt.of(1);
+  private Link.Reliance reliance = Link.Reliance.USUAL;
+  private int clock;
+  private int sentBytes;
+
+  @Test
+  void aChildGetsItsWholeShare() {
+    oweABacklog();
+    assertThat(bytesPerSecond(60, 0))
+        .isBetween(SHARE_BYTES_PER_SECOND * 97 / 100, SHARE_BYTES_PER_SECOND * 103 / 100);
+  }
+
+  @Test
+  void oneWantedEventHoldsUpTheRestOnlyBriefly() {
+    oweABacklog();
+    first.queue.owe(store(WANTED), true);
+    assertThat(bytesPerSecond(10, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+  }
+
+  /** The delay is near the aim, so the channel seems to be in full use for as long as it lasts. */
+  @Test
+  void aSlightlyLongerPathDoesNotHoldTheBacklogForGood() {
+    oweABacklog();
+    bytesPerSecond(90, 400);
+    assertThat(bytesPerSecond(30, 400)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+  }
+
+  /** The hub's broadcasts are as late as the peers' frames, and go on seeming to be queued. */
+  @Test
+  void aMuchLongerPathDoesNotHoldTheBacklogForGood() {
+    oweABacklog();
+    bytesPerSecond(120, 1_000);
+    assertThat(bytesPerSecond(30, 1_000)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+  }
+
+  @Test
+  @ExpectedToFail("A run of quick frames is taken for the end of the jitter")
+  void jitterDoesNotHoldTheBacklogAgainAndAgain() {
+    oweABacklog();
+    Random random = new Random(1);
+    for (int minute = 0; minute < 20; minute++) {
+      for (int i = 0; i < 700; i++) first.queue.owe(store(CARRIED), true);
+      sentBytes = 0;
+      for (int step = 0; step < 60; step++) {
+        stamp(random.nextBoolean() ? first : second, random.nextInt(1_500));
+        mesh.overheardQueue(0);
+        bench.pass(1_000);
+      }
+      if (minute >= 2) assertThat(sentBytes / 60).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+    }
+  }
+
+  @Test
+  void aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes() {
+    radiosInRange = 10;
+    partition = OptionalInt.empty();
+    hear(first, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
+    hear(second, new Item.Stand(1, 1, Item.Role.NONE, false, List.of()));
+    bench.pass(5_000);
+    mesh.spread(new Arrival(store(WANTED), speak(first), false, false, 1));
+
+    hear(second, new Item.Behind());
+    assertThat(mesh.isFlooded()).isFalse();
+    hear(first, new Item.Behind());
+    assertThat(mesh.isFlooded()).isTrue();
+
+    // A feeder that brings nothing cannot keep it from comparing everything with the other peer.
+    for (int round = 0; round < 20; round++) {
+      hear(first, new Item.Behind());
+      bench.pass(6_000);
+    }
+    assertThat(mesh.isFlooded()).isFalse();
+  }
+
+  @Test
+  void aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile() {
+    bench.pass(5_000);
+    hear(first, new Item.Behind());
+    mesh.heardCount(bench.broadcastLane(), 1_000);
+    bench.pass(2_000);
+    assertThat(reliance).isEqualTo(Link.Reliance.MORE_CONNECTIONS);
+    bench.pass(65_000);
+    assertThat(reliance).isEqualTo(Link.Reliance.USUAL);
+  }
+
+  /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
+  private void oweABacklog() {
+    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    bench.pass(5_000);
+    for (int i = 0; i < 3_000; i++) first.queue.owe(store(CARRIED), true);
+    bytesPerSecond(30, 0);
+  }
+
+  /** What is sent while every frame comes so much later than at first. */
+  private int bytesPerSecond(int seconds, int delayMillis) {
+    sentBytes = 0;
+    for (int step = 0; step < 4 * seconds; step++) {
+      stamp(step % 2 == 0 ? first : second, delayMillis);
+      if (step % 4 == 0) mesh.overheardQueue(delayMillis);
+      bench.pass(250);
+    }
+    return sentBytes / seconds;
+  }
+
+  private void stamp(Partner from, int delayMillis) {
+    speak(from, new Item.Pulse(Math.floorMod((bench.timers.now() - delayMillis) / 32, 256)));
+  }
+
+  private void hear(Partner partner, Item item) {
+    partner.heard(item, speak(partner));
+  }
+
+  private Neighbour speak(Partner partner, Item... items) {
+    return bench.hear(partner.lane, Bench.device((int) partner.lane.peer), items);
+  }
+
+  private Event store(EventId room) {
+    Body body = new Body.Message("hello");
+    Event event =
+        Samples.BEN.sign(
+            new Draft(room, 0, null, ++clock, null, Citations.INHERITED, List.of(), body));
+    bench.shelf.add(event);
+    bench.local.held.add(event, false);
+    return event;
+  }
+
+  private final class Radio implements Link {
+    @Override
+    public Medium medium() {
+      return Medium.BLUETOOTH;
+    }
+
+    @Override
+    public Mode mode() {
+      return Mode.UNICAST;
+    }
+
+    @Override
+    public int mtu() {
+      return 244;
+    }
+
+    @Override
+    public int radiosInRange() {
+      return radiosInRange;
+    }
+
+    @Override
+    public boolean isLossless() {
+      return true;
+    }
+
+    @Override
+    public void setReliance(Reliance now) {
+      reliance = now;
+    }
+
+    @Override
+    public void send(long peer, byte[] frame) {
+      for (Item item : Frame.decode(frame).items())
+        if (item instanceof Item.Slice slice) sentBytes += slice.bytes().length;
+    }
+  }
+
+  /** It is on no faster network, and is a well while it hears a partition's broadcasts. */
+  private final class Listener implements Attachments {
+    @Override
+    public List<Integer> networksAbove(Link.Medium medium) {
+      return List.of();
+    }
+
+    @Override
+    public OptionalInt partitionOn(Link.Medium medium) {
+      return partition;
+    }
+
+    @Override
+    public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
+      return false;
+    }
+
+    @Override
+    public void noteQueue(Link.Medium medium, long millis) {}
+
+    @Override
+    public boolean isHubBelow(Link.Medium medium) {
+      return false;
+    }
+
+    @Override
+    public boolean isLevel() {
+      return true;
+    }
+
+    @Override
+    public boolean hasConnections() {
+      return true;
+    }
+
+    @Override
+    public boolean ignoresBroadcasts() {
+      return false;
+    }
+
+    @Override
+    public boolean isKnownCalm(Link.Medium medium) {
+      return false;
+    }
+
+    @Override
+    public boolean hasChildren() {
+      return false;
+    }
+  }
+}
