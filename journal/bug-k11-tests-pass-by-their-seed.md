@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Test:** `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway`
 - **Cost:** in a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format
-- **Known issue:** Where two rooms' only relay stands in the doorway and walks off, and the next does so half a minute later, over a tenth of the messages can take more than 10 s. It happened on 2 of 100 seeds. Nothing is lost.
+- **Known issue:** Where two rooms' only relay stands in the doorway and walks off, and the next does so half a minute later, over a tenth of the messages can take more than 10 s. It happened on 1 of 100 seeds. Nothing is lost.
 
 **How it showed.** With other seeds for the simulation, `WalkingTest.talkCrossesADoorwayInWhichNobodyStaysLong` missed its p90 of 10 s on one in five, `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt` missed its 13 s on one in four, and the attack `smear` never struck on two of eight.
 
@@ -26,7 +26,12 @@ Deputies take turns, and the hub takes one too. The attacker smears an event of 
 | `smear` | 2 of 8 seeds had no strike | all of 12 have |
 
 On seed 41 one hub in the doorway serves both rooms, and nothing tells it so. It is missed 17 s after it has left, and its successor leaves 4 s after its election. Not counting on a hub that has given notice was tried, and did not help.
-Left to try: let unanswered claims for receipts count towards missing a hub.
+Unanswered claims for receipts now count towards missing a hub, for half of the evidence (`SpeakerTest`). That took the worst p90s of 100 seeds from 17.4 and 10.0 s to 11.6 and 8.9 s, so seed 41 still misses.
+Missing the hub after three events alone did no better. Four in ten messages of that seed's first ten seconds are late too, though the hub is still there.
+Left to try: have such a hub learn sooner that its leaves do not hear each other.
+
+`UnevenLinksTest`'s jitter of 2.5 s took 74 s to catch up at 0f1e4b63, against 60. That was before f1567f74 told jitter from a queue. At 1b5250d3, seeds 1 to 60 all take under 12 s.
+`BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` misses on 2 of 20 seeds: a phone lacks something of a room that it only carries, 35 s after the talk. That was not traced.
 
 **Review.** The three tests had been cut down to 7, 3 and 8 seeds, and run on their 39, 27 and 28 again. The doorway and `smear` passed on all. The long catch-up failed on six seeds of 28, its usual one among them, which led to [Y72](bug-y72-end-of-a-catch-up-is-late.md) and [Y73](bug-y73-small-crowd-misses-the-last-names.md). Two more tests had passed by their seed: see [Y71](bug-y71-second-gateway-repeats-the-hub.md) and [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).
 The gate `changeover` is marginal too. Of three builds on its usual seed, one missed: the p90 across Bluetooth and the internet was 17.8 s, against 12 s. That was not traced.

@@ -30,6 +30,11 @@ The small venue then catches up in 535 to 595 s on five seeds of six, and not wi
 About 40% of what the connections carry is still needless: a phone asks other peers for what its feeder has queued, and the feeder is not told. These were tried, alone and together, and none kept six seeds well under 600 s:
 naming such events to the feeder on a full channel, answering requests through the paced queue, waiting 20 s before asking again, and a shorter queue in the link.
 
-Left to try: the delay there exceeds the 5 s that a time stamp can show, so `OneWayDelay` wraps round and reports no queue, and the paced feed sits at its floor while unpaced answers take the air. Give the stamp a second byte, and have a fed phone ask only its feeder while the channel is full.
+**Hidden senders.** A trace of the air showed a larger cause. Two groups at opposite edges of the venue each fill the channel around them, and see a queue of a few seconds.
+The five phones between them hear both, and their queue grows to 50 s. Their connections time out, so do their dials, and they are cut off for four minutes. One of them holds a third of the talk.
+Catching up takes 534 to 691 s on eight seeds, of which four miss, so the test now runs up to 16. These were tried on those eight, and with each at least three still missed:
+following the time stamp past its wrap, taking no delay for the path's, pacing all answers, fewer insistent requests, three times the patience for greetings, and pausing all connections when one has timed out.
+
+Left to try: let a jammed phone say so in its advertisement, which needs no connection, so that those around it leave it air.
 
 **Review.** Seeds 104 and 923929 pass, and 62 still fails. A small venue like that of seed 62, with 12 phones on 32 kbit/s, catches up in 741 s where the copies need about 280 s. Of fresh seeds, 100 plain ones passed, and 60 with every extra but overload. Of `--endless` seeds 770001 to 770043, two failed: 770014 is [Y40](bug-y40-jitter-stalls-a-gateways-connections.md), and 770023 ends like 106. Two old stores got round the wait of a ban: [N50](bug-n50-old-store-bans-before-it-hears.md) and [N54](bug-n54-snapshot-passes-for-a-restart.md).

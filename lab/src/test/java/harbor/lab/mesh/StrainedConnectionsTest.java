@@ -31,9 +31,13 @@ class StrainedConnectionsTest {
 
   /** A copy of everything for each phone fills the channel for under five minutes, with losses. */
   @Test
-  @ExpectedToFail("Catching up takes more than twice as long as the copies need")
+  @ExpectedToFail("Phones that hear two groups are cut off for minutes, and half of all seeds miss")
   void pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel() {
-    Plan plan = new Plan(650);
+    for (int seed = 1; seed <= 16; seed++) catchUpInPockets(seed);
+  }
+
+  private static void catchUpInPockets(int seed) {
+    Plan plan = new Plan(650, seed);
     List<String> phones = plan.nodes("p", "phone", 12, 0, 30);
     String radio =
         """

@@ -284,6 +284,8 @@ public final class Fetcher {
       } else if (!need.paying && need.isGivenUp(source.lane.doubt, piecesHeld(need))) {
         got(need.hint); // Reconciliation will bring it up again, if it is real.
       } else {
+        if (need.isDueElsewhere(source) && (!need.bulk || bulkCount <= TAIL))
+          turnElsewhere(need, source);
         need.moveOn();
         Neighbour next = need.source();
         if (next != null) ripe.computeIfAbsent(next.lane, lane -> new ArrayList<>()).add(need);
@@ -291,6 +293,18 @@ public final class Fetcher {
     }
     turns.keySet().retainAll(ripe.keySet());
     ripe.forEach(this::askInTurn);
+  }
+
+  /**
+   * Those who named an event may be out of range by now, and whoever is near most likely has it.
+   */
+  private void turnElsewhere(Need need, Neighbour asked) {
+    for (Listener listener : listeners) {
+      Neighbour other = listener.insteadOf(asked);
+      if (other == null) continue;
+      need.addSource(other);
+      need.turnTo(other);
+    }
   }
 
   private int piecesHeld(Need need) {

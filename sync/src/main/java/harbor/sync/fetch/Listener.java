@@ -114,6 +114,14 @@ public final class Listener {
     parent = hub == null ? null : hub.device;
   }
 
+  /** The parent, unless that is the silent one: in a quiet crowd it is missed only after 31 s. */
+  @Nullable Neighbour insteadOf(Neighbour silent) {
+    if (silent.lane != lane) return null;
+    return parent == null || parent.equals(silent.device)
+        ? lane.crowd.someone(local.random)
+        : lane.crowd.named(parent);
+  }
+
   /** Counted in signed events, which nobody can hold back or make up. */
   private long patienceMillis() {
     long least = lane.roundTripMillis() * 3L / 2;

@@ -84,6 +84,17 @@ final class Need {
     sources.add(muchNearer || better ? 0 : sources.size(), source);
   }
 
+  /**
+   * Whether the next try should go to a node that has not named it. Every second one does, while
+   * its sources are silent. For catch-up, a comparison with the source has its time first.
+   */
+  boolean isDueElsewhere(Neighbour asked) {
+    return queued
+        && tries >= (bulk ? 2 : 1) * TRIES_BEFORE_SUSPECT
+        && tries % 2 == 0
+        && asked.silentMillis() > asked.lane.roundTripMillis();
+  }
+
   /** Whether nobody else has named it, and asking has been in vain more than once. */
   boolean restsOnlyOn(Neighbour source) {
     return tries >= TRIES_BEFORE_SUSPECT

@@ -18,6 +18,9 @@ import java.util.function.Predicate;
 final class Candidacy {
   private static final long NEWCOMER_MILLIS = 60_000;
 
+  /** A walker waits longer for each hub that it has left behind, up to so many. */
+  private static final int LEFT_BEHIND_MAX = 3;
+
   /** Time to hear a beacon, for a phone whose screen has just come on. */
   static final long LISTEN_MILLIS = 5_000;
 
@@ -211,6 +214,7 @@ final class Candidacy {
   private long reluctanceMillis() {
     double roundTrips = local.power() == Power.MAINS ? -0.5 : 0;
     if (election.isPassing() && !election.keepsSpares()) roundTrips += 1;
+    roundTrips += 0.5 * Math.min(LEFT_BEHIND_MAX, hubs.leftBehindCount());
     if (!local.power().listens()) roundTrips += 2;
     if (local.startedEmpty && local.timers.since(local.startedAt) < NEWCOMER_MILLIS)
       roundTrips += 4;

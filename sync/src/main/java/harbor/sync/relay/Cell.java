@@ -277,6 +277,9 @@ public final class Cell {
     } else if (item instanceof Item.Index && hubs.parent() == null) {
       hubs.chooseParent();
       settle();
+    } else if (item instanceof Item.Claim claim && claim.to() != null) {
+      Speaker hub = hubs.of(lane.crowd.named(claim.to()));
+      if (hub != null) hub.noteClaim();
     } else if (item instanceof Item.Mix mix) {
       watchdog.heard(mix, from);
     } else if (item instanceof Item.Summary heard && from.isSpeaker()) {
@@ -432,6 +435,11 @@ public final class Cell {
     Speaker parent = hubs.parent();
     if (parent != null) lane.setOthersAreSlow(parent.presence.slow());
     hasNeighbours = isHub() && election.hasNeighbouringHub();
+    // After a rush everyone lacks much, and the streams are how they get it.
+    repairs.setOverlapped(
+        hasNeighbours
+            && !election.keepsSpares()
+            && local.timers.since(rushAt) > RUSH_MEMORY_MILLIS);
     reachesSeveral = hubs.inReach().size() > 1;
     if (hasNeighbours && election.spansCells()) repairs.forwarding.prolong();
     // Rivals for the office will have given way by then.

@@ -241,9 +241,13 @@ final class Election {
     return !attachments.ignoresBroadcasts() && !(hubs.isAsleep() && attachments.hasConnections());
   }
 
-  /** Whether it has lately come upon a hub that was there before: one of the two is on the move. */
+  /**
+   * Whether it seems to be on the move. If it has come upon a hub that was there before, one of the
+   * two is. A large crowd has hubs enough to show which, or a few walkers would make all seem so.
+   */
   boolean isPassing() {
-    return local.timers.since(walkedInAt) < PASSING_MILLIS;
+    boolean hasMet = local.timers.since(walkedInAt) < PASSING_MILLIS;
+    return keepsSpares() ? hasMet : hubs.leftBehindCount() >= (hasMet ? 1 : 2);
   }
 
   /**

@@ -114,6 +114,15 @@ final class HubTable {
     return hubs;
   }
 
+  /**
+   * How many hubs were once heard well, and have fallen silent without leaving office. One who
+   * walks through a large crowd soon has some, and one who stands seldom has any. Without a hub it
+   * cannot tell, since a hub that fails is silent for all.
+   */
+  int leftBehindCount() {
+    return Election.isSmall(lane.crowd) || parent == null ? 0 : where(Speaker::isLeftBehind).size();
+  }
+
   List<Speaker> where(Predicate<Speaker> test) {
     List<Speaker> found = new ArrayList<>();
     for (Speaker speaker : speakers.values()) if (test.test(speaker)) found.add(speaker);

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class RepairStream implements Lane.Trailer {
   private static final long WINDOW_MILLIS = 90_000;
 
+  /** On a floor, whoever walks up to a hub asks for the names of all that its mixes span. */
+  private static final long OVERLAPPED_WINDOW_MILLIS = 30_000;
+
+  /** Most listeners there hear each event from several hubs, and can use the mixes of any. */
+  private static final double OVERLAPPED_SHARE = 0.5;
+
   /** A loss of a forwarded event holds up a whole cell, which is already a hop late. */
   private static final double REDUNDANCY_FORWARDED = 0.4;
 
@@ -61,6 +67,7 @@ final class RepairStream implements Lane.Trailer {
   private int mixesAsked;
   private long renamedAt = Timers.LONG_AGO;
   private int renamedFrom;
+  private boolean overlapped;
   private boolean resting;
   private boolean indexDue;
   private int farewellsOwed;
@@ -126,6 +133,11 @@ final class RepairStream implements Lane.Trailer {
       forward();
   }
 
+  /** Whether other hubs of a large crowd are in reach, whose streams carry the same events. */
+  void setOverlapped(boolean overlapped) {
+    this.overlapped = overlapped;
+  }
+
   boolean isRunning() {
     forgetOld();
     return !recorder.isEmpty();
@@ -139,6 +151,7 @@ final class RepairStream implements Lane.Trailer {
 
   private double rateFor(Arrival arrival, boolean forwarded) {
     if (forwarded && lane.isGivingCatchUp()) return REDUNDANCY_BUSY;
+    if (forwarded && overlapped) return redundancy.rate() * OVERLAPPED_SHARE;
     if (forwarded) return Math.max(redundancy.rate(), REDUNDANCY_FORWARDED);
     boolean heardTwice = arrival.isSecondCopy() && lane.fitsWhole(arrival.event());
     return redundancy.rate() * (heardTwice ? EXPOSURE_OF_A_SECOND_COPY : 1);
@@ -184,7 +197,8 @@ final class RepairStream implements Lane.Trailer {
       redundancy.noteRest();
       // The larger the crowd, the further behind someone is sure to be, and need not be made to
       // ask.
-      for (int crowd = lane.crowd.size(); crowd >= Listener.SMALL_CROWD; crowd /= 6) mix();
+      int listeners = lane.isSpeaker() ? lane.crowd.size() : 0;
+      for (; listeners >= Listener.SMALL_CROWD; listeners /= 6) mix();
       credit = Math.min(credit, 0);
     }
     resting = true;
@@ -231,6 +245,7 @@ final class RepairStream implements Lane.Trailer {
   }
 
   private void forgetOld() {
-    recorder.dropBefore(local.timers.now() - WINDOW_MILLIS);
+    recorder.dropBefore(
+        local.timers.now() - (overlapped ? OVERLAPPED_WINDOW_MILLIS : WINDOW_MILLIS));
   }
 }

@@ -59,10 +59,14 @@ final class Speaker {
   private double framesHeard;
   private boolean clear = true;
   private boolean measuredClear;
+  private boolean wasEstablished;
   private boolean deafened;
 
   /** Live events that this node has stored since it last heard the hub, and when the first came. */
   private int unanswered;
+
+  /** Claims for receipts that others have put to it since then. */
+  private int claims;
 
   private long unansweredSince = Timers.LONG_AGO;
   private int unrepaired;
@@ -134,6 +138,7 @@ final class Speaker {
         clear
             && (measuredClear
                 || framesHeard / (framesSent + FRAMES_DOUBTED) >= bestRate * CLEAR_FROM);
+    wasEstablished |= isEstablished();
   }
 
   /** Whether it is heard nearly as well as this node hears anyone. */
@@ -194,10 +199,25 @@ final class Speaker {
     return measuredClear && presentAt - hubSince >= neighbour.lane.roundTripMillis() * 9L / 10;
   }
 
+  /** Whether it has gone out of range, as far as this node can tell. */
+  boolean isLeftBehind() {
+    return wasEstablished
+        && office() == Office.HUB
+        && neighbour.silentMillis() > BEACONS_UNTIL_GONE * Beacon.paceMillis(presence.brisk());
+  }
+
+  /** An author has had no receipt from it, and asks again. */
+  void noteClaim() {
+    claims++;
+  }
+
   /** A live event has been stored, which a working hub would soon name and repair. */
   void noteEvent() {
     if (neighbour.silentMillis() < timers.since(unansweredSince)) unanswered = 0;
-    if (unanswered++ == 0) unansweredSince = timers.now();
+    if (unanswered++ == 0) {
+      unansweredSince = timers.now();
+      claims = 0;
+    }
     unrepaired++;
   }
 
@@ -249,7 +269,9 @@ final class Speaker {
     // Of a hundred leaves, one often misses the few frames that three events call for.
     if (neighbour.lane.isQuietCrowd() && !Election.isSmall(neighbour.lane.crowd)) return false;
     int caution = neighbour.lane.isQuietCrowd() ? 2 : 1;
-    return unanswered >= caution * EVENTS_UNTIL_GONE
+    // Anyone can forge a claim, so some of the evidence must be signed events.
+    return unanswered >= EVENTS_UNTIL_GONE
+        && unanswered + claims >= caution * EVENTS_UNTIL_GONE
         && neighbour.silentMillis() >= waited
         && waited > patience * reaction
         && !neighbour.lane.isCongested();

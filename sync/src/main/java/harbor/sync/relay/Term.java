@@ -25,7 +25,10 @@ final class Term {
   /** Time for others to elect a successor to a hub whose screen has gone off. */
   private static final long HANDOVER_MILLIS = 15_000;
 
-  /** Of rivals, the one that hears the most neighbours probably stands nearest to the middle. */
+  /**
+   * Of rivals, the one that has heard the most neighbours probably stands nearest to the middle. A
+   * walker has heard those of every place that it has passed, so its count is divided among them.
+   */
   final int crowd;
 
   private final Election election;
@@ -50,7 +53,7 @@ final class Term {
    */
   Term(Election election, HubTable hubs, Lane lane, Local local, boolean forLeaves) {
     this.forLeaves = forLeaves;
-    this.crowd = Math.min(255, lane.crowd.size());
+    this.crowd = Math.min(255, lane.crowd.size() / (1 + hubs.leftBehindCount()));
     this.election = election;
     this.hubs = hubs;
     this.lane = lane;

@@ -70,6 +70,19 @@ class HubTableTest {
   }
 
   @Test
+  void aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard() {
+    hubs.hearLargeCrowd();
+    hubs.rounds(5, 1, 0);
+    hubs.rounds(5, 2, 0);
+    hubs.beacon(2, Office.LEAF);
+    hubs.idle(40);
+    assertThat(table.leftBehindCount()).isZero();
+
+    hubs.rounds(5, 3, 0);
+    assertThat(table.leftBehindCount()).isOne();
+  }
+
+  @Test
   void aFaintHubIsAliveButOutOfReach() {
     Speaker faint = hubs.rounds(30, 1, 7);
     assertThat(table.alive()).containsExactly(faint);

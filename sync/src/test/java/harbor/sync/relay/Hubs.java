@@ -52,6 +52,10 @@ final class Hubs {
     return round(hub, lost);
   }
 
+  void hearLargeCrowd() {
+    for (int name = 1_000; name < 1_100; name++) bench.hear(lane, Bench.device(name));
+  }
+
   void sendUnheard(int hub, int frames) {
     framesSent.merge(hub, frames, Integer::sum);
   }

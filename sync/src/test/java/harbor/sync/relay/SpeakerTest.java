@@ -3,6 +3,7 @@ package harbor.sync.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import harbor.sync.Bench;
 import harbor.sync.frame.Item.Office;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,19 @@ class SpeakerTest {
     assertThat(idle.isAlive(1)).isTrue();
     hubs.bench.pass(60_000);
     assertThat(idle.isAlive(1)).isFalse();
+  }
+
+  @Test
+  void inAQuietRoomUnansweredClaimsCountTowardsMissingAHubButNotAlone() {
+    for (int name = 100; name < 120; name++) hubs.bench.hear(hubs.lane, Bench.device(name));
+    hubs.bench.pass(1);
+    for (int event = 0; event < 2; event++) hub.noteEvent();
+    for (int claim = 0; claim < 20; claim++) hub.noteClaim();
+    hubs.bench.pass(10_000);
+    assertThat(hub.isAlive(1)).isTrue();
+
+    hub.noteEvent();
+    assertThat(hub.isAlive(1)).isFalse();
   }
 
   @Test
