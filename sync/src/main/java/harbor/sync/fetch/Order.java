@@ -35,6 +35,9 @@ final class Order {
   /** Nobody asked for it. */
   boolean volunteered;
 
+  /** It was volunteered, and had come as catch-up. */
+  boolean backlog;
+
   /** It is for listeners who may not hear whoever else sends it. */
   boolean regardless;
 
