@@ -180,17 +180,52 @@ class BrowserKeyTest {
     confirm(client, client.call("POST", "/join/" + room, "{}").json(), ana).ok();
     assertThat(needsOf(react(client, room, last), client)).hasSizeGreaterThan(300);
 
+    acknowledge(east, List.of(Ids.parseEvent(tip)));
+    assertThat(needsOf(react(client, room, secret), client)).doesNotContain(secret);
+    east.restart();
+    assertThat(needsOf(react(client, room, tip), client)).contains(tip).hasSizeLessThan(70);
+  }
+
+  @Test
+  void theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client, ana, PUBLIC);
+    Client atWest = logIn(west, ana);
+    west.receive(east.eventsIn(room));
+    Client bens = logIn(east, ben);
+    confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
+    List<Event> beforeTalk = east.eventsIn(room);
+    for (int i = 0; i < 120; i++) upload(bens, draft(bens, room, "talk" + i, 0), ben);
+    try (Phone north = Phone.gateway(5)) {
+      north.receive(east.eventsIn(room));
+      acknowledge(north, east.eventsIn(room).stream().map(Event::id).toList());
+      Client atNorth = logIn(north, ana);
+      JsonNode ban =
+          atNorth.call("POST", "/rooms/" + room + "/ban", "{'user_id': '@u18:harbor'}").json();
+
+      carry(ban, atNorth, atWest);
+
+      assertThat(upload(atWest, ban, ana).path("verdict").asText()).isEqualTo("accepted");
+      Event firstOfBens = null;
+      for (JsonNode need : ban.path("needs")) {
+        Event event = Event.decode(Secrets.bytes(need.asText()));
+        if (firstOfBens == null && event instanceof RoomEvent && ben.user().equals(event.author()))
+          firstOfBens = event;
+      }
+      assertThat(firstOfBens).as("his join").isIn(beforeTalk);
+    }
+  }
+
+  private static void acknowledge(Phone host, List<EventId> events) {
     Device home = Badges.device(4, Role.HOME, "Home");
-    Body receipt = new Body.HomeReceipt(List.of(Ids.parseEvent(tip).high()));
-    east.receive(
+    Body receipt =
+        new Body.HomeReceipt(events.stream().map(EventId::high).distinct().sorted().toList());
+    host.receive(
         List.of(
             home.enrolment(),
             home.sign(
                 new Draft(
                     EventId.VENUE, 0, null, 1, null, Citations.INHERITED, List.of(), receipt))));
-    assertThat(needsOf(react(client, room, secret), client)).doesNotContain(secret);
-    east.restart();
-    assertThat(needsOf(react(client, room, tip), client)).contains(tip).hasSizeLessThan(70);
   }
 
   @Test
@@ -347,10 +382,14 @@ class BrowserKeyTest {
   }
 
   private static void carry(JsonNode draft, Client from, Client to) {
+    List<JsonNode> wanted = new ArrayList<>();
     for (JsonNode page = draft; ; ) {
       to.post(Client.HARBOR + "/events", "{'needs': " + page.path("needs") + "}");
-      if (page.path("more_needs").isEmpty()) return;
-      page = from.post(Client.HARBOR + "/needs", "{'ids': " + page.path("more_needs") + "}");
+      page.path("more_needs").forEach(wanted::add);
+      if (wanted.isEmpty()) return;
+      List<JsonNode> ids = wanted.subList(0, Math.min(64, wanted.size()));
+      page = from.post(Client.HARBOR + "/needs", "{'ids': " + ids + "}");
+      ids.clear();
     }
   }
 

@@ -49,16 +49,23 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
 
   static CarriedNeeds ofDraft(Replica replica, RoomEvent draft) {
     int nearest = replica.status().online() ? NEAREST_WHILE_ONLINE : PAGE_EVENTS;
-    return walk(replica, draft.device(), draft.needs(), nearest, PAGE_EVENTS);
+    // A ban does not wait for its many tips, so they go after all that it does wait for.
+    return walk(
+        replica, draft.device(), draft.blockingNeeds(), draft.needs(), nearest, PAGE_EVENTS);
   }
 
   /** The page that goes on from some of an earlier page's {@link #more}. */
   static CarriedNeeds from(Replica replica, DeviceId browser, List<EventId> more) {
-    return walk(replica, browser, more, 0, LATER_PAGE_EVENTS);
+    return walk(replica, browser, more, List.of(), 0, LATER_PAGE_EVENTS);
   }
 
   private static CarriedNeeds walk(
-      Replica replica, DeviceId browser, List<EventId> first, int nearest, int eventsMax) {
+      Replica replica,
+      DeviceId browser,
+      List<EventId> first,
+      List<EventId> last,
+      int nearest,
+      int eventsMax) {
     History history = replica.history();
     List<Event> events = new ArrayList<>();
     List<EventId> more = new ArrayList<>();
@@ -71,7 +78,10 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
     Set<EventId> passed = new HashSet<>();
     int read = 0;
     int bytes = 0;
-    for (EventId id = open.poll(); id != null; id = open.poll()) {
+    while (true) {
+      if (open.isEmpty()) for (EventId each : last) if (met.add(each)) open.add(each);
+      EventId id = open.poll();
+      if (id == null) return new CarriedNeeds(events, more);
       if (read >= eventsMax || bytes >= PAGE_BYTES) {
         if (!atHome.contains(id) || replica.isUnderway(id)) more.add(id);
         continue;
@@ -93,7 +103,6 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
       else if (event.previous() != null) passed.add(event.previous());
       for (EventId need : event.needs()) if (met.add(need)) open.add(need);
     }
-    return new CarriedNeeds(events, more);
   }
 
   /** An event can cite one of any room, so each is judged by its own. */
