@@ -15,3 +15,6 @@ To count every fall as a demotion would be shorter. But the honest promotion to 
 
 Two ways to keep an unlisted power remain, and both are cases of [old permissions](../docs/protocol.md#91-what-no-rule-can-tell-apart), which a demotion ends. One is to lower the default.
 The other is to replace, in the older form, an entry that only the older form has set: that is [what an old store holds](bug-r67-upgrade-restores-undone-demotions.md), and its verdicts must stay.
+
+**Review.** Of 6,000 honest histories that `6803a93` wrote, no accepted event is rejected. Those of later builds are [R87](bug-r87-upgrade-from-a-merging-build.md).
+`Promises.isNotUndoneByOtherChanges` still asks for one exact level. It differs only for a change that claims to lower nobody, yet lists less than the creation did, and there the old expectation was this bug.

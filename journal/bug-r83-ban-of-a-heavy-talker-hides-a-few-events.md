@@ -25,3 +25,6 @@ What would avoid the choice needs more than the ban:
 - *Waiting for the tips,* as `6803a93` did. That is [R4](bug-r4-one-badge-holds-up-talk.md).
 - *Left to try:* further events that list a salted 8-byte hash of each kept event, and that the ban waits for. They take up to 330 kB, so a flood would delay its ban by some 100 s on Bluetooth.
   Or a Merkle root in the ban, with a proof that each node fetches from afar before it takes the ban in.
+
+**Review.** It is smaller than either of the faults before it. `b74c21f4` hid all of a subject's talk until the last tip had come, and the first fix of P25 showed backdated talk.
+No small fix was found. The next tip cannot be placed without the events before it, and those are what the catch-up brings next.

@@ -227,6 +227,24 @@ class WrongClocksTest {
     assertThat(timeOf(ana.post("Anew"), ana) - venue.wallMillis()).isLessThan(DAY + 10_000);
   }
 
+  @Test
+  @ExpectedToFail("these events look just like those after its own clock was slow")
+  void itKeepsItsOrderThoughAFastPhoneHadTheLastWord() {
+    wrong.skewMillis = 600_000;
+    wrong.reboot();
+    wrong.post("Ten minutes fast");
+    venue.meet(ana, ben, wrong);
+    ana.post("Hello");
+    venue.meet(ana, ben, wrong);
+    wrong.post("Still fast");
+    venue.meet(ana, ben, wrong);
+    venue.pass(3_600_000);
+    long lead = timeOf(ana.post("This has yet to come back"), ana) - venue.wallMillis();
+    venue.pass(10_000);
+
+    assertThat(leadAfterLosingEverything()).isGreaterThan(lead - 10_000);
+  }
+
   private long leadAfterLosingEverything() {
     ana.loseOrderMarks();
     ana.restartWith(new MemoryStore());

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the levels that were made without knowing of each other. */
 class ConcurrentLevelsTest extends Story {
@@ -305,6 +306,15 @@ class ConcurrentLevelsTest extends Story {
 
     assertThat(List.of(topic, ban)).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
     assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50));
+  }
+
+  /** The builds of schemas 6 to 8 signed the same two changes, and showed both in force. */
+  @Test
+  @ExpectedToFail("The same bytes must keep what the first builds showed, as in the test above")
+  void whatALaterBuildHadMergedInTheOlderFormStaysMerged() {
+    undoModsDemotionInTheOlderForm();
+
+    assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50).with(mod.user(), 0));
   }
 
   @Test
