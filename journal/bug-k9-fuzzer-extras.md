@@ -19,7 +19,7 @@ In 62, 258 kB of text must reach 41 phones on a channel of 128 kbit/s with 27% l
 A connection took up to 512 frames, which then waited for minutes while sync thought them sent. So requests were repeated and answered again, insistent ones twice over.
 
 **Fix.** `ExtrasTest` now simulates a few seeds of each extra alone, of all together, and of the new `lab fuzz --endless`. That generator fails 4 of its first 30 seeds on the code before these fixes, and none with them.
-Of seeds 31 to 150, only 106 fails. Its members show all their messages in time, but three minutes after the talk has ended, the phones still lack events of rooms that they have not joined, which the audit counts.
+Of seeds 31 to 150, only 106 fails. Its members show all their messages in time, but three minutes after the talk has ended, the phones still lack events of rooms that they have not joined, which the audit counts. It passes now that [Y80](bug-y80-backlog-has-no-connections.md) to Y83 are mended.
 
 **A ban after a restart.** A node now keeps the number of its events beside its keys, with that file's inode and time of writing (`StoreAge`). If they show an old store or a copied folder, a ban, kick or demotion waits while earlier events keep coming, and a second restart does not end that.
 Otherwise it waits for 150 s at most. It cannot do without the wait, since [a node that starts from a snapshot](bug-n54-snapshot-passes-for-a-restart.md) is in the very state of one that was only stopped.

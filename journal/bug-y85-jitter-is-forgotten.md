@@ -5,7 +5,7 @@
 - **Cost:** none
 - **Known issue:** When a Bluetooth hall's delay grows or varies by a second or more under heavy talk, phones can need over three minutes after the talk to get the rooms that they have not joined. Nothing is lost, and a room comes first once its user joins it.
 
-**How it showed.** With Y80 to Y83 mended, `lab fuzz --endless --seeds 873864` and `876356` still ended with phones that lacked a few hundred events of such rooms, and were getting them. Which seeds fail changes with the code; about one in 2,000 does.
+**How it showed.** With Y80 to Y83 mended, `lab fuzz --endless --seeds 873864` and `876356` still ended with phones that lacked a few hundred events of such rooms, and were getting them. Both pass on `eec24d14`, which may be chance, since the seeds that fail change with the code.
 
 **Cause.** Where frames are few, a run of quick ones looks like the end of the jitter. `PathDelay` then forgets it, takes it for a queue for 45 s or more, and those rooms wait. The backlog that this leaves comes only at a peer's share of the air.
 Among 20 radios that is about eight events a second, so 1,700 take over 200 s, though the channel could carry them sooner.
