@@ -259,15 +259,21 @@ final class OrderClock implements RoomTimeExchange.Source {
       if (-CLOCK_ERROR_MILLIS <= age && age < ageMax) witnesses.add(each);
     }
     ToLongFunction<Placed> estimate = each -> each.time() + venueTime - each.event().clock();
-    // If no later event bears its own out, its clock was slow then and has been set since.
-    long borneOut = witnesses.stream().mapToLong(estimate).max().orElse(Long.MAX_VALUE);
-    long known = Math.max(venueTime, dated ? Math.min(lastOwn.time() + ownAge, borneOut) : 0);
+    boolean severalAuthors =
+        witnesses.stream().map(each -> each.event().author()).distinct().count() > 1;
+    long own = dated ? lastOwn.time() + ownAge : 0;
+    long borneOut = witnesses.stream().mapToLong(estimate).max().orElse(own);
+    // If they fall short of its own, its clock was slow then, or else a lone author's is fast.
+    // A fast author's last event would lie just before the present only by chance.
+    long shortfall = own - borneOut;
+    boolean mayBeFast =
+        shortfall > CLOCK_ERROR_MILLIS && !severalAuthors && venueTime - latest > shortfall / 10;
+    long known = Math.max(venueTime, mayBeFast ? own : Math.min(own, borneOut));
 
     // The room's clock is as known if somebody has just spoken by it, and ahead if beyond it.
     if (Math.abs(latest - known) <= CLOCK_ERROR_MILLIS) return known;
     if (latest > known) witnesses.removeIf(each -> each.time() <= known + CLOCK_ERROR_MILLIS);
-    else if (witnesses.stream().map(each -> each.event().author()).distinct().count() < 2)
-      return known;
+    else if (!severalAuthors) return known;
     return Math.max(known, witnesses.stream().mapToLong(estimate).min().orElse(0));
   }
 }

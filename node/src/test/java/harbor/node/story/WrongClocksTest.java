@@ -228,7 +228,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail("these events look just like those after its own clock was slow")
   void itKeepsItsOrderThoughAFastPhoneHadTheLastWord() {
     wrong.skewMillis = 600_000;
     wrong.reboot();
