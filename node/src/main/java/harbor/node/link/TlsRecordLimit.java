@@ -21,6 +21,7 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
   private static final int HEADER_BYTES = 5;
   private static final int FIRST_TYPE = 20;
   private static final int LAST_TYPE = 23;
+  private static final int ENCRYPTED_TYPE = 23;
 
   /** Several times an honest handshake. */
   private static final int HANDSHAKE_BYTES_MAX = 8 << 10;
@@ -28,7 +29,17 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
   /** A goodbye, and a dozen key updates. An honest client needs one for many gigabytes. */
   private static final int LATER_BYTES_MAX = 512;
 
+  /**
+   * Key updates can share a record with the handshake's last message, and TLS reads all of it at
+   * once. Under TLS 1.3 a client's first encrypted record has its certificate, and the others have
+   * only a signature and a digest. What is larger is data, and can wait.
+   */
+  private static final int FIRST_ENCRYPTED_BYTES_MAX = 1_536;
+
+  private static final int LATER_ENCRYPTED_BYTES_MAX = 256;
+
   private final SslHandler tls;
+  private int encryptedBytesMax = FIRST_ENCRYPTED_BYTES_MAX;
   private int handshakeBytes;
   private int laterBytes;
   private boolean gaveData;
@@ -84,10 +95,12 @@ public final class TlsRecordLimit extends ByteToMessageDecoder {
     if (type < FIRST_TYPE || type > LAST_TYPE) bytes = in.readableBytes();
     if (in.readableBytes() < bytes) return;
     boolean shaking = !tls.handshakeFuture().isDone();
-    if (shaking && handshakeBytes > HANDSHAKE_BYTES_MAX) {
+    boolean isTooLarge = type == ENCRYPTED_TYPE && bytes > encryptedBytesMax;
+    if (shaking && (isTooLarge || handshakeBytes > HANDSHAKE_BYTES_MAX)) {
       pause(context);
       return;
     }
+    if (type == ENCRYPTED_TYPE) encryptedBytesMax = LATER_ENCRYPTED_BYTES_MAX;
     gaveData = false;
     context.fireChannelRead(in.readRetainedSlice(bytes));
     if (gaveData) return;

@@ -42,7 +42,7 @@ class TlsRecordLimitTest {
     TlsRecordLimit.imposeOn(tls, channel.pipeline());
 
     for (int i = 0; i < 40; i++)
-      channel.writeInbound(Unpooled.buffer().writeMedium(0x170303).writeShort(995).writeZero(995));
+      channel.writeInbound(Unpooled.buffer().writeMedium(0x160303).writeShort(995).writeZero(995));
 
     assertThat(bytesTaken).isEqualTo(9_000);
     assertThat(channel.config().isAutoRead()).isFalse();

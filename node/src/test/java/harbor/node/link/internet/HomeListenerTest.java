@@ -174,6 +174,44 @@ class HomeListenerTest {
     return true;
   }
 
+  /** TLS reads such a record to its end before anyone hears that the handshake is over. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyUpdatesInAHandshakesLastRecordAreNotWorkedOut(boolean withTheBadge) throws Exception {
+    shakeHands(ana, withTheBadge, 0);
+    assertThat(node.next()).isEqualTo("0 came");
+    long before = tlsThreadsAllocatedBytes();
+
+    for (int i = 0; i < 4; i++) shakeHands(ana, withTheBadge, 3_000);
+    shakeHands(organiser.device(Role.ATTENDEE), withTheBadge, 0);
+    assertThat(node.next()).isEqualTo("1 came");
+
+    // One such record would take 27 MB.
+    assertThat(tlsThreadsAllocatedBytes() - before).isLessThan(20_000_000);
+  }
+
+  private void shakeHands(Device device, boolean inOneRecord, int keyUpdates) throws Exception {
+    HandmadeClient client = new HandmadeClient(connect(HERE));
+    client.showBadge(device);
+    if (!inOneRecord) {
+      client.sendRecord();
+      // The server gives no sign that it has checked the badge. If it has not, the attack is
+      // weaker.
+      Thread.sleep(100);
+    }
+    client.finishWith(keyUpdates);
+    client.sendRecord();
+  }
+
+  private long tlsThreadsAllocatedBytes() throws Exception {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long bytes = network.loop().submit(threads::getCurrentThreadAllocatedBytes).get();
+    for (Thread each : Thread.getAllStackTraces().keySet())
+      if (each.getName().endsWith("handshakes"))
+        bytes += Math.max(0, threads.getThreadAllocatedBytes(each.getId()));
+    return bytes;
+  }
+
   /** The arithmetic is counted in the bytes that it allocates. */
   @Test
   void aHandshakeIsNotWorkedOutOnTheThreadThatServesAllLinks() throws Exception {
