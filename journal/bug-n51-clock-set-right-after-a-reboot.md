@@ -9,3 +9,5 @@
 **Cause.** The venue time runs on through any jump of the wall clock, even from a time that is known to be wrong.
 
 **Fix.** The node notes how far a reboot has put its time back. Until others confirm that time, a jump forward by at least as much is believed.
+
+**Review.** Its test fails without the fix. A clock that was set right in two steps got round it, which is [M73](bug-m73-clock-set-right-in-two-steps.md).

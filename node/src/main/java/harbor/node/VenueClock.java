@@ -139,11 +139,11 @@ final class VenueClock implements TimeExchange.Source {
     return wall + correction;
   }
 
-  /** Time does not go back, so a jump that makes up for that is the better of the two readings. */
+  /** Time does not go back, so a jump that makes up for any of that is the better reading. */
   private boolean mendsReboot(long jumpMillis) {
-    if (lostMillis <= TOLERANCE_MILLIS || jumpMillis < lostMillis) return false;
-    lostMillis = 0;
-    correction = 0;
+    if (lostMillis <= TOLERANCE_MILLIS || jumpMillis < 0) return false;
+    lostMillis = Math.max(0, lostMillis - jumpMillis);
+    if (lostMillis == 0) correction = 0;
     return true;
   }
 

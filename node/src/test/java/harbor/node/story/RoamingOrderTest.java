@@ -498,6 +498,20 @@ class RoamingOrderTest {
   }
 
   @Test
+  void soItDoesIfItIsSetRightInTwoSteps() {
+    Peer gateway = cutOffGateway(0);
+    gateway.skewMillis = -1_000 * HOUR;
+    gateway.reboot();
+    venue.pass(60_000);
+    gateway.skewMillis = -9 * HOUR;
+    venue.pass(60_000);
+    gateway.skewMillis = 0;
+    venue.pass(60_000);
+
+    assertRoamsInOrder(home, gateway, home);
+  }
+
+  @Test
   void aSlowPhoneBesideAGatewayFollowsWhatItsOwnerSaidElsewhere() {
     Peer gateway = cutOffGateway(0);
     Peer phone = new Peer(venue, Device.enrol(badge, SigningKey.generate(venue.random)), -HOUR);
