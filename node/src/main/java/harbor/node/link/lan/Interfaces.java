@@ -13,28 +13,48 @@ import java.util.List;
 /**
  * The network interfaces to use at this moment, their addresses, their subnets, and those subnets'
  * broadcast addresses.
+ *
+ * @param twins the addresses that other interfaces have on those same subnets
  */
 record Interfaces(
     List<NetworkInterface> all,
     List<InetAddress> addresses,
     List<Subnet> subnets,
-    List<InetAddress> broadcasts) {
-  static final Interfaces NONE = new Interfaces(List.of(), List.of(), List.of(), List.of());
+    List<InetAddress> broadcasts,
+    List<InetAddress> twins) {
+  static final Interfaces NONE =
+      new Interfaces(List.of(), List.of(), List.of(), List.of(), List.of());
 
   /** Those named, or without names all that lead to a local network. They must be up, with IPv4. */
   static Interfaces find(List<String> names) throws SocketException {
     Enumeration<NetworkInterface> present = NetworkInterface.getNetworkInterfaces();
     if (present == null) return NONE;
-    Interfaces found =
-        new Interfaces(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Interfaces found = empty();
+    Interfaces others = empty();
     for (NetworkInterface each : Collections.list(present)) {
       boolean wanted =
           names.isEmpty()
               ? !each.isLoopback() && !each.isPointToPoint()
               : names.contains(each.getName());
       if (wanted && each.isUp()) found.add(each);
+      else others.add(each);
+    }
+    for (int i = 0; i < others.addresses.size(); i++) {
+      InetAddress address = others.addresses.get(i);
+      int prefixBits = others.subnets.get(i).prefixBits();
+      for (Subnet subnet : found.subnets)
+        if (subnet.prefixBits() == prefixBits && subnet.contains(address)) found.twins.add(address);
     }
     return found;
+  }
+
+  private static Interfaces empty() {
+    return new Interfaces(
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 
   private void add(NetworkInterface each) {

@@ -83,7 +83,8 @@ final class Scope {
 
   private boolean judge(InetAddress host) {
     if (!named && (host.isLoopbackAddress() || configured.contains(host))) return true;
-    if (interfaces.subnets().stream().anyMatch(subnet -> subnet.contains(host))) return true;
+    if (interfaces.subnets().stream().anyMatch(subnet -> subnet.contains(host)))
+      return !named || tied || !isRoutedElsewhere(host);
     boolean mayBeLocal =
         configured.contains(host)
             || host.isSiteLocalAddress()
@@ -92,5 +93,13 @@ final class Scope {
             || allowed.stream().anyMatch(subnet -> subnet.contains(host));
     if (!mayBeLocal || interfaces.all().isEmpty()) return false;
     return tied || interfaces.addresses().contains(ownAddressTowards.apply(host));
+  }
+
+  /** A narrower route takes part of a subnet in use to another network, such as the uplink's. */
+  private boolean isRoutedElsewhere(InetAddress host) {
+    InetAddress own = ownAddressTowards.apply(host);
+    return own != null
+        && !interfaces.addresses().contains(own)
+        && !interfaces.twins().contains(own);
   }
 }

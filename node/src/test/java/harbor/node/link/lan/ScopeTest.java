@@ -17,14 +17,20 @@ class ScopeTest {
   private static final InetAddress HALL = host("192.0.2.1");
   private static final InetAddress UPLINK = host("172.16.0.1");
 
+  private static final InetAddress TWIN = host("192.0.2.2");
+
+  private InetAddress towardsTheHall = HALL;
   private final Scope scope =
-      new Scope(to -> to.getHostAddress().matches("(10|198)\\..*") ? HALL : UPLINK);
+      new Scope(
+          to -> to.getHostAddress().matches("(10|192\\.0|198)\\..*") ? towardsTheHall : UPLINK);
 
   @BeforeEach
   void useOnlyTheHall() throws IOException {
     NetworkInterface any = NetworkInterface.getNetworkInterfaces().nextElement();
     scope.use(
-        new Interfaces(List.of(any), List.of(HALL), List.of(Subnet.of(HALL, 24)), List.of()), true);
+        new Interfaces(
+            List.of(any), List.of(HALL), List.of(Subnet.of(HALL, 24)), List.of(), List.of(TWIN)),
+        true);
   }
 
   @ParameterizedTest
@@ -51,6 +57,20 @@ class ScopeTest {
     assertThat(scope.includes(host("198.19.3.4"))).isTrue();
     assertThat(scope.includes(host("172.16.0.2"))).isFalse();
     assertThat(scope.includes(host("203.0.113.9"))).isFalse();
+  }
+
+  @Test
+  void anAddressOfTheHallsSubnetIsNotLocalIfANarrowerRouteLeadsToTheUplink() {
+    towardsTheHall = UPLINK;
+
+    assertThat(scope.includes(host("192.0.2.77"))).isFalse();
+  }
+
+  @Test
+  void itIsLocalIfTheRouteIsThroughASecondInterfaceOnThatSubnet() {
+    towardsTheHall = TWIN;
+
+    assertThat(scope.includes(host("192.0.2.77"))).isTrue();
   }
 
   @Test
