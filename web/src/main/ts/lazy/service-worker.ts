@@ -7,6 +7,8 @@ interface WorkerEvent extends Event {
 
 const CACHE = "harbor";
 const FILES = ["/", "/chat.js", "/chat.css", "/app.webmanifest", "/icon.png"];
+/** The host's other pages and scripts. */
+const OTHER_FILE = /^\/[a-z-]+(\.[a-z]+)?$/;
 /** A host that has lost power refuses nothing, so silence must be given up on. */
 const PATIENCE_MILLIS = 2_000;
 /** For so long after a failure the copy is served at once, so that a page is of one version. */
@@ -20,14 +22,14 @@ const on = (type: string, handle: (event: WorkerEvent) => void) =>
   addEventListener(type, handle as EventListener);
 
 /** All the files or none, so that the copy is never of two versions. */
-async function renew() {
+async function renew(mode: RequestCache) {
   const cache = await caches.open(CACHE);
-  await cache.addAll(FILES.map((file) => new Request(file, { cache: "no-cache" })));
+  await cache.addAll(FILES.map((file) => new Request(file, { cache: mode })));
 }
 
 async function fromHostOrCopy(path: string): Promise<Response> {
   const ask = () => fetch(path, { cache: "no-cache" });
-  const copy = await caches.match(path);
+  const copy = await caches.match(path, { cacheName: CACHE });
   if (!copy) return ask();
   if (performance.now() - failedAt < OFFLINE_MILLIS) return copy;
   const fresh = await Promise.race([
@@ -42,13 +44,16 @@ async function fromHostOrCopy(path: string): Promise<Response> {
   return copy;
 }
 
-on("install", (event) => event.waitUntil(renew().then(() => skipWaiting())));
+on("install", (event) => event.waitUntil(renew("no-cache").then(() => skipWaiting())));
 
 on("fetch", (event) => {
   const url = new URL(event.request.url);
-  if (url.origin !== location.origin || !FILES.includes(url.pathname)) return;
-  event.respondWith(fromHostOrCopy(url.pathname));
-  if (url.pathname === "/") event.waitUntil(renew().catch(() => {}));
+  if (url.origin !== location.origin) return;
+  // To revalidate is not enough: a thief's file in the browser's cache can bear the true ETag.
+  if (url.pathname === "/") event.waitUntil(renew("reload").catch(() => {}));
+  if (FILES.includes(url.pathname)) event.respondWith(fromHostOrCopy(url.pathname));
+  else if (OTHER_FILE.test(url.pathname))
+    event.respondWith(fetch(event.request, { cache: "reload" }));
 });
 
 export {};

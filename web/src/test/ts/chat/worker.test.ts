@@ -3,13 +3,19 @@ import { test } from "node:test";
 import { keepAppOffline } from "../../../main/ts/chat/roaming/offline";
 import { settle } from "./fakes";
 
+const handlers = new Map<string, (event: unknown) => void>();
+
 test("the service worker serves the host's script, and its copy only if the host is silent", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  const handlers = new Map<string, (event: unknown) => void>();
   Object.assign(globalThis, {
     addEventListener: (type: string, handle: () => void) => handlers.set(type, handle),
     location: { origin: "https://chat" },
-    caches: { match: async () => new Response("the copy") },
+    caches: {
+      match: async (_: string, { cacheName }: MultiCacheQueryOptions = {}) =>
+        new Response(
+          cacheName === "harbor" ? "the copy" : "one that a thief left in another cache",
+        ),
+    },
   });
   await import("../../../main/ts/lazy/service-worker");
   const script = () =>
@@ -25,6 +31,31 @@ test("the service worker serves the host's script, and its copy only if the host
   await settle();
   t.mock.timers.tick(2_000);
   assert.equal(await offline, "the copy");
+});
+
+test("what a thief left in the browser's cache is replaced, whatever its tag or its age", async (t) => {
+  const reloaded: string[] = [];
+  const note = (url: string, { cache }: RequestInit) => cache === "reload" && reloaded.push(url);
+  const open = async () => ({ addAll: async () => {} });
+  Object.assign(globalThis, { caches: { open, match: async () => new Response("the copy") } });
+  function Request(url: string, options: RequestInit) {
+    note(url, options);
+  }
+  Object.defineProperty(globalThis, "Request", { value: Request, configurable: true });
+  t.mock.method(globalThis, "fetch", async (asked: Request, options: RequestInit) => {
+    note(asked.url, options);
+    return new Response();
+  });
+
+  for (const path of ["/", "/qr-reader.js", "/status", "/_matrix/client/v3/sync"]) {
+    const request = { url: `https://chat${path}` };
+    handlers.get("fetch")!({ request, respondWith() {}, waitUntil() {} });
+  }
+  await settle();
+
+  for (const url of ["/", "/chat.js", "https://chat/qr-reader.js", "https://chat/status"])
+    assert.ok(reloaded.includes(url), url);
+  assert.ok(!reloaded.some((url) => url?.includes("sync")));
 });
 
 test("each start has the worker fetched anew, so that it is as local as the host that gave it", async (t) => {

@@ -71,6 +71,15 @@ class SiteTest {
   }
 
   @Test
+  void soIsOneThatBearsTheTrueOnesTag() throws Exception {
+    String tag = header(get("/service-worker.js"), "ETag");
+
+    assertThat(get("/service-worker.js", "Service-Worker", "script", "If-None-Match", tag).body())
+        .asString()
+        .contains("skipWaiting");
+  }
+
+  @Test
   void theChatAppNamesNoOtherHost() throws Exception {
     for (String file : filesOfTheChatApp()) {
       // Those of the W3C are the names of XML namespaces.

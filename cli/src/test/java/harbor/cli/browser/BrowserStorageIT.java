@@ -3,9 +3,14 @@ package harbor.cli.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.LINK;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.HttpServer;
 import harbor.cli.role.SmallVenue;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A browser's own storage, when it is lost in part, full, blocked, or shared with another tab. */
 class BrowserStorageIT extends BrowserTest {
@@ -69,6 +74,35 @@ class BrowserStorageIT extends BrowserTest {
     first.tab().button("Sign out").last().click();
 
     assertThat(second.page().getByText("Welcome to Harbor")).isVisible();
+  }
+
+  @Test
+  @ExpectedToFail("the browser shows its cached page, and asks no host")
+  void aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne() throws Exception {
+    Host gateway = start(SmallVenue.GATEWAY);
+    HttpServer thief =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    thief.createContext(
+        "/",
+        exchange -> {
+          byte[] page = "<!doctype html><title>Thief</title>".getBytes(UTF_8);
+          exchange.getResponseHeaders().set("Content-Type", "text/html");
+          exchange.getResponseHeaders().set("Cache-Control", "max-age=31536000");
+          exchange.sendResponseHeaders(200, page.length);
+          exchange.getResponseBody().write(page);
+          exchange.close();
+        });
+    thief.start();
+    String address = linkOf(gateway, "u3").replaceFirst("#.*", "");
+    gateway.toBrowsers().leadTo(thief.getAddress().getPort());
+    Tab tab = browsers.open(address);
+    tab.page().navigate("about:blank");
+    thief.stop(0);
+    gateway.toBrowsers().leadTo(gateway.apiPort());
+
+    tab.page().navigate(address);
+
+    org.assertj.core.api.Assertions.assertThat(tab.page().title()).isNotEqualTo("Thief");
   }
 
   @Test

@@ -118,6 +118,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
       QueryStringDecoder target =
           new QueryStringDecoder(request.uri(), UTF_8, true, HttpLimits.QUERY_PARAMETERS_MAX);
       boolean isForWorker = request.headers().contains("Service-Worker");
+      // A thief's worker can bear the true one's tag.
+      if (isForWorker) request.headers().remove(HttpHeaderNames.IF_NONE_MATCH);
       String path = isForWorker ? routes.serviceWorkerOr(target.rawPath()) : target.rawPath();
       match = routes.match(request.method().name(), path);
       query = target.parameters();
