@@ -9,3 +9,5 @@
 **Cause.** Nothing added the streams up. And TLS writes each record into a buffer of 16 KiB, which waited whole for the socket, while only the record's own bytes were counted.
 
 **Fix.** Each record is copied into a buffer of its own size. All streams together may hold an eighth of the heap, counting 400 bytes more for each frame. Beyond that, the one that holds most is closed.
+
+**Review.** Both tests fail without the fix. The code was read for bytes that are never released: a write that fails releases its own, and a closed stream all of them. No new run was made.

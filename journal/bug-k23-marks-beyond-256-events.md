@@ -9,3 +9,5 @@
 **Cause.** [M42](bug-m42-old-mark-stays.md) mended marks among the user's last 256 events, to bound the work of one sync.
 
 **Fix.** Older ones are mended by the search that already goes through a room, a page in each sync. The room counts as marked until that has ended, and is not read again before, since matrix-js-sdk could then no longer take a mark off.
+
+**Review.** Both tests fail if the search mends no marks. The change was read, and no new run was made.

@@ -10,3 +10,5 @@
 **Cause.** The ban keeps the invitations that its cut names, and Cy's join rests on one that it does not.
 
 **Why no fix exists.** Let Ben see the ban first, and sign the same invitation, with the same parents and clock, for an accomplice, who signs the same join and post. The events are the same bytes in both stories, and nodes that hold the same events must show the same room. So a rule shows the post in both or in neither. In both, a banned user could let anyone speak in his closed rooms for ever, though the events of banned members must be rejected. [P2](bug-p2-kick-drops-earlier-messages.md) has the same limit.
+
+**Review.** The argument was read by someone who did not write it, and no gap was found.

@@ -10,3 +10,5 @@
 **Cause.** [A node that can store refuses a lawful message for 150 s at most](bug-k6-refusals-without-end.md).
 
 **Why no fix exists within that bound.** An event names the one before it in its chain by its hash, so only a host that has learnt of that event can continue the chain. Until then it can refuse, or sign after an earlier one, which is a fork. It cannot sign as a new device, since it does not keep the badge's secret. A link can lose an event for any length of time, so one of the two promises must give way. A fork loses nothing, and a refusal without end can be forced by a stranger's false counts, so the bound stays.
+
+**Review.** The argument was read by someone who did not write it, and no gap was found.

@@ -9,3 +9,5 @@
 **Cause.** [M40](bug-m40-token-outgrows-a-request.md) bounded two lists of rooms in the token. The rooms with marks, and those to be read again, had no bound. And the id of the largest filter left only 2,600 characters for a token.
 
 **Fix.** Beyond 64 rooms with marks, or 128 to be read, the token says "any room". The rooms with marks are then found again from the store. The line of a request has room for the largest filter beside the longest token.
+
+**Review.** Both tests fail without the fix. The two bounds and their stand-in for any room were read, and no new run was made.

@@ -9,3 +9,5 @@
 **Cause.** Only every fourth pass over a proof sends its events, and each connection counted the passes from nought.
 
 **Fix.** The count goes on from that of the same device's last connection.
+
+**Review.** Its test fails without the fix. From the code, the count is lost at the sender's restart, or when 1,024 other counts push it out, and that costs at most three more passes each time. No new run was made.

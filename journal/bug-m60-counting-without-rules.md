@@ -9,3 +9,5 @@
 **Cause.** The fix of [M3](bug-m3-push-rules-hold-the-node.md) counted the work of rules, and not of reading.
 
 **Fix.** Each event that is read counts too. `MembershipTracker` also copied a user's whole table once for each new room, and now copies it once.
+
+**Review.** Its test fails without the fix. From the code, an event is counted before any test that could skip it. No new run was made.

@@ -9,3 +9,5 @@
 **Cause.** After a gap, a room was searched for changed verdicts only if a power event had come. But a ban is placed before its tips, so a plain message can change older verdicts too. And the verdicts of that time were worked out with all the tips that had come since.
 
 **Fix.** The room is also searched if a tip of one of its bans, or of a ban from the venue, has come since the client's token. An event that such a ban does not name counts as one that may have been rejected.
+
+**Review.** Its test fails without the change to `Rooms.rejectedAt`. With the tips spread over four restarts, and the ban lifted before them, the bot still heard all 1,000 messages (`StockGapTest.soItDoesIfTheTipsComeOverSeveralGapsAndTheBanIsLifted`). Other users' events that rest on the subject's were considered from the code alone: a ban names the actions that they cite.

@@ -9,3 +9,5 @@
 **Cause.** The wait for earlier events was counted from the start, so it had run out before there was anyone to send them.
 
 **Fix.** With an old store it is counted from the first meeting. Alone, the node waits for a minute, as after a lost disk. A new device that has met nobody yet has forgotten nothing, and does not wait.
+
+**Review.** `evenIfTheBanIsAskedForBeforeAnyOfItHasComeBack` fails without the fix, after 20 s alone and after five minutes. The code was read for a restart during the wait, which keeps the store marked as old. No new run was made, and no way round was found.

@@ -9,3 +9,5 @@
 **Cause.** That answer is not sealed, so it may not put a phone ahead of its wall clock, and a phone asked in no other way.
 
 **Fix.** A phone that is told a later time [polls its neighbours](bug-p4-order-across-hosts.md) as a gateway does. A confirmed gateway's sealed answer decides, and so do those of two users who agree.
+
+**Review.** Its test fails without the fix. The code was read for what the poll gives an attacker. A stranger can start it but cannot answer it, and two badges that agree can move an unconfirmed phone, as they can a gateway. No new run was made.

@@ -15,3 +15,5 @@ The new questions changed which frames are lost in `CatchUpTest`. On seed 5 the 
 Runs of losses still take some other seeds beyond the test's 10 s: seeds 15 and 29 of the first 60 before this change, and 19 and 35 after it.
 
 They changed the course of `BoundedWaitTest` too. On seed 4 a gateway with an old store was then getting it back at the end of its guests' minute, and so refused them for 72 s, as [P26](bug-p26-guests-fork-in-a-steady-catch-up.md) means it to. The test had assumed that this never happens, and now checks the stated rule.
+
+**Review.** The test in `RoamingOrderTest` fails with the old rule, with and without a restart. The exception for a prepared store was read, and needs own events without any order marks. No new run was made, and the paired repeat was not attacked.

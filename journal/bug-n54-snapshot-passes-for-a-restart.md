@@ -12,3 +12,5 @@
 
 A copy of the count outside the folder was considered, and is no proof. A snapshot of a container takes `/tmp` back too, systemd gives the node a new `/tmp` at each start, `/run` is not an ordinary user's to write, and an Android app has no such place.
 So the test that a ban passes within 15 s of a plain restart is gone: that node and the one in the test above have the same disk and hear the same frames. The bound of 150 s is now tested after a restart as well as after a reboot.
+
+**Review.** Its test fails if a store on a machine that ran on is taken for current again. From the code, a snapshot whose node meets nobody in its first 14 s still bans at once, as [the guarantees](../docs/guarantees.md) say. No new run was made.

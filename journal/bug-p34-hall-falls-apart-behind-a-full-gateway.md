@@ -14,3 +14,5 @@ until it repeated the claim up to a minute later. The pace of the local network'
 **Fix.** A `Recall` no longer takes the claim back. Nothing needs to: on Wi-Fi and on the internet, where the claim counts, a peer that restarts comes back on a new lane.
 In the simulator, 3 to 6% of the talk was in time without the fix, and the test's 1 s check passes with it.
 Seed 4405 was run again with real processes, and the gateway was full 5 s after its wipe. No delivery within a hall took over 27 s, and "a path is used" held in all 1,907 cases.
+
+**Review.** `HostileItemsTest`'s case fails without the fix. The code was read for a claim that outlives the fault: a node that can store again says so several times, and a claim lapses after five minutes. No new run was made.

@@ -9,3 +9,5 @@
 **Cause.** It had the key in memory, and signed in again when its token ended.
 
 **Fix.** A tab leaves when the kept login is no longer its own. The reproduction passed when it was run again. A link with a badge, opened while signed in, now also says that it ends that login.
+
+**Review.** Its test fails without the fix, and the reproduction passes. In Chromium the other tab also posted nothing when it came back from the back/forward cache after the sign-out, or when the sign-out was made while the host was down.

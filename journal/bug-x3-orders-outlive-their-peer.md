@@ -17,3 +17,4 @@ A closed lane's ledger is dropped too, since open claims can refer to a thousand
 passes.
 
 **Review.** `FrameFuzzTest` now sends frames full of each kind of item to a whole node with an SQLite store, from crowds that come and go, and bounds the work of each frame and the memory during and after. It finds this bug on the old code, and on today's with either `QueueLimit.enforce` or `release` taken out. With the fix, three seeds found no way round.
+The reproduction was run again on `7db9d505`, and the gateway still worked after 9.7 MB from a stranger.

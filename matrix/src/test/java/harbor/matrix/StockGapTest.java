@@ -106,6 +106,23 @@ class StockGapTest {
   }
 
   @Test
+  void soItDoesIfTheTipsComeOverSeveralGapsAndTheBanIsLifted() {
+    List<String> said = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) said.add(cy.says(room, "kept " + i));
+    ben.hears(cy);
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.does(room, new Action.Unban(cy.user(), ""));
+    ben.tellsAllBut(phone, said);
+    for (int held : List.of(300, 310, 650, 1_000)) {
+      ben.tellsAllBut(phone, said.subList(held, 1_000));
+      phone.restart();
+      screen.syncUntilSilent();
+    }
+
+    assertThat(new HashSet<>(screen.heardByABot())).hasSize(1_000);
+  }
+
+  @Test
   void aBotIsToldOfAnOldMessageThatAVenueBanWithdrewInAGap() {
     for (int i = 0; i < 2_100; i++) ben.says(room, "talk");
     ben.tells(phone);

@@ -302,6 +302,23 @@ class RecoveryTest {
   }
 
   @Test
+  void aNeighbourThatSeemsGoneForAMomentDoesNotRenewTheWait() {
+    venue.meet(ana, ben);
+    Peer moderator = wipedModeratorWhoCannotGet(ben.post("Only ever spoken of"));
+    Set<Peer> hall = venue.air.hall(moderator, ana);
+    ben.switchOff();
+    venue.pass(45_000);
+
+    // Just long enough for her to count as no company.
+    hall.remove(ana);
+    venue.pass(15_000);
+    hall.add(ana);
+    venue.pass(15_000);
+
+    assertThat(banBen(moderator).confirmations).hasSize(1);
+  }
+
+  @Test
   void aRestoredPhoneNeverPassesOffItsOldDiskAsWhole() {
     venue.air.hall(ana, ben);
     venue.awaitAgreement(ana, ben);
