@@ -10,3 +10,5 @@ With no ban, the last of a dozen short messages took 49 s behind 3,000 others, a
 **Cause.** While a hub sends catch-up, it queues at most five frames of talk, and sends the rest as catch-up too. That went to the end of the line. A ban of 2.6 kB is a dozen frames by itself.
 
 **Fix.** Such talk goes into the next parcel if the line begins with a backlog. It then takes 4 to 7 s. A rush with no backlog before it stays in its order.
+
+**Review.** Both tests fail without the fix. No other attack was tried.

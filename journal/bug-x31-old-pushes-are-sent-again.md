@@ -9,3 +9,5 @@
 **Cause.** Only one end may notice such a parting. It then counts the other's numbered pushes anew, and asks for the low numbers as if they had been lost. `Dispatch` still kept them.
 
 **Fix.** A push is not sent again after four minutes. A true loss is reported sooner, and reconciliation finds any other. The seed passes.
+
+**Review.** The test fails without the fix. No other attack was tried.

@@ -24,3 +24,5 @@ As a leaf it starts something only once in a cycle of 20 s, as on an overloaded 
 
 **Not shown.** The 502 processes were not run again, so it is not known that this was their trouble. In the last row, before and after, the home server never got the room's events, and its line carried 190 bytes a second throughout.
 That was not traced. The model lets a stream's frames pile up without limit, and 150 ms for a frame is far slower than any phone.
+
+**Review.** `OverrunTest` fails without the fix. Phones that stay overrun still got every message in the end, but a row of them is far slower than before: see [Y91](bug-y91-overrun-relays-take-no-office.md).

@@ -9,3 +9,5 @@
 **Cause.** `RoomRounds.accepts` went on only for a child, on a faster network, or for a wanted room, and the venue's own events were never among the wanted rooms. The markers of overdrawn badges were only in the comparison of everything, which a flooded node does not make.
 
 **Fix.** Every neighbour's sketch of the venue's events is answered, from the usual rations. The markers count among those events. One that the neighbour lacks is named to it, and it then asks for the proof as it would after a digest.
+
+**Review.** Each of the fix's three parts was undone in turn, and a test failed each time. It was not tried in a whole venue.

@@ -10,3 +10,5 @@
 
 **Fix.** The suspicion ends a minute after the last report, and for four minutes more a single report renews it. The ten phones are back on multicast within two minutes.
 A stranger who goes on sending keeps the hall on unicast. That costs air and stops nothing, and it cannot be told from a real phone behind a tunnel that drops large frames.
+
+**Review.** The test fails without the fix. No other attack was tried.

@@ -19,3 +19,5 @@
 A later build caught up in 101 s on the usual seed, with four phones late. The limit of 45 s is left to [K3](bug-k3-scenarios-left-out-of-ci.md).
 
 Two other ways were tried on 280 phones. Ranking a backlog as wanted only in rooms that the peer names left the broadcasts as full as before. Holding all wanted catch-up to a share of the air took 120 s to catch up, and not 72.
+
+**Review.** The first test fails without the fix. In some 40 runs with 24 to 180 phones, with pockets, walkers, a split and a stopped gateway, nothing was lost and the p90 stayed under 10 s. Small crowds fell quiet within three minutes of the heavy talk. The cost is wider than is said above: with 100 phones and round trips of 2 s, later talk has a p90 of 3.4 s and not 1.1 s, and takes ten times the air. Without a gateway it fills the channel: see [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md).

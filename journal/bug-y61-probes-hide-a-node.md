@@ -9,3 +9,5 @@
 **Cause.** A node answers one probe a second, so that a broadcast with a forged source draws little. It answered the first that came, and the stranger's was always the first.
 
 **Fix.** Probes that come too soon draw lots for the next answer (`ProbeAnswers`). There is still one answer a second. A stranger who sends *n* probes a second makes a search about *n* times as long, and no longer endless.
+
+**Review.** The test fails without the fix. No other attack was tried.

@@ -12,3 +12,5 @@ And the two copies of an insistent answer shared one frame if they were of a lon
 
 **Fix.** After two requests to a silent source, every second one goes to the parent. If that is the silent one, it goes to a neighbour that was heard lately.
 The last few events of a catch-up are treated alike after four requests. Whether two copies would share a frame is judged by the pieces that are sent.
+
+**Review.** Both of `LostSourceTest`'s cases fail without the fix. 150 fresh seeds of the fuzzer, with floors, walkers and pockets, pass.

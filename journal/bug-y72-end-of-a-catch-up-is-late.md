@@ -12,3 +12,5 @@
 - A few events of each catch-up are left over from the parcels, and went in two plain copies. One listener in a hundred misses both, and could then show nothing that came after them until it had asked.
 
 **Fix.** Parcels are kept by their size, within the same memory as before. What is left over goes three times. Seeds 1 to 30 now take 7.6 to 12.3 s.
+
+**Review.** `CourierTest` fails without the first half of the fix. Twenty fresh seeds of the long catch-up pass. But its seeds 4 to 30 also passed at 7db9d505 with either half undone, and with both, so no test guards the third copy.

@@ -9,3 +9,5 @@
 **Cause.** That fix ends the state of heavy talk a minute after a node's backlog, which it noticed only when catch-up came quickly. On a full channel it comes as a trickle. So a phone at the edge left its feeder, whose queue for it went too, and had to find the rest by comparing.
 
 **Fix.** Any catch-up from the feeder in the last 20 s counts as a backlog. The six seeds then took 66 to 89 s. Other seeds still miss for [another reason](bug-y75-free-air-of-one-peer-hides-a-queue.md).
+
+**Review.** Without the fix, seed 1 takes 142 s. For other seeds, see [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).

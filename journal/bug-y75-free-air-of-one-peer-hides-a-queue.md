@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Test:** `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed`
 - **Cost:** while liars feign a queue, a node that was sending little speeds up only slowly
-- **Known issue:** After a rush that fills a hall's Bluetooth connections for a minute, the last phones catch up in 70 to 110 s. On about one seed in six that is over the test's 100 s. Nothing is lost.
+- **Known issue:** After a rush that fills a hall's Bluetooth connections for a minute, the last phones catch up in 60 to 110 s as a rule, and in one run took 218 s. On about one seed in four that is over the test's 100 s. Nothing is lost.
 
 **How it showed.** That test failed at 101 s after changes that had nothing to do with it. One phone, which had peers in the hall and in an empty foyer, had raised its rate sixfold while all the others were cutting theirs. The queue overflowed, and the channel was then half empty for 40 s.
 
@@ -12,3 +12,5 @@
 **Fix.** While it overrules the majority, a node soon regains the rate that it had before the dispute, but goes beyond it only slowly. The twelve seeds take 84 s on average, and two miss instead of three. Before that check and [Y52](bug-y52-detours-outlast-heavy-talk.md), they took 83 s and one missed. So few seeds do not show that the average has improved.
 
 What remains is older: a radio has one rate, set by the median of its last three peers, and two of those may be in the foyer. A faster recovery after an overflow was tried in two forms, and gained nothing.
+
+**Review.** Without the fix, seed 6 takes 110 s. The rush is still slower than at b74c21f4, where 70 seeds took 82 s on average, 8 missed, and the worst took 118 s. At a24cbbd7, 60 seeds take 89 s, 14 miss, and the worst takes 141 s. At 7db9d505, seed 10 took 218 s, with most of one hall late. That was not traced.

@@ -10,3 +10,5 @@
 In 874699 the listeners were so far behind that they compared only by room, and so got nothing at all of those rooms.
 
 **Fix.** A listener that has been behind its hub for 45 s, or is far behind in a crowd, looks for more peers. So does a gateway that has been taking in a backlog for that long.
+
+**Review.** `CrowdedFeedTest`'s part fails with the fixes to Y80 to Y83 undone together. 150 fresh seeds of the fuzzer, with floors, walkers and pockets, pass.

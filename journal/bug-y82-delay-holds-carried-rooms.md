@@ -9,3 +9,5 @@
 **Cause.** Those rooms wait while the connections or a hub's broadcasts show a queue. A small delay is set apart on trial when it starves them, but only a low rate counted as starving, and not this wait. A large delay was set apart for the connections, and not for the broadcasts.
 
 **Fix.** The wait counts as starving, and the path's delay is subtracted from a hub's too.
+
+**Review.** `CrowdedFeedTest`'s part fails with the fixes to Y80 to Y83 undone together. 150 fresh seeds of the fuzzer, with floors, walkers and pockets, pass.

@@ -9,3 +9,5 @@
 **Cause.** A node that is far behind in a crowd heeds no digests, and tells its children to compare by room. A child believed that only among 16 radios or more, and a phone in a pocket sights fewer than there are.
 
 **Fix.** A child takes its feeder's word for it.
+
+**Review.** `CrowdedFeedTest`'s part fails with the fixes to Y80 to Y83 undone together. 150 fresh seeds of the fuzzer, with floors, walkers and pockets, pass.

@@ -7,8 +7,10 @@ import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
+import harbor.sync.held.HeldRooms;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
@@ -56,6 +58,40 @@ class FedPhoneTest {
 
     assertThat(feeder.sent(Item.Want.class)).as("it is left to the rooms").isEmpty();
     assertThat(rig.sync.knowsOfGaps()).isTrue();
+  }
+
+  @Test
+  void whatAFormerChildSaidIsNamedToTheNextFeeder() {
+    Rig rig = new Rig(Samples.ANA, List.of());
+    Tap radio = rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true));
+    Event said = elsewhere(0);
+    List<Integer> rooms = List.of(HeldRooms.roomOf(said));
+    long child = Rig.PEER + 1;
+    rig.sync.peerCame(radio, child);
+    for (Item item :
+        List.of(
+            new Item.Stand(1, 2, Item.Role.FEEDER, false, rooms),
+            new Item.Slice(null, said.bytes(), false, false, 0))) {
+      rig.hear(radio, Samples.BEN, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
+      Frame frame =
+          new Frame(Frame.tagOf(Samples.CY.venue()), Samples.CY.id(), false, List.of(item));
+      rig.sync.heard(radio, child, frame.encode());
+      rig.pass(2_000);
+    }
+    rig.sync.peerLeft(radio, child);
+    rig.sync.peerLeft(radio, Rig.PEER);
+    rig.pass(60_000);
+
+    radio.sent().clear();
+    rig.sync.peerCame(radio, Rig.PEER);
+    for (int i = 1; i <= 30; i++) {
+      rig.hear(
+          radio, Samples.GATEWAY, new Item.Stand(2, 0, Item.Role.NONE, false, List.of(), true));
+      rig.hear(radio, Samples.GATEWAY, new Item.Slice(null, elsewhere(i).bytes(), false, false, 0));
+      rig.pass(1_000);
+    }
+    assertThat(radio.sent(Item.Have.class))
+        .anyMatch(have -> have.hints().contains(said.id().hint()));
   }
 
   @Test

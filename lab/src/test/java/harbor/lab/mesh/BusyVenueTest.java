@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -128,9 +129,39 @@ class BusyVenueTest {
     plan.assertHolds();
   }
 
+  /** It ends at the first seed that misses. */
+  @Test
+  @ExpectedToFail("The crowd keeps to its connections, and a copy for everyone fills the channel")
+  void soDoesOneThatHasLostItsGateway() {
+    for (int seed = 1; seed <= 4; seed++) {
+      begin(260, seed);
+      List<String> phones = hall(100, 12, 9);
+      plan.otherRooms(online, 5, 45, 10);
+      plan.befall(60, "kill", gateway);
+      plan.room("plenary", phones);
+      plan.talk("plenary", phones, 130, 200, 3);
+      plan.befall(205, "start", gateway);
+      plan.assertHolds();
+
+      int channelBytesPerSecond = 125_000;
+      assertThat(plan.airBytes("floor", 140, 200) / 60).isLessThan(channelBytesPerSecond * 2 / 3);
+    }
+  }
+
   @Test
   void aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries() {
-    begin(200);
+    carryOtherRooms(1);
+  }
+
+  /** It ends at the first that misses. There are so many that no change of timing hides that. */
+  @Test
+  @ExpectedToFail("An event that the feed has missed waits for its room's turn to be compared")
+  void soItDoesWhateverTheSeed() {
+    for (int seed = 2; seed <= 300; seed++) carryOtherRooms(seed);
+  }
+
+  private void carryOtherRooms(int seed) {
+    begin(200, seed);
     List<String> phones = plan.nodes("p", "phone", 18, 5, 10);
     plan.cell("floor", Plan.ANDROID, all(gateway, phones));
     plan.befall(1, "pocket", phones);
@@ -225,7 +256,11 @@ class BusyVenueTest {
   }
 
   private void begin(int seconds) {
-    plan = new Plan(seconds);
+    begin(seconds, 1);
+  }
+
+  private void begin(int seconds, int seed) {
+    plan = new Plan(seconds, seed);
     home = plan.nodes("home", "home", 1);
     gateway = plan.nodes("g", "gateway", 1, 0, 0);
     online = plan.nodes("o", "phone", 6);

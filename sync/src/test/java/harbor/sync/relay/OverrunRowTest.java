@@ -1,0 +1,94 @@
+package harbor.sync.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.Event;
+import harbor.sync.Rig;
+import harbor.sync.Samples;
+import harbor.sync.lane.Arrival;
+import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Five nodes in a row, each of which hears the broadcasts of its neighbours, and loses none. */
+class OverrunRowTest {
+  private static final int STEP_MILLIS = 100;
+
+  private final List<Radio> row =
+      List.of(Samples.ANA, Samples.BEN, Samples.CY, Samples.GATEWAY, Samples.HOME).stream()
+          .map(device -> new Radio(new Rig(device, List.of())))
+          .toList();
+
+  private static final class Radio implements Link {
+    final Rig rig;
+    final List<byte[]> sent = new ArrayList<>();
+
+    Radio(Rig rig) {
+      this.rig = rig;
+      rig.sync.attach(this);
+    }
+
+    @Override
+    public Medium medium() {
+      return Medium.BLUETOOTH;
+    }
+
+    @Override
+    public Mode mode() {
+      return Mode.BROADCAST;
+    }
+
+    @Override
+    public int mtu() {
+      return 244;
+    }
+
+    @Override
+    public void send(long peer, byte[] frame) {
+      sent.add(frame);
+    }
+  }
+
+  @Test
+  void talkReachesTheFarEndWithinTenSeconds() {
+    assertTalkIsInTime(false);
+  }
+
+  @Test
+  @ExpectedToFail("After one dropped frame a node takes no office for 20 s, though nobody else can")
+  void soItDoesThoughEachDropsAFrameNowAndThen() {
+    assertTalkIsInTime(true);
+  }
+
+  private void assertTalkIsInTime(boolean dropping) {
+    pass(60, dropping);
+    Rig author = row.get(0).rig;
+    for (int i = 0; i < 10; i++) {
+      Event event = Samples.message(i, "hello");
+      author.shelf.add(event);
+      author.sync.stored(List.of(new Arrival(event, null, false, false, 0)));
+      pass(10, dropping);
+      assertThat(row.get(row.size() - 1).rig.shelf.add(event))
+          .as("message %d is late", i)
+          .isFalse();
+    }
+  }
+
+  private void pass(int seconds, boolean dropping) {
+    for (int millis = 0; millis < 1_000 * seconds; millis += STEP_MILLIS) {
+      for (int at = 0; at < row.size(); at++) {
+        Radio radio = row.get(at);
+        if (dropping && millis % 10_000 == 0) radio.rig.sync.missedFrames(radio);
+        radio.rig.pass(STEP_MILLIS);
+        for (int other : new int[] {at - 1, at + 1}) {
+          if (other < 0 || other == row.size()) continue;
+          Radio neighbour = row.get(other);
+          for (byte[] frame : radio.sent) neighbour.rig.sync.heard(neighbour, at, frame);
+        }
+        radio.sent.clear();
+      }
+    }
+  }
+}
