@@ -1,15 +1,15 @@
 # K9. The fuzzer's extras were in no test, and four known seeds failed with them
 
 - **Status:** partly fixed
-- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`
+- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`
 - **Cost:** one unsynced write to `keys/order` for each commit that stores an event
-- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
+- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone. A floor with walkers and pockets is sometimes a third noisier than it should be when nobody talks. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 
 | Seed and extras | Then | Now |
 | --- | --- | --- |
-| 923820, `connections,walkers,pockets` | Too much traffic when idle | Passes. It was not traced, so that may be chance |
+| 923820, `connections,walkers,pockets` | Too much traffic when idle | It passed by chance for a time, and now fails again: 1,168 bytes a second against 840. It was not traced |
 | 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | Passes: a promotion no longer waits |
 | 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced |
 | 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees after 38 minutes |

@@ -183,7 +183,7 @@ Seeds 40001 to 50000, at `8e34c24a`, found three more. None loses anything that 
 | `8dd05dd4` with Y80 to Y84 mended | 880201 to 880600 | `--endless` | none |
 | `8dd05dd4` with Y80 to Y84 mended | 890001 to 890500 | every extra but `overload` | none |
 | `7db9d505` with Y80 to Y84 mended | 880601 to 881700 | `--endless` | none |
-| `eec24d14` | 881701 to 882200 | `--endless` | 1. In 881738 the members caught up in 198.9 s, where 180 are allowed. Nothing was lost, and the views agree. It was not traced |
+| `eec24d14` | 881701 to 882200 | `--endless` | 1. In 881738 the members caught up in 198.9 s, where 180 are allowed. Nothing was lost, and the views agree. It was not traced, and passes on `52c2f07d` |
 
 All three failures of endless talk were floors with five messages a second in other people's rooms. So the venues of that kind with nine nodes or more were picked from the seeds 871001 to 879000, about 290 in all, and checked only for equal counts of events at the end.
 Before the fixes, 4 of the first 60 failed. The later ones showed [Y82](bug-y82-delay-holds-carried-rooms.md) and [Y83](bug-y83-child-and-feeder-compare-differently.md). The 24 slowest were run again on the mended code, and two still failed. Both pass on `eec24d14`, which may be chance: see [Y85](bug-y85-jitter-is-forgotten.md).

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few seeds of each kind of venue that {@link FuzzTest} does not simulate. */
 class ExtrasTest {
@@ -35,6 +36,14 @@ class ExtrasTest {
   @Test
   void venuesWithAllExtrasKeepEveryPromise() {
     Campaign.run(1, 4, EnumSet.allOf(Extra.class), THREADS, this::note);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("When nobody talks, this floor carries more than its limit")
+  void aFloorWithWalkersAndPocketsFallsQuiet() {
+    Set<Extra> extras = EnumSet.of(Extra.CONNECTIONS, Extra.WALKERS, Extra.POCKETS);
+    Campaign.run(923_820, 923_820, extras, THREADS, this::note);
     assertThat(failures).isEmpty();
   }
 

@@ -111,6 +111,10 @@ final class Channel {
     write(nowMillis);
   }
 
+  boolean isOpen() {
+    return open;
+  }
+
   boolean isDead(long nowMillis) {
     if (writing && nowMillis - wroteAtMillis >= SILENCE_MILLIS) return true;
     if (isNeighbour()) return nowMillis - heardAtMillis >= SILENCE_MILLIS;

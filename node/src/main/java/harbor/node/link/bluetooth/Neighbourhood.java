@@ -18,6 +18,9 @@ final class Neighbourhood {
   /** Until then the beats have not shown whether the mesh needs a connection. */
   private static final long SPARE_AFTER_MILLIS = 20_000;
 
+  /** At a round trip of 2 s, a dial that has not connected by then has hung. */
+  static final long LONE_DIAL_MILLIS = 7_000;
+
   interface Observer {
     void came(long peer);
 
@@ -45,6 +48,7 @@ final class Neighbourhood {
   private final List<Channel> neighbours = new ArrayList<>();
 
   private @Nullable Channel dialling;
+  private boolean dialWasCutShort;
   private @Nullable Presence advertised;
   private int intervalMillis;
   private boolean listener;
@@ -107,6 +111,7 @@ final class Neighbourhood {
       if (each.isDead(nowMillis)
           || each.isOutOfSight(watching, nowMillis)
           || isUnwanted(each, nowMillis)) close(each, nowMillis);
+    cutShortALoneDial(nowMillis);
     name.tick(nowMillis);
     matchmaker.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
@@ -220,6 +225,15 @@ final class Neighbourhood {
     return hops;
   }
 
+  /** Only once until a dial succeeds, since on a slower radio they may all take longer. */
+  private void cutShortALoneDial(long nowMillis) {
+    if (dialling == null || dialling.isOpen() || dialWasCutShort) return;
+    if (!neighbours.isEmpty() || inSight() < 2) return;
+    if (nowMillis - dialling.beganAtMillis < LONE_DIAL_MILLIS) return;
+    dialWasCutShort = true;
+    close(dialling, nowMillis);
+  }
+
   private void dial(Presence presence, long nowMillis) {
     Sighting chosen = matchmaker.whomToDial(presence, wanted, neighbours, nowMillis);
     if (chosen != null) dialling = add(radio.dial(chosen.address()), chosen.presence(), nowMillis);
@@ -253,6 +267,7 @@ final class Neighbourhood {
   private boolean admit(Channel channel, long nowMillis) {
     if (channel.equals(dialling)) {
       dialling = null;
+      dialWasCutShort = false;
       matchmaker.dialSucceeded();
     }
     for (Channel twin : new ArrayList<>(neighbours)) {

@@ -64,6 +64,19 @@ class BluetoothTest {
   }
 
   @Test
+  void aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce() {
+    Pipe hung = dial(7);
+    bench.pass(5_000);
+    bench.sight(bench.mate(8, 0), -60);
+    bench.pass(3_000);
+    assertThat(hung.closed).isTrue();
+
+    bench.sight(bench.mate(9, 0), -60);
+    bench.pass(8_000);
+    assertThat(bench.dials()).extracting(it -> it.closed).containsExactly(true, false);
+  }
+
+  @Test
   void aDialThatConnectsLateStillHasTimeForItsGreeting() {
     Pipe slow = dial(7);
     bench.pass(8_000);
