@@ -23,14 +23,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](bug-h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](bug-k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `AcceptanceTest.realPhonesKeepTheScenariosOwnLimitsToo` | `AcceptanceTest` takes about three times as long |
+| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.keepsThePromisesOfTheBrief`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
 | [K4 (Y8)](bug-k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](bug-k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
 | [K7 (P6)](bug-k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](bug-k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
-| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoOnlyRestartedBansWithinFifteenSecondsThoughFarBehind`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel` | One unsynced write to `keys/order` for each commit that stores an event |
-| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | fixed | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format |
+| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet` | One unsynced write to `keys/order` for each commit that stores an event |
+| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | **partly fixed** | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`; expected to fail: `SharedChannelTest.norDoTheyIfTheyPauseEveryFewSeconds` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format |
 | [K10](bug-k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](bug-k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](bug-k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
@@ -39,7 +39,15 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K12](bug-k12-membership-promise-was-widened.md) | The model's promise that an accepted act is a member's had been widened to pass a story | fixed | `Promises.isByAMember` in `ConvergenceTest` | None measured |
 | [K12](bug-k12-tests-were-loosened.md) | Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise | **partly fixed** | `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`; expected to fail: `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed` | None measured |
 | [K13](bug-k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
-| [K14](bug-k14-false-statements.md) | The documents made statements that were false or out of date | **partly fixed** | none; the documents were read against the code and this journal | None measured |
+| [K14](bug-k14-false-statements.md) | The documents made statements that were false or out of date | fixed | none; the documents were read against the code and this journal | None measured |
+| [K20](bug-k20-runs-of-losses-cost-air.md) | Where frames are lost in runs, traffic exceeds three times the message bytes | **open** | expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight` | None, since nothing was changed |
+| [K21](bug-k21-long-rows-miss-ten-seconds.md) | Across six or more Bluetooth cells in a row, talk misses its 10 s | **open** | expected to fail: `HarshLinksTest.talkCrossesEightCellsInTime` | None, since nothing was changed |
+| [K22](bug-k22-unread-streams-fill-the-heap.md) | Streams that were not read could fill the home server's heap | fixed | `HomeListenerTest.shortFramesThatAPeerDoesNotReadTakeNoMoreMemoryThanLongOnes`, `HomeListenerTest.peersThatDoNotReadAreBoundedInSumAndOneThatReadsIsKept` | One more copy of each TLS record that is sent; while the bound is reached, an honest stream that has most unsent is closed too, and is dialled again |
+| [K23](bug-k23-marks-beyond-256-events.md) | A stock client's marks were wrong beyond its user's last 256 events | fixed | `StockGapTest.everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince`, `StockGapTest.aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft` | After a gap, a client that may hold a mark in a room where its user has over 256 events takes one more sync for each 1,000 events there, and gets a redaction for each of the user's messages |
+| [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **open** | expected to fail: `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents` | None |
+| [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | **no fix exists** | expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit` | None |
+| [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
+| [K27](bug-k27-new-phone-posts-late.md) | About one new phone in 500 takes over 20 s to post | **open** | expected to fail: `NewcomerTest.everyNewcomerHasPostedWithinTwentySeconds` | None |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
@@ -72,6 +80,13 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M59](bug-m59-proof-restarts-with-each-connection.md) | Over connections that kept breaking, the proof of an overdraft could still fail for ever | fixed | `HeldUpTalkTest.soItDoesThoughNoStreamLastsLong` | None measured |
 | [M60](bug-m60-counting-without-rules.md) | A sync read all of a user's rooms in one turn, if their messages met no push rule | fixed | `RequestCostTest.soDoRoomsWhoseMessagesAreReadAndMeetNoRule` | A first sync of many busy rooms takes a few more turns of the node |
 | [M61](bug-m61-refused-group-is-never-joined.md) | A node that was once refused the multicast group never listened to it on that network | fixed | `LocalNetworkIT.aNodeListensOnceTheSystemLetsItJoinTheGroup` | None measured |
+| [M70](bug-m70-key-updates-by-redialling.md) | One badge could hold the home server's network thread by redialling with key updates | fixed | `HomeListenerTest.aBadgeThatKeepsRediallingWithRecordsThatCarryNoDataIsTurnedAway` | A badge that sends over 128 KB of such records gets no new stream until it has waited a second for each further kilobyte |
+| [M71](bug-m71-bans-tip-comes-in-a-gap.md) | A bot never heard the messages that a ban's tips brought back during a gap | fixed | `StockGapTest.aBotHearsTheMessagesThatABansTipsBringBackInAGap` | Each page of a stock client's catch-up looks up the tips of the room's bans, and of the venue's; after such a gap a bot may be given twice those of the subject's messages that the ban does not name |
+| [M72](bug-m72-key-updates-behind-finished.md) | Key updates in a handshake's last record were neither charged for nor refused | fixed | `HomeListenerTest.keyUpdatesInAHandshakesLastRecordAreNotWorkedOut` | A large frame that comes close behind a handshake is read only when that is over |
+| [M73](bug-m73-clock-set-right-in-two-steps.md) | A clock that was set right in two steps after a reboot stayed wrong for the order | fixed | `RoamingOrderTest.soItDoesIfItIsSetRightInTwoSteps` | None measured |
+| [M74](bug-m74-uplink-inside-the-halls-subnet.md) | `--lan` did not keep out an uplink whose subnet lay inside the hall's | fixed | `ScopeTest.anAddressOfTheHallsSubnetIsNotLocalIfANarrowerRouteLeadsToTheUplink` | With `--lan`, a route is looked up for addresses on the hall's own subnet too |
+| [M75](bug-m75-thiefs-script-with-the-true-tag.md) | A thief's script that bore the true ETag outlived its server | fixed | `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag` | Under HTTPS each opening of the app fetches it once in the background, about 85 KB; other pages and the QR reader are fetched whole each time |
+| [M76](bug-m76-thiefs-page-is-never-renewed.md) | A thief's page that the browser was told to keep is never renewed | **no fix exists** | expected to fail: `BrowserStorageIT.aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne` | None |
 | [N1](bug-n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](bug-n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](bug-n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
@@ -89,20 +104,31 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) | A slow host whose clock was corrected put its rooms ahead by its whole error | fixed | `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead`, `aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead`, `theOldLeadDoesNotComeBackIfTheStoreMissesTheCorrection`, `aCorrectionIsNotAddedToAClockThatWasSetRightDuringAReboot` | `keys/order` is synced once a minute while a node's clock is corrected, or has a lead that nobody has confirmed |
 | [N21](bug-n21-stranger-puts-a-phones-time-back.md) | A false answer about the time could stay with a phone, and undo a gateway's correction | fixed | `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk`, `aMemberCannotMakeAGatewayForgetTheHomeServersCorrection`, `twoPhonesThatWereToldTheSameLieDoNotConfirmEachOther`, `aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead`, `norCanHeAnswerAGatewaysPollInTheNamesOfOthers` | A node whose clock was corrected by a neighbour asks again when it hears a like clock, after 10 s at first and in the end every ten minutes |
 | [N22 (P23)](bug-n22-p23-refusal-after-a-freeze.md) | A recovering node refused someone who had already spoken again, after a freeze or a restart | fixed | `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze`, `norAfterARestart`, `theGuestOfAWipedHostWhoHasSpokenIsNotRefusedAfterAFreeze` | One more note in the store while a node recovers |
-| [N30](bug-n30-lost-beacon-renews-a-bans-wait.md) | A lost beacon began a wiped moderator's minute of waiting anew | fixed | `RecoveryTest.laterCatchUpRenewsTheWaitForAnEventOnlyIfItsHolderIsStillThere` | None measured |
+| [N30](bug-n30-lost-beacon-renews-a-bans-wait.md) | A lost beacon began a wiped moderator's minute of waiting anew | fixed | `RecoveryTest.aNeighbourThatSeemsGoneForAMomentDoesNotRenewTheWait`, `RecoveryTest.laterCatchUpRenewsTheWaitForAnEventOnlyIfItsHolderIsStillThere` | None measured |
+| [N50](bug-n50-old-store-bans-before-it-hears.md) | A node that knew its store to be old signed a ban before anything had come back | fixed | `RecoveryTest.evenIfTheBanIsAskedForBeforeAnyOfItHasComeBack`, `aNodeThatHasNeverMetAnyoneBansAtOnceAfterARestart` | A node that finds its store old refuses bans for its first minute alone, after each start until it has caught up |
+| [N51](bug-n51-clock-set-right-after-a-reboot.md) | A clock that a reboot had set back stayed wrong for the order after it was set right | fixed | `RoamingOrderTest.aClockThatARebootHasSetBackCountsOnceItIsSetRight` | One more record in `keys/order` after such a reboot |
+| [N52](bug-n52-slow-phone-stays-slow.md) | A phone with a slow clock stayed slow beside a gateway that knew the time | fixed | `RoamingOrderTest.aSlowPhoneBesideAGatewayFollowsWhatItsOwnerSaidElsewhere` | About 40 bytes for each user that such a phone polls; any node now answers a phone's poll |
+| [N53](bug-n53-fast-phone-stops-asking.md) | A fast phone that had signed anything did not ask other phones for the time | fixed | `RoamingOrderTest.aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones`, and seed 5 of `CatchUpTest.catchUpDoesNotHoldUpLiveTalkWhicheverFramesAreLost` | A phone whose time nobody has confirmed asks three times, and then ever less, down to once in ten minutes; among four nodes or fewer on a slow radio, one more copy of an event that was lost twice |
+| [N54](bug-n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
+| [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **open** | expected to fail: `HostileNeighboursTest.norDoSix` | None |
 | [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
-| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
+| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **partly fixed** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
 | [P8](bug-p8-restored-message-loses-its-mark.md) | A host said "left this device" or "reached home" of an event that no other node could show | fixed | `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft` | A restore into a running node writes a second file, `restored-unsent.events` |
 | [P9](bug-p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **partly fixed** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
-| [P10](bug-p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **no fix exists** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
+| [P10](bug-p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **open** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
 | [P20](bug-p20-move-takes-over-six-seconds.md) | A page could take 6.5 s to leave a dead host, and 6 s is promised | fixed | `roaming.test.ts`: "a gateway that loses power … is left within 6 s" | A visible page probes its host every 2 s, and not every 3 s |
 | [P21](bug-p21-waiting-event-called-home.md) | The home server said "reached home" of a browser's event that it could not show | fixed | `CustodyTest.anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds` | None measured |
 | [P22](bug-p22-restored-host-forgets-its-correction.md) | A host that was restored from a backup forgot that its clock was wrong | fixed | `RoamingOrderTest.aGatewayThatIsRestoredFromABackupKeepsItsCorrection`, `RecoveryTest.aRestoredHostThatIsAloneHasANewGuestWaitAsItsOwnUserDoes` | One more note in the store; at a restored host that is alone, a new guest waits for the same minute as the others |
 | [P24](bug-p24-marks-dropped-after-a-reading.md) | After a restart, a stock client marked only the last of the unsent messages that it had read again | fixed | `StockGapTest.everyUnsentMessageThatIsReadAfterARestartIsMarked` | None measured |
-| [P25](bug-p25-ban-before-its-tip.md) | A ban that came before the last message that it kept withdrew the earlier ones until then | fixed | `PlacingTest.norDoesItMeanwhileWithdrawTheTalkThatLeadsToItsTip`, `ifThatTipIsLostASecondBanStopsBackdatedTalk` | A change of protocol; until a ban's tips have come, a modified client can still post as its subject with an earlier time, and that is withdrawn when they come |
+| [P25](bug-p25-ban-before-its-tip.md) | A ban that came before the last message that it kept withdrew the earlier ones until then | fixed | `PlacingTest.norDoesItMeanwhileWithdrawTheTalkThatLeadsToItsTip`, `aNodeThatIsBehindShowsAtEachStepJustWhatTheBanKeeps`, and `Promises.bansHideNothingMeanwhile` in `ConvergenceTest` | That of [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) |
 | [P26](bug-p26-guests-fork-in-a-steady-catch-up.md) | A host with an old store forked its guests' chains while their events were still coming back | fixed | `HostedTest.itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack`, `butNotBeyondTheBound` | After an old store, a guest's first message in a room can be refused for 150 s instead of 60 |
+| [P30](bug-p30-restored-node-adds-a-slow-clocks-error.md) | A node that was restored from a backup added a slow sender's error to a room's clock | **partly fixed** | `WrongClocksTest.norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `norIfThatErrorIsLessThanTheAgeOfItsOwnLastMessage`, `norDoesItAddTheErrorThatItsOwnClockHad`, `itKeepsItsOrderThoughAFastPhoneHadTheLastWord`, `butItFollowsASmallJumpOnWhichTheLastSpeakersAgree`; expected to fail: `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`, `norOneSlowSpeakersInARoomThatIsAhead` | A wholly restored device no longer follows a jump of the room's clock that only one author's events suggest, or only its own, and that is smaller than their age; it can then put a message before one of its own that has not come back |
+| [P31](bug-p31-restored-alone-after-a-jump.md) | A node from a backup that stays alone can put new messages before their senders' earlier ones | **no fix exists** | `WrongClocksTest.itKeepsItsOrderThoughNobodyComesInThatMinute` (expected to fail) | None measured |
+| [P32](bug-p32-refusal-after-a-crash-at-a-confirmation.md) | A recovering node that crashed just as it confirmed a message refused its user again | fixed | `RecoveryTest.norAfterACrashJustAsItsMessageIsConfirmed` | None measured |
+| [P33](bug-p33-carried-message-is-called-unsent.md) | A message that a browser has carried to another host was called unsent there | fixed | `CustodyTest.aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost` | None measured |
+| [P34](bug-p34-hall-falls-apart-behind-a-full-gateway.md) | On guest Wi-Fi, a hall whose only gateway is full can fall into islands for minutes | fixed | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull`; `HostileItemsTest.aTrueClaimStandsThoughThePeerAsksForItsOwnEvents` | None |
 | [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
@@ -124,14 +150,20 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R71](bug-r71-talk-waits-for-an-overdrafts-proof.md) | Two hostile badges, of which one overdraws, can make a room's talk wait for the proof of that overdraft | **open** | `AllowanceTest.talkDoesNotWaitForAnOverdraftThatAnAccompliceHasUsedToGoFar` (expected to fail) | None measured |
 | [R72](bug-r72-struck-raise-still-binds.md) | A raised right that had been struck still had honest users refused | fixed | `ConcurrentLevelsTest.aRaiseThatIsStruckDoesNotBindWhoeverWasPromotedOnTopOfIt` | A change of protocol |
 | [R80](bug-r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
-| [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips have come, backdated talk is shown, and a busy moderator's early deletions are not | **open** | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome`, `aBanKeepsAModeratorsEarlyDeletionBeforeItsTipsHaveCome` (both expected to fail) | None measured |
+| [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
+| [R82](bug-r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
+| [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that is far behind can hide a few events of a banned heavy talker until it has caught up | **open** | `PlacingTest.aBanHidesNothingThatItKeepsHoweverFarBehindANodeIs` (expected to fail); `oneThatIsFarBehindInTheMiddleOfABurstHidesAFewMessagesUntilTheNextTipHasCome` holds the bound | None |
+| [R84](bug-r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`, `ConvergenceTest.aDefaultThatIsInForceCanBeUsed` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
+| [R85](bug-r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
+| [R86](bug-r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
+| [R87](bug-r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |
 | [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](bug-t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
 | [T5](bug-t5-backlog-jams-a-slow-uplink.md) | When the internet returned at 100 kbit/s, new talk waited for minutes behind the backlog | fixed | `UnevenLinksTest.newTalkDoesNotWaitBehindTheBacklogOfAThinLine` | Catch-up on a stream starts with 8,000 bytes and doubles each round trip, where it started at 4 Mbit/s; four pings for each window |
 | [T6](bug-t6-changeover-jams-the-gateway.md) | In `changeover`, announcements took 30 to 50 s to cross the gateway | fixed | `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole` | Pockets get other rooms' joins later |
 | [T7](bug-t7-long-messages-overrun-broadcasts.md) | Long messages overran Android's broadcasts while connections stayed idle | fixed | `BusyVenueTest.longMessagesInThePhonesOwnRoomTakeTheConnections` | A copy for each phone while such talk lasts |
-| [T20](bug-t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `ExtrasTest.venuesWithAllExtrasKeepEveryPromise` | Such a phone may say that it is catching up for events of rooms that it has not joined |
+| [T20](bug-t20-listing-not-shown-as-a-gap.md) | Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up | fixed | `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap` | Such a phone may say that it is catching up for events of rooms that it has not joined |
 | [W1](bug-w1-refused-after-a-move.md) | After a move between split halls, queued messages were refused for good, and the user's rooms vanished | fixed | `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`, `aMessageCanTakeAPlaceThatWasKeptBeforeLaterOnes`, `roaming.test.ts`: "a reply keeps its quote and its place…", "a reply whose target never comes…", `outbox.test.ts` | The browser keeps the bytes of all its events; the client API gains `chat.harbor.at`; a reply that waited for its target is inserted late, like a message from across a split, so it can appear after its writer's later ones have; a reaction whose target is missing may come after later messages |
 | [W2](bug-w2-killed-browser-loses-outbox.md) | A message that the app called stored was lost if the browser was killed within a minute | fixed | `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts` | One more synchronous disk write before the composer clears, and one read before the app opens |
 | [W3 (P1)](bug-w3-p1-lost-target-strands-messages.md) | A reaction or reply to a message that was lost with its gateway stranded all that the user wrote afterwards | fixed | `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`, `BrowserKeyTest.aBrowserIsGivenAllThatMayBeLostWithItsHostAndBringsItToTheNext`, `aBrowserBringsAlongALongTalkThatItsHostHadFromAnotherNode`, `whatTheHomeServerHasAcknowledgedIsCarriedOnlyIfItIsNearAndNotDeleted`, `knowingAnIdIsNotEnoughToReadAnEventAmongNeeds`, `RandomFaultsIT` | The client API gains `needs`, `more_needs` and `POST /needs`; without a home server, a browser's first reply in a room can fetch much of that room, 256 events a request; a member's browser can be given a deleted text that has not reached the home server |
@@ -168,14 +200,15 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor` | On a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds |
 | [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
 | [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has dropped a broadcast unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
+| [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | **open** | expected to fail: `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp` | None, since nothing was changed |
 | [Y1](bug-y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
 | [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
 | [Y3](bug-y3-request-storm-on-guest-wifi.md) | On guest Wi-Fi the internet's return started a storm of requests | fixed | `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything` | None measured |
-| [Y4](bug-y4-keynote-with-pockets.md) | The keynote collapsed on Android's radio with half the phones in pockets | **partly fixed** | `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds` | After a rush in a crowd, pockets get it at a share of the air, which takes three or four minutes with 190 phones |
+| [Y4](bug-y4-keynote-with-pockets.md) | The keynote collapsed on Android's radio with half the phones in pockets | fixed | `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds`, `SchedulerTest.lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot`, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped` | After a rush in a crowd, pockets get it at a share of the air, which takes about four minutes with 190 phones |
 | [Y5](bug-y5-doorway-unnoticed.md) | Two rooms that touch through two silent people stay apart for ten minutes | fixed | `SparseTalkTest.twoRoomsThatTouchThroughTwoSilentPhonesJoinUp` | Format: two spare bits of the Bluetooth presence, whose version is now 3; a few more beacons where partitions touch |
 | [Y6](bug-y6-second-gateway-doubles-airtime.md) | A second gateway in a hall doubled the Bluetooth traffic | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts` | None measured |
 | [Y20](bug-y20-row-of-phones-lags.md) | At the end of a row of Android phones, messages were minutes late under heavy talk | fixed | `ExtrasTest.messagesAreShownWhileTheTalkGoesOn` | None measured |
-| [Y21](bug-y21-carried-messages-are-late.md) | Under heavy talk, what a phone had carried for others was slow to leave it | fixed | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried` | Four bytes for each event of a child's room, when a phone enters another basin |
+| [Y21](bug-y21-carried-messages-are-late.md) | Under heavy talk, what a phone had carried for others was slow to leave it | fixed | `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried`, `FedPhoneTest.whatAFormerChildSaidIsNamedToTheNextFeeder` | Four bytes for each event of a child's room, when a phone enters another basin |
 | [Y40](bug-y40-jitter-stalls-a-gateways-connections.md) | A second of jitter on Bluetooth connections made a gateway starve its hall | fixed | `StrainedConnectionsTest.aGatewayFeedsItsHallThoughTheDelayVariesByASecond`, `soItDoesForOtherCrowdsAndDelays`, `SharedChannelTest.soItDoesForOneWhoHasManyPeersWaiting` | A node whose delay has stood well above its aim for 15 s holds its backlog to 1,000 bytes a second until that ends, or proves to be the path |
 | [Y41](bug-y41-venue-events-compared-with-feeder-only.md) | Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour | fixed | `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof` | A node of an earlier version leaves the markers out of its sketch, and is told of them again in each round |
 | [Y42](bug-y42-forged-report-of-large-frames.md) | Six forged beacons turned a hall from multicast to unicast for five minutes | fixed | `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes` | A network that really drops large multicast is tried again every minute, not every five; large frames are then lost, and repaired later, until one more report has come, which takes 10 s at most |
@@ -183,5 +216,23 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y50](bug-y50-small-crowd-falls-behind.md) | A small crowd fell ever further behind in the rooms that it only carried, on an idle channel | fixed | `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` | Below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth |
 | [Y51](bug-y51-old-events-spread-as-talk.md) | When forty phones walked back into a crowded hall, the talk stalled for minutes | fixed | `CrowdedConnectionTest` | In a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s |
 | [Y52](bug-y52-detours-outlast-heavy-talk.md) | Twenty busy seconds sent talk the long way round for 15 minutes | fixed | `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell` | None measured |
-| [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeds its airtime on some runs, so a change to sync can turn its gate red by chance | **open** | none that is expected to fail: which seeds miss changes with every change to sync | None, since nothing was changed |
+| [Y53](bug-y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.keepsThePromisesOfTheBrief` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
+| [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance | **partly fixed** | `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; none that is expected to fail, since the seeds that miss change with every change to sync | In a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format |
 | [Y61](bug-y61-probes-hide-a-node.md) | A stranger who probed a node once a second hid it from every search | fixed | `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther` | None measured |
+| [Y62](bug-y62-requests-go-to-those-who-have-left.md) | A phone went on asking a neighbour that was out of range for a message that its own hub held | fixed | `LostSourceTest` | While those who named an event are silent, every second request goes to a node that may not hold it |
+| [Y70](bug-y70-slow-clocks-talk-taken-for-catch-up.md) | In a dense crowd, all that a phone with a slow clock said travelled as catch-up | fixed | `CrowdedConnectionTest.talkIsNotOldBecauseItsAuthorsWallClockIsSlow`, `CrowdedConnectionTest.norIsItInARoomWhoseOrderClockIsAhead` | None measured |
+| [Y71](bug-y71-second-gateway-repeats-the-hub.md) | A hall's second gateway broadcast what the first was broadcasting anyway | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts`, on four seeds | None measured |
+| [Y72](bug-y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
+| [Y73](bug-y73-small-crowd-misses-the-last-names.md) | In a crowd under ten, a phone that missed the end of the talk did not ask for it | fixed | `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds` | None measured |
+| [Y74](bug-y74-child-leaves-a-slow-feed.md) | A phone left its feeder in the middle of a slow backlog, and caught up a minute later | fixed | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds | After a backlog, talk takes the long way round for up to 20 s more |
+| [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed` | While liars feign a queue, a node that was sending little speeds up only slowly |
+| [Y80](bug-y80-backlog-has-no-connections.md) | A hall of listeners had no connections that led to its backlog | fixed | `CarriedRoomsTest.phonesThatListenToSlowBroadcastsFindConnectionsThatBringTheBacklog`, `CrowdedFeedTest.aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile` | While a long backlog lasts, and for a minute more, a listener and a gateway keep four connections instead of one and none |
+| [Y81](bug-y81-trickle-holds-carried-rooms.md) | A trickle of wanted catch-up halved the air of the rooms that a crowd only carries | fixed | `CrowdedFeedTest.oneWantedEventHoldsUpTheRestOnlyBriefly`, `CrowdedFeedTest.aChildGetsItsWholeShare` | Those rooms now take the whole share of the air that they were meant to have |
+| [Y82](bug-y82-delay-holds-carried-rooms.md) | In a crowd, a longer path or jitter stopped the rooms that it only carries | fixed | `CrowdedFeedTest.aSlightlyLongerPathDoesNotHoldTheBacklogForGood`, `CrowdedFeedTest.aMuchLongerPathDoesNotHoldTheBacklogForGood` | A true queue that is short, and steady for 30 s, now lets those rooms have their share on trial |
+| [Y83](bug-y83-child-and-feeder-compare-differently.md) | A pocketed phone sent digests to a feeder that compared only by room | fixed | `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes` | A false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer |
+| [Y84](bug-y84-attack-too-long-to-send.md) | The lab's attacker could not send a frame as long as an honest one | fixed | `TransmitterTest` | None |
+| [Y85](bug-y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | **open** | expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
+| [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **open** | expected to fail: `BusyVenueTest.soItDoesWhateverTheSeed` | None, since nothing was changed |
+| [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **open** | expected to fail: `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen` | None, since nothing was changed |
+| [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | **open** | expected to fail: `BusyVenueTest.soDoesOneThatHasLostItsGateway` | None, since nothing was changed |
+| [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
