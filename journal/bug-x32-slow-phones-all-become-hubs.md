@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Test:** `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames`
-- **Cost:** for 20 s after it has dropped a broadcast unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send
+- **Cost:** for 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send
 
 **How it showed.** `keynote`, run as 502 processes on 32 cores, all but stopped delivering after 60 s, while its traffic tripled. The question was whether such nodes ever recover.
 

@@ -64,6 +64,11 @@ public final class Lane {
   /** Long enough for the hubs that stay in office to be heard again. */
   private static final long OVERRUN_MILLIS = 20_000;
 
+  /** Drops that end sooner are like any other loss. */
+  private static final long DROPPING_MIN_MILLIS = 2_000;
+
+  private static final long DROPS_APART_MAX_MILLIS = 3_000;
+
   /** What a connection of 400 kbit/s takes between two looks at it. */
   private static final int LINK_QUEUE_BYTES = 1_000;
 
@@ -118,6 +123,8 @@ public final class Lane {
   /** When the outbox last had no more than a frame. */
   private long emptyAt;
 
+  private long droppedAt = Timers.LONG_AGO;
+  private long droppingSince;
   private long overrunAt = Timers.LONG_AGO;
   private long heardAt;
   private long gainedCatchUpAt = Timers.LONG_AGO;
@@ -350,7 +357,9 @@ public final class Lane {
 
   /** This node has dropped frames of the lane unread, for lack of time. */
   public void noteOverrun() {
-    overrunAt = local.timers.now();
+    if (local.timers.since(droppedAt) > DROPS_APART_MAX_MILLIS) droppingSince = local.timers.now();
+    droppedAt = local.timers.now();
+    if (local.timers.since(droppingSince) >= DROPPING_MIN_MILLIS) overrunAt = droppedAt;
   }
 
   /** Whether the lane has lately brought more than this node could read. */

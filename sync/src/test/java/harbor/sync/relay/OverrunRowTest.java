@@ -53,34 +53,40 @@ class OverrunRowTest {
 
   @Test
   void talkReachesTheFarEndWithinTenSeconds() {
-    assertTalkIsInTime(false);
+    assertTalkIsInTime(0);
   }
 
   @Test
-  @ExpectedToFail("After one dropped frame a node takes no office for 20 s, though nobody else can")
   void soItDoesThoughEachDropsAFrameNowAndThen() {
-    assertTalkIsInTime(true);
+    assertTalkIsInTime(10_000);
   }
 
-  private void assertTalkIsInTime(boolean dropping) {
-    pass(60, dropping);
+  @Test
+  @ExpectedToFail("A node that keeps dropping frames takes no office, though nobody else can")
+  void soItDoesThoughEachDropsAFrameEverySecond() {
+    assertTalkIsInTime(1_000);
+  }
+
+  private void assertTalkIsInTime(int dropEveryMillis) {
+    pass(60, dropEveryMillis);
     Rig author = row.get(0).rig;
     for (int i = 0; i < 10; i++) {
       Event event = Samples.message(i, "hello");
       author.shelf.add(event);
       author.sync.stored(List.of(new Arrival(event, null, false, false, 0)));
-      pass(10, dropping);
+      pass(10, dropEveryMillis);
       assertThat(row.get(row.size() - 1).rig.shelf.add(event))
           .as("message %d is late", i)
           .isFalse();
     }
   }
 
-  private void pass(int seconds, boolean dropping) {
+  private void pass(int seconds, int dropEveryMillis) {
     for (int millis = 0; millis < 1_000 * seconds; millis += STEP_MILLIS) {
       for (int at = 0; at < row.size(); at++) {
         Radio radio = row.get(at);
-        if (dropping && millis % 10_000 == 0) radio.rig.sync.missedFrames(radio);
+        if (dropEveryMillis > 0 && millis % dropEveryMillis == 0)
+          radio.rig.sync.missedFrames(radio);
         radio.rig.pass(STEP_MILLIS);
         for (int other : new int[] {at - 1, at + 1}) {
           if (other < 0 || other == row.size()) continue;
