@@ -11,3 +11,5 @@
 **Fix.** The host notes that the event was carried. It still seeks a second copy, but gives readers no state for it, as for any other event that was made elsewhere. The audit does not replay a seed, so that run was not repeated.
 
 **Review.** Its test fails without the fix. Every reader of the delivery state was traced in the code. Timelines and a stock client's marks give none for a carried event, also after a restart, and sync reports only that it has left. A browser that uploads such an event itself is told that it is only on that host, and so keeps its copy. No new run was made.
+
+The first version also took the state from unsent messages that `harbor restore` brings back. `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave` caught that, and those now have a way in of their own.

@@ -203,7 +203,13 @@ public final class Replica {
    * here from a host that was lost. It is passed on as this node's own events are.
    */
   public void adopt(Event event, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new Chore(() -> storeAsOwn(event), whenDurable));
+    chores.add(new Chore(() -> storeAsOwn(event, OwnEvent.carried(event.id())), whenDurable));
+  }
+
+  /** Takes back an event of this node's own that had not left it, from a backup or an old store. */
+  public void restoreUnsent(Event event, Consumer<@Nullable Refused> whenDurable) {
+    OwnEvent own = new OwnEvent(event.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
+    chores.add(new Chore(() -> storeAsOwn(event, own), whenDurable));
   }
 
   /** Takes in an event from outside the mesh, such as a revocation. */
@@ -385,11 +391,10 @@ public final class Replica {
     }
   }
 
-  private void storeAsOwn(Event event) throws Refused {
+  private void storeAsOwn(Event event, OwnEvent own) throws Refused {
     archive.history().requireAllowanceFor(event);
     Admission admission = archive.add(new Arrival(event, null, false, false, 0));
     if (admission != Admission.STORED || event instanceof Enrolment) return;
-    OwnEvent own = OwnEvent.carried(event.id());
     archive.store.putOwn(own);
     archive.group().deliveries.add(own);
   }

@@ -184,7 +184,8 @@ abstract class RoleCommand implements Callable<Integer> {
       Importer restorer =
           new Importer(data.resolve(DataFolder.RESTORED), device.venue(), node, end);
       Path unsent = data.resolve(DataFolder.RESTORED_UNSENT);
-      Importer unsentRestorer = new Importer(unsent, device.venue(), node, end, Replica::adopt);
+      Importer unsentRestorer =
+          new Importer(unsent, device.venue(), node, end, Replica::restoreUnsent);
       try (LagFile lag = new LagFile(data)) {
         lag.say(lagOf(node));
         if (!end.isDone()) announce(facts, device);
