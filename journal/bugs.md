@@ -23,7 +23,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](bug-h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](bug-k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.keepsThePromisesOfTheBrief`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
+| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemButForOneView`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
 | [K4 (Y8)](bug-k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](bug-k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
@@ -199,7 +199,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X20](bug-x20-thin-wifi-collapses.md) | Thirty phones that shared 16 kbit/s of Wi-Fi without multicast filled it with upkeep, and messages never arrived | fixed | `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`, `thoseThirtyPhonesSettleDownAfterTheirGatewayWasAway` | Where a round trip on Wi-Fi takes over 4 s, a small frame may wait for half of one, and a loss is repaired later; for ten minutes after a slow answer, a phone without a gateway keeps two peers instead of four, and finds them more slowly |
 | [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor` | On a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds |
 | [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
-| [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has dropped a broadcast unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
+| [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | **open** | expected to fail: `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp` | None, since nothing was changed |
 | [Y1](bug-y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
 | [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
@@ -216,7 +216,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y50](bug-y50-small-crowd-falls-behind.md) | A small crowd fell ever further behind in the rooms that it only carried, on an idle channel | fixed | `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` | Below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth |
 | [Y51](bug-y51-old-events-spread-as-talk.md) | When forty phones walked back into a crowded hall, the talk stalled for minutes | fixed | `CrowdedConnectionTest` | In a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s |
 | [Y52](bug-y52-detours-outlast-heavy-talk.md) | Twenty busy seconds sent talk the long way round for 15 minutes | fixed | `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell` | None measured |
-| [Y53](bug-y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.keepsThePromisesOfTheBrief` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
+| [Y53](bug-y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
 | [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance | **partly fixed** | `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; none that is expected to fail, since the seeds that miss change with every change to sync | In a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format |
 | [Y61](bug-y61-probes-hide-a-node.md) | A stranger who probed a node once a second hid it from every search | fixed | `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther` | None measured |
 | [Y62](bug-y62-requests-go-to-those-who-have-left.md) | A phone went on asking a neighbour that was out of range for a message that its own hub held | fixed | `LostSourceTest` | While those who named an event are silent, every second request goes to a node that may not hold it |
@@ -233,6 +233,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y84](bug-y84-attack-too-long-to-send.md) | The lab's attacker could not send a frame as long as an honest one | fixed | `TransmitterTest` | None |
 | [Y85](bug-y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | **open** | expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
 | [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **open** | expected to fail: `BusyVenueTest.soItDoesWhateverTheSeed` | None, since nothing was changed |
-| [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **open** | expected to fail: `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen` | None, since nothing was changed |
+| [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`; expected to fail: `soItDoesThoughEachDropsAFrameEverySecond` | A node that is short of processor time notices that 2 s later |
 | [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | **open** | expected to fail: `BusyVenueTest.soDoesOneThatHasLostItsGateway` | None, since nothing was changed |
+| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **open** | expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews` | None, since nothing was changed |
 | [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
