@@ -214,7 +214,9 @@
   </build>
 
   <profiles>
-    <!-- On unless -Dquick is given, as ./harbor does: running needs no analysis. -->
+    <!-- On unless -Dquick is given, as ./harbor does: running needs no analysis.
+         -Dquick shortens a build, by a time that was not measured and has no journal entry. It is off
+         because it hides what CI refuses. Give it to run the program or a single test. -->
     <profile>
       <id>checks</id>
       <activation>

@@ -160,7 +160,9 @@
   </build>
 
   <profiles>
-    <!-- The whole venue takes every core for minutes, so it runs last, and alone. -->
+    <!-- The whole venue takes every core for minutes, so it runs last, and alone.
+         It is the only test of 3,000 phones, and is off unless CI=true because of that time. Turn it on
+         after any change to sync. Its gain has no figure. See journal/bug-k3-scenarios-left-out-of-ci.md. -->
     <profile>
       <id>summit</id>
       <activation>

@@ -27,6 +27,9 @@ import picocli.CommandLine.Spec;
 final class BenchClientsCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
+  // Measures what a gateway can carry: 750 clients took 0.47 of a core and 213 MiB. It is off
+  // because the default load is a home server's. Turn it on, with fewer clients, to size a
+  // gateway's machine. See journal/conformance.md.
   @Option(names = "--gateway", description = "Test a gateway, and not the home server.")
   boolean gateway;
 
@@ -48,9 +51,17 @@ final class BenchClientsCommand implements Callable<Integer> {
   @Option(names = "--stock", description = "The share of clients that know no extensions.")
   double stockShare = 0.2;
 
+  // Shows what clients cost that do not load members lazily. It is off because the app does. Turn
+  // it on if a venue expects many such clients. This switch alone was not measured: lazy members
+  // and two other changes together cut all first syncs from 214 s to 7.2 s. See
+  // journal/client-load.md.
   @Option(names = "--eager", description = "Clients ask for every member in their syncs.")
   boolean eager;
 
+  // Shows how the server bears clients that misbehave: four kinds together raised the p99 from 334
+  // to 509 ms. It is off so that the plain figure can be compared between builds. Turn it on after
+  // a change to the client API's limits. See journal/client-load.md, and docs/performance.md for
+  // the figures.
   @Option(names = "--trouble", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   Set<Workload.Trouble> troubles = Set.of();
 

@@ -18,6 +18,9 @@ import picocli.CommandLine.Spec;
 final class DemoCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
+  // Keeps the demo from opening a window. It is off because the page is the demo. Turn it on in a
+  // script, or to use another browser than the default. There is no figure for the gain. See
+  // journal/demo.md.
   @Option(names = "--no-browser", description = "Only print the page's address.")
   boolean noBrowser;
 

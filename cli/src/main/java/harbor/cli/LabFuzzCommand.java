@@ -43,6 +43,9 @@ final class LabFuzzCommand implements Callable<Integer> {
       description = "Try this file instead, such as a failure that was cut down.")
   @Nullable Path file;
 
+  // Finds faults that plain venues do not: with pockets, 75 of 100 seeds once failed. It is off so
+  // that a seed keeps naming the same venue. Turn it on after any change to sync or the links. See
+  // journal/bug-k9-fuzzer-extras.md, and journal/bug-k4-y8-pocket-without-connections.md.
   @Option(
       names = "--with",
       split = ",",
@@ -51,6 +54,9 @@ final class LabFuzzCommand implements Callable<Integer> {
           "Draw these too: floors, connections, walkers, pockets, frame_sizes, filtered_wifi, overload.")
   Set<Extra> extras = EnumSet.noneOf(Extra.class);
 
+  // Finds what starves while people talk: 4 of its first 30 seeds failed before the fixes to sync
+  // under load. It is off so that a seed keeps naming the same venue. Turn it on after any change
+  // to pacing or repair. See journal/bug-k9-fuzzer-extras.md.
   @Option(
       names = "--endless",
       description = "Draw venues whose talk never stops, and whose links change for good.")

@@ -38,6 +38,10 @@ public final class HomeCommand extends ServerCommand {
       description = "Where other nodes reach it, over TLS. Default: port 8428 of every address.")
   InetSocketAddress address = new InetSocketAddress(8428);
 
+  // Allows a standby, which served clients 4.0 s after the first server was killed (5.7 s with
+  // 200,000 events; medians). It is off because it needs a PostgreSQL server and is slower: 555
+  // commits a second against SQLite's 616. Turn it on if the home server must outlast the loss of
+  // its machine. See journal/standby.md, and docs/performance.md for the figures.
   @Option(
       names = "--database",
       paramLabel = "URL",

@@ -20,12 +20,18 @@ import picocli.CommandLine.Option;
 
 /** The options for reaching the nodes nearby. */
 final class LocalLinks {
+  // Keeps the rooms from whoever is on the machine's other networks. It is off because only the
+  // operator knows which interface is the venue's. Give it on a machine that also has an uplink.
+  // There is no figure for the gain. See journal/bug-x4-lan-confines-nothing.md.
   @Option(
       names = "--lan",
       paramLabel = "INTERFACE",
       description = "Use only this network interface for the local network. May be repeated.")
   List<String> interfaces = new ArrayList<>();
 
+  // Lets in phones that have public addresses on another subnet. It is off because anyone in that
+  // subnet can then read every room. Give it only if the venue's Wi-Fi hands out such addresses.
+  // There is no figure for the gain. See journal/bug-x4-lan-confines-nothing.md.
   @Option(
       names = "--lan-allow",
       paramLabel = "ADDRESS/BITS",
@@ -35,6 +41,10 @@ final class LocalLinks {
               + " every room. May be repeated.")
   List<Subnet> allowed = new ArrayList<>();
 
+  // Opens no port to the local network, so nobody there can read the rooms. It is off because
+  // phones find a node by that network. Turn it on for a home server in a data centre, or a node
+  // that is to use one other link alone. Its gain was not measured. See
+  // journal/bug-x4-lan-confines-nothing.md, on who can read.
   @Option(
       names = "--no-lan",
       description = "Stay off the local network, and off Bluetooth unless --bluetooth is given.")
@@ -48,6 +58,9 @@ final class LocalLinks {
           "The UDP port that others give in --peer. Default: 8429 for a gateway, or else any that is free.")
   int port;
 
+  // Finds a node that multicast cannot. It is off because nodes find each other unaided, and a
+  // badge can hold the gateways' addresses. Give it where multicast is blocked and the badge has
+  // none. Its gain was not measured. See journal/bug-k8-neighbours-are-forgotten.md.
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",

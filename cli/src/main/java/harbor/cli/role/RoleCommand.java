@@ -75,6 +75,9 @@ abstract class RoleCommand implements Callable<Integer> {
           "Take in and pass on the venue.events of 'harbor venue', and watch it for more.")
   List<Path> imports = new ArrayList<>();
 
+  // Keeps the history from filling a disk. It is off because a node at its quota stores and
+  // confirms nothing more. Set it where other programs need the same disk. Its gain was not
+  // measured. See journal/store.md.
   @Option(
       names = "--quota",
       paramLabel = "SIZE",
@@ -82,6 +85,8 @@ abstract class RoleCommand implements Callable<Integer> {
       description = "The most that the history may take, such as 200M. Default: the whole disk.")
   long quotaBytes = Sqlite.NO_QUOTA;
 
+  // Lets the lab give a process a wrong clock. It is off because a venue gains nothing by it, so
+  // there is no figure. Set it only in tests. It has no journal entry: see docs/links.md.
   @Option(names = "--clock-skew-ms", hidden = true)
   long skewMillis;
 

@@ -16,6 +16,9 @@ import picocli.CommandLine.ParameterException;
 
 /** A role that may serve clients on other machines. */
 abstract class ServerCommand extends RoleCommand {
+  // Lets browsers on other machines use this server. It is off, at loopback, because a token sent
+  // over plain HTTP can be overheard. Set it on every server that hosts guests. There is no figure
+  // for the gain. See journal/app-review.md.
   @Option(
       names = "--api-host",
       paramLabel = "ADDRESS",
@@ -23,6 +26,10 @@ abstract class ServerCommand extends RoleCommand {
           "Where the app and the Matrix API are served. Default: loopback; 0.0.0.0 for everyone.")
   InetAddress apiHost = InetAddress.getLoopbackAddress();
 
+  // Keeps tokens from being overheard, and browsers then allow the camera and notifications. It is
+  // off because it needs a name and a certificate, which a venue may lack. Turn it on whenever
+  // there is one, and always on the internet. What it costs a crowd was not measured. See
+  // journal/app-review.md and journal/client-load.md.
   @Option(
       names = "--https-cert",
       paramLabel = "FILE",
@@ -32,6 +39,10 @@ abstract class ServerCommand extends RoleCommand {
   @Option(names = "--https-key", paramLabel = "FILE", description = "The certificate's PEM key.")
   @Nullable Path key;
 
+  // Lets an open page move to another server, within 6 s of this one's death. It is off because a
+  // server cannot know the others' addresses. Give it whenever the venue has two servers that
+  // browsers can reach, as the start scripts of 'venue make' do. See journal/browser-devices.md and
+  // journal/bug-p20-move-takes-over-six-seconds.md.
   @Option(
       names = "--other-hosts",
       paramLabel = "URL",

@@ -43,6 +43,9 @@ class SavedStoresTest {
 
   @BeforeAll
   static void saveIfAsked(@TempDir Path scratch) throws IOException {
+    // Gives later versions a folder of this schema to open, which is not a gain with a figure. It
+    // is off because it writes into the source tree. Turn it on once for each new schema. See
+    // journal/migrations.md.
     if (Boolean.getBoolean("harbor.saveStore")) SavedFolder.ofSchema(Schema.VERSION).save(scratch);
   }
 
