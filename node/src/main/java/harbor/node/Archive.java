@@ -26,9 +26,9 @@ final class Archive implements History.Observer {
   final VenueClock venueClock;
   final OrderClock orderClock;
   final TimeCreditor timeCreditor;
+  final boolean isHost;
   private final Venue venue;
   private final DeviceId self;
-  private final boolean isHost;
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
   private final RefusedEvents refused = new RefusedEvents();
@@ -103,13 +103,17 @@ final class Archive implements History.Observer {
     return committed;
   }
 
-  /** A phone only carries other rooms, and does not judge them just for this. */
   private void moveOrderClock(Placed placed) {
     EventId room = placed.room();
+    if (orderClock.isPutInDoubtBy(placed)) group.doubtful.add(placed);
     if (placed.time() <= orderClock.nowMillis(room)) return;
-    if (!isHost && !opened.contains(room) && store.events().latestOf(room, self) == null)
-      orderClock.followLater(placed);
+    if (!keepsClockOf(room)) orderClock.followLater(placed);
     else if (history.verdict(placed).isAccepted()) orderClock.follow(placed);
+  }
+
+  /** A phone only carries other rooms, and does not judge them just for their clocks. */
+  boolean keepsClockOf(EventId room) {
+    return isHost || opened.contains(room) || store.events().latestOf(room, self) != null;
   }
 
   /** Forgets the group. The history is derived, so it is simply made anew. */

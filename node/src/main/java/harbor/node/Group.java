@@ -28,6 +28,9 @@ final class Group {
 
   final List<Signed> signed = new ArrayList<>();
 
+  /** The placed events that raised a doubt about their room's clock: see {@link LateEvents}. */
+  final List<Placed> doubtful = new ArrayList<>();
+
   /** The events that were held before, and have stopped being void. */
   final Set<EventId> retained = new LinkedHashSet<>();
 

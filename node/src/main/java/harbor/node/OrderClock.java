@@ -1,5 +1,8 @@
 package harbor.node;
 
+import static harbor.node.LateEvents.AGE_MAX_MILLIS;
+import static harbor.node.LateEvents.CLOCK_ERROR_MILLIS;
+
 import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.room.History;
@@ -8,13 +11,17 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import harbor.sync.RoomTimeExchange;
+import harbor.sync.RoomTimePoll;
 import harbor.sync.time.Latest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clock by which this node's events are ordered, one for each room. It is the {@link
@@ -37,11 +44,8 @@ final class OrderClock implements RoomTimeExchange.Source {
 
   private static final int RECENT_EVENTS = 8;
 
-  /** An event that seems older more likely comes from a wrong clock. */
-  private static final long AGE_MAX_MILLIS = 86_400_000;
-
-  /** Clocks that count as right differ by less, the delay of a message included. */
-  private static final long CLOCK_ERROR_MILLIS = 30_000;
+  /** Beyond the first stage an event must name what it follows, so only events lead there. */
+  private static final long READABLE_MILLIS_MAX = OrderKey.reachFrom(0, 0) / 2;
 
   private static final int UNJUDGED_ROOMS_MAX = 1_024;
 
@@ -56,6 +60,7 @@ final class OrderClock implements RoomTimeExchange.Source {
   private final VenueClock venueClock;
   private final OrderMarks marks;
   private final RoomLeads leads;
+  private final LateEvents lateEvents;
   private final TimeNote timeNote;
   private final Clock clock;
 
@@ -66,6 +71,12 @@ final class OrderClock implements RoomTimeExchange.Source {
   private final Map<EventId, Long> floors = new HashMap<>();
 
   private final Map<EventId, Unjudged> unjudged = new Latest<>(UNJUDGED_ROOMS_MAX);
+
+  /** The rooms in which an event has agreed with this clock, in this run. */
+  private final Set<EventId> borneOut = new HashSet<>();
+
+  /** Since the last commit. */
+  private final Set<EventId> justSigned = new HashSet<>();
 
   /** The venue's clock less the steady one, when it was last read. */
   private long venueOffset;
@@ -89,6 +100,7 @@ final class OrderClock implements RoomTimeExchange.Source {
     this.store = store;
     this.marks = marks;
     this.leads = new RoomLeads(store, marks, role == Role.HOME);
+    this.lateEvents = new LateEvents(store, clock);
     this.clock = clock;
     venueOffset = venueClock.nowMillis() - steadyMillis();
     leadsOutlastCorrection =
@@ -125,6 +137,7 @@ final class OrderClock implements RoomTimeExchange.Source {
   /** Takes in an event that this node has just signed. */
   void signed(Placed own) {
     follow(own);
+    justSigned.add(own.id());
     EventId room = own.room();
     floors.putIfAbsent(room, marks.get(room));
     if (own.time() >= marks.get(room)) marks.put(room, own.time() + RESERVED_MILLIS);
@@ -140,8 +153,10 @@ final class OrderClock implements RoomTimeExchange.Source {
       marks.put(OrderMarks.LEADS_UNCONFIRMED, OF_A_SLOW_CLOCK);
     changedSinceSync |= venueClock.save(hasUnconfirmedLeads());
     if (changedSinceSync) timeNote.markStale();
+    justSigned.clear();
     syncMarks();
     leads.copyToStore(group);
+    lateEvents.copyToStore(group);
     timeNote.copyToStore(group);
   }
 
@@ -197,10 +212,36 @@ final class OrderClock implements RoomTimeExchange.Source {
     return rooms;
   }
 
-  /** Beyond the first stage an event must name what it follows, so only events lead there. */
   @Override
   public void reached(EventId room, long millis) {
-    if (millis > nowMillis(room) && millis < OrderKey.reachFrom(0, 0) / 2) moveTo(room, millis);
+    if (millis > nowMillis(room) && millis < READABLE_MILLIS_MAX) moveTo(room, millis);
+  }
+
+  /** Takes in any event that is placed, before the clock follows it. */
+  boolean isPutInDoubtBy(Placed placed) {
+    long roomTime = nowMillis(placed.room());
+    if (Math.abs(placed.time() - roomTime) <= CLOCK_ERROR_MILLIS) borneOut.add(placed.room());
+    return !justSigned.contains(placed.id()) && lateEvents.note(placed, roomTime, venueMillis());
+  }
+
+  /** Null if the clock is only this node's own unconfirmed time, which may be fast. */
+  RoomTimePoll.@Nullable Reading read(EventId room) {
+    long millis = nowMillis(room);
+    if (!venueClock.isConfirmed() && leads.of(room) == 0 && !borneOut.contains(room)) return null;
+    return new RoomTimePoll.Reading(millis, lateEvents.doubtedUpTo(room));
+  }
+
+  /** Takes in the reading of one who holds the event. Returns whether no doubt is left of that. */
+  boolean told(Placed placed, RoomTimePoll.Reading reading) {
+    if (reading.millis() >= READABLE_MILLIS_MAX) return true;
+    reached(placed.room(), reading.millis());
+    lateEvents.vouchedFor(placed, reading.doubtedUpTo());
+    return !lateEvents.isDoubtful(placed, nowMillis(placed.room()), venueMillis());
+  }
+
+  /** Whether an earlier run's mark covers an event that was signed here with this time. */
+  boolean isMarked(EventId room, long time) {
+    return time < floorOf(room);
   }
 
   /** Takes in an accepted event. Call it before the commit. */
@@ -240,12 +281,14 @@ final class OrderClock implements RoomTimeExchange.Source {
    * covers its own last event, and so was not lost with the store.
    *
    * <p>A sender's slow clock makes the age too high, and would put the room ahead for everybody. So
-   * others' events count only if they can show a jump that the device's own does not, and then the
-   * lowest of their estimates is taken.
+   * the age of an event that this node or a neighbour had on time is not used. The rest count only
+   * if they can show a jump that the device's own does not, and then the lowest of their estimates
+   * is taken.
    */
   long estimateAfterLoss(Placed lastOwn, History history) {
-    if (lastOwn.time() < floorOf(lastOwn.room())) return 0;
+    if (isMarked(lastOwn.room(), lastOwn.time())) return 0;
     long venueTime = venueMillis();
+    long roomTime = nowMillis(lastOwn.room());
     long ownAge = clock.wallMillis() - lastOwn.event().clock();
     boolean dated = 0 <= ownAge && ownAge < AGE_MAX_MILLIS;
     long ageMax = dated ? ownAge + CLOCK_ERROR_MILLIS : AGE_MAX_MILLIS;
@@ -258,10 +301,15 @@ final class OrderClock implements RoomTimeExchange.Source {
       long age = venueTime - each.event().clock();
       if (-CLOCK_ERROR_MILLIS <= age && age < ageMax) witnesses.add(each);
     }
-    ToLongFunction<Placed> estimate = each -> each.time() + venueTime - each.event().clock();
+    ToLongFunction<Placed> estimate =
+        each ->
+            lateEvents.hasSlowAuthor(each, roomTime, venueTime)
+                ? roomTime
+                : each.time() + venueTime - each.event().clock();
     boolean severalAuthors =
         witnesses.stream().map(each -> each.event().author()).distinct().count() > 1;
     long own = dated ? lastOwn.time() + ownAge : 0;
+    if (lateEvents.hasSlowAuthor(lastOwn, roomTime, venueTime)) own = Math.min(own, roomTime);
     long borneOut = witnesses.stream().mapToLong(estimate).max().orElse(own);
     // If they fall short of its own, its clock was slow then, or else a lone author's is fast.
     // A fast author's last event would lie just before the present only by chance.

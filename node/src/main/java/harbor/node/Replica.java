@@ -56,6 +56,7 @@ public final class Replica {
   private final Sync sync;
   private final Recovery recovery;
   private final Readiness readiness;
+  private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final @Nullable HomeReceipts homeReceipts;
   private final Readers readers = new Readers();
@@ -83,7 +84,9 @@ public final class Replica {
     sync.share(archive.venueClock);
     sync.shareRoomTimes(archive.orderClock);
     recovery = new Recovery(store, clock);
-    readiness = new Readiness(sync, device.id(), clock, recovery, marks, archive.venueClock);
+    inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
+    readiness =
+        new Readiness(sync, device.id(), clock, recovery, marks, archive.venueClock, inquiry);
     deliveries = new Deliveries(archive, isHome(device));
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     for (OwnEvent own : store.ownUnderway()) track(own);
@@ -314,6 +317,7 @@ public final class Replica {
     for (Placed placed : group.placed) sync.placed(placed.id());
     group.deliveries.forEach(this::track);
     for (Arrival each : group.stored) deliveries.heldAtHome.note(each.event());
+    inquiry.note(group);
     readiness.note(group);
     group.answers.forEach(readers::run);
     if (!group.stored.isEmpty())

@@ -21,6 +21,9 @@ final class FrameAllowance {
   /** It has each of the asker's rooms looked up. */
   private static final long RECALL = 50 * READ;
 
+  /** It has an event and its room looked up. */
+  private static final long ROOM_TIME_QUERY = 3 * READ;
+
   private static final long PER_FRAME = 500 * READ;
 
   /** A request names an event in four bytes. */
@@ -48,6 +51,7 @@ final class FrameAllowance {
     if (spent() > spentMax) return false;
     if (item instanceof Item.Span) forItems += SPAN;
     if (item instanceof Item.Recall) forItems += RECALL;
+    if (item instanceof Item.RoomTimeQuery) forItems += ROOM_TIME_QUERY;
     return true;
   }
 

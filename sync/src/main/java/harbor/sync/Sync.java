@@ -61,6 +61,7 @@ public final class Sync {
   private final QueueLimit queueLimit = new QueueLimit();
   private @Nullable TimeExchange timeExchange;
   private @Nullable RoomTimeExchange roomTimeExchange;
+  private @Nullable RoomTimePoll roomTimePoll;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
@@ -91,6 +92,12 @@ public final class Sync {
   public void shareRoomTimes(RoomTimeExchange.Source times) {
     if (RoomTimeExchange.isHost(local.device.enrolment()))
       roomTimeExchange = new RoomTimeExchange(local, times);
+  }
+
+  /** From now on it answers questions about its rooms' order clocks. Returns how to ask them. */
+  public RoomTimePoll pollRoomTimes(RoomTimePoll.Source times) {
+    roomTimePoll = new RoomTimePoll(local, this::lanes, times);
+    return roomTimePoll;
   }
 
   /** Sets the time for the calls that follow. */
@@ -169,6 +176,7 @@ public final class Sync {
     if (wasAlone) claimant.restart();
     if (timeExchange != null) timeExchange.heard(from);
     if (roomTimeExchange != null) roomTimeExchange.heard(from);
+    if (roomTimePoll != null) roomTimePoll.heardFrame();
     if (station.lane.isBroadcast() && station.isResponsible())
       gatherer.reconciler.compareOnce(from);
     boolean fromHub = from.isSpeaker() && from == station.hub();
@@ -365,6 +373,10 @@ public final class Sync {
       timeExchange.heard(vote);
     } else if (item instanceof Item.RoomTime time && roomTimeExchange != null) {
       roomTimeExchange.heard(time, from);
+    } else if (item instanceof Item.RoomTimeQuery query && roomTimePoll != null) {
+      roomTimePoll.heard(query, from);
+    } else if (item instanceof Item.RoomTimeAnswer answer && roomTimePoll != null) {
+      roomTimePoll.heard(answer, from);
     } else if (item instanceof Item.Recalled answer) {
       recall.heard(answer, from);
       for (int hint : answer.hints()) gatherer.heardOf(hint, from, false, 0);

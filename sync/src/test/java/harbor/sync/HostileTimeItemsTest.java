@@ -13,6 +13,7 @@ import harbor.sync.link.Link;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,19 +57,52 @@ class HostileTimeItemsTest {
   @ParameterizedTest
   @EnumSource
   void questionsInAHostsNameSoonGetNoMoreThanTheyPayFor(Link.Mode mode) {
+    Tap tap = answersTo(() -> new Item.VoteQuery(VICTIM, sixBytes()), mode);
+
+    assertThat(tap.sent(Item.Vote.class)).isNotEmpty();
+    assertThat(tap.sent(Item.RoomTime.class)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void falseAnswersAboutARoomsClockNeitherMoveItNorProlongTheWait(Link.Mode mode) {
+    Tap tap = rig.attach(Link.Medium.BLUETOOTH, mode, Link.MTU_MIN);
+    RoomTimePoll poll = rig.sync.pollRoomTimes(clocks);
+    poll.ask(room.id(), room.id(), null, true);
+    for (int i = 0; i < 300; i++) {
+      rig.hear(
+          tap, Samples.HOME, new Item.RoomTimeAnswer(VICTIM, room.id(), sixBytes(), 0, sixBytes()));
+      rig.pass(100);
+    }
+
+    assertThat(tap.sent(Item.RoomTimeQuery.class)).hasSize(4);
+    assertThat(poll.isAsking(room.id())).isFalse();
+    assertThat(clocks.moves).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void questionsAboutARoomsClockSoonGetNoMoreThanTheyPayFor(Link.Mode mode) {
+    rig.sync.pollRoomTimes(clocks);
+
+    assertThat(
+            answersTo(() -> new Item.RoomTimeQuery(VICTIM, room.id()), mode)
+                .sent(Item.RoomTimeAnswer.class))
+        .isNotEmpty();
+  }
+
+  private Tap answersTo(Supplier<Item> questions, Link.Mode mode) {
     Tap tap = rig.attach(Link.Medium.BLUETOOTH, mode, 244);
     long paid = 0;
     for (int i = 0; i < 2_000; i++) {
-      Item question = new Item.VoteQuery(VICTIM, sixBytes());
+      Item question = questions.get();
       paid += 10 * Frame.encode(question).length + FRAMING_BYTES;
       rig.hear(tap, Samples.HOME, Collections.nCopies(10, question).toArray(Item[]::new));
       rig.pass(250);
     }
-
-    assertThat(tap.sent(Item.Vote.class)).isNotEmpty();
-    assertThat(tap.sent(Item.RoomTime.class)).isNotEmpty();
     assertThat(tap.sent().stream().mapToLong(item -> Frame.encode(item).length).sum())
         .isLessThan(2 * paid);
+    return tap;
   }
 
   private long sixBytes() {
@@ -76,7 +110,8 @@ class HostileTimeItemsTest {
   }
 
   /** Those of a gateway that has rebooted, and has a room that is ahead. */
-  private final class Clocks implements TimeExchange.Source, RoomTimeExchange.Source {
+  private final class Clocks
+      implements TimeExchange.Source, RoomTimeExchange.Source, RoomTimePoll.Source {
     private static final long NOW = 1_000_000;
 
     int moves;
@@ -139,6 +174,22 @@ class HostileTimeItemsTest {
     @Override
     public void voted(UserId user, long millis, long roundTripMillis, Weight weight) {
       moves++;
+    }
+
+    @Override
+    public RoomTimePoll.Reading read(EventId event) {
+      return new RoomTimePoll.Reading(2 * NOW, 0);
+    }
+
+    @Override
+    public boolean told(EventId event, RoomTimePoll.Reading reading) {
+      moves++;
+      return true;
+    }
+
+    @Override
+    public boolean isMember(UserId user, EventId anyRoom) {
+      return true;
     }
 
     @Override

@@ -185,7 +185,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail("These events look just like those after a jump, as in the test above")
   void itDoesNotFollowLastSpeakersWhoAreAllEquallySlow() {
     Peer slow = venue.member("slow");
     venue.meet(ana, ben, slow, wrong);
@@ -211,7 +210,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail("after a jump, one witness is enough, even to a node that has seen it arrive")
   void norOneSlowSpeakersInARoomThatIsAhead() {
     Peer slow = venue.member("slow");
     venue.meet(ana, ben, slow);

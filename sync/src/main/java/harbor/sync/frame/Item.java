@@ -328,6 +328,16 @@ public sealed interface Item {
   record RoomTime(@Nullable DeviceId to, EventId room, long millis, long seal)
       implements Addressed {}
 
+  /** Where is the order clock of this event's room? Answer only if you have placed the event. */
+  record RoomTimeQuery(@Nullable DeviceId to, EventId event) implements Addressed {}
+
+  /**
+   * @param doubtedUpTo the sender vouches for its clock against the room's events after this time
+   */
+  record RoomTimeAnswer(
+      @Nullable DeviceId to, EventId event, long millis, long doubtedUpTo, long seal)
+      implements Addressed {}
+
   /** A hub's clock, from which listeners see the channel's queue. */
   record Pulse(int tick) implements Item {}
 

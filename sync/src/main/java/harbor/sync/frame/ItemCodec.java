@@ -232,6 +232,10 @@ final class ItemCodec {
       return write(TimeCodec.wrap(vote));
     } else if (item instanceof Item.RoomTime time) {
       return write(TimeCodec.wrap(time));
+    } else if (item instanceof Item.RoomTimeQuery query) {
+      return write(TimeCodec.wrap(query));
+    } else if (item instanceof Item.RoomTimeAnswer answer) {
+      return write(TimeCodec.wrap(answer));
     } else if (item instanceof Item.Asleep) {
       return write(ExtensionCodec.asleep());
     } else if (item instanceof Item.Extension extension) {

@@ -6,11 +6,13 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The extensions by which hosts agree on the time. */
+/** The extensions by which nodes agree on the time. */
 final class TimeCodec {
   private static final int VOTE_QUERY = 10;
   private static final int VOTE = 11;
   private static final int ROOM_TIME = 12;
+  private static final int ROOM_TIME_QUERY = 13;
+  private static final int ROOM_TIME_ANSWER = 14;
 
   private static final int NONCE_BYTES = Item.VoteQuery.NONCE_BYTES;
   private static final int SEAL_BYTES = Item.Receipt.SEAL_BYTES;
@@ -22,7 +24,7 @@ final class TimeCodec {
   private TimeCodec() {}
 
   static boolean knows(int kind) {
-    return VOTE_QUERY <= kind && kind <= ROOM_TIME;
+    return VOTE_QUERY <= kind && kind <= ROOM_TIME_ANSWER;
   }
 
   static Item unwrap(Item.Extension extension) {
@@ -37,6 +39,14 @@ final class TimeCodec {
                   in.fixed(NONCE_BYTES),
                   in.fixed(CLOCK_BYTES),
                   in.bool(),
+                  in.fixed(SEAL_BYTES));
+          case ROOM_TIME_QUERY -> new Item.RoomTimeQuery(to, EventId.read(in));
+          case ROOM_TIME_ANSWER ->
+              new Item.RoomTimeAnswer(
+                  to,
+                  EventId.read(in),
+                  in.fixed(ORDER_TIME_BYTES),
+                  in.fixed(ORDER_TIME_BYTES),
                   in.fixed(SEAL_BYTES));
           default ->
               new Item.RoomTime(
@@ -61,6 +71,17 @@ final class TimeCodec {
     WireWriter out = head(time.to()).bytes(time.room().toBytes());
     out.fixed(ORDER_TIME_BYTES, time.millis()).fixed(SEAL_BYTES, time.seal());
     return new Item.Extension(ROOM_TIME, out.toBytes());
+  }
+
+  static Item.Extension wrap(Item.RoomTimeQuery query) {
+    return new Item.Extension(
+        ROOM_TIME_QUERY, head(query.to()).bytes(query.event().toBytes()).toBytes());
+  }
+
+  static Item.Extension wrap(Item.RoomTimeAnswer answer) {
+    WireWriter out = head(answer.to()).bytes(answer.event().toBytes());
+    out.fixed(ORDER_TIME_BYTES, answer.millis()).fixed(ORDER_TIME_BYTES, answer.doubtedUpTo());
+    return new Item.Extension(ROOM_TIME_ANSWER, out.fixed(SEAL_BYTES, answer.seal()).toBytes());
   }
 
   private static WireWriter head(@Nullable DeviceId to) {

@@ -1,0 +1,119 @@
+package harbor.node;
+
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import harbor.sync.RoomTimePoll;
+import harbor.sync.Sync;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to ask neighbours for a room's order clock, and answers them.
+ *
+ * <p>A node that has lost a room's clock with its disk asks hosts and members, and its messages
+ * wait for the answer. A host also asks other hosts about any {@linkplain LateEvents doubtful
+ * event}, so that what one of them has seen on time, all of them can vouch for.
+ */
+final class ClockInquiry implements RoomTimePoll.Source {
+  /** For so long after a room's clock is found to be lost, its catch-up may raise new doubts. */
+  private static final long LOST_MILLIS = 600_000;
+
+  private final Archive archive;
+  private final Device self;
+  private final Clock clock;
+  private final boolean startedRestored;
+  private final RoomTimePoll poll;
+
+  /** By room hint, the time of the device's last event that has come back, placed or not. */
+  private final Map<Integer, Long> returnedOwn = new HashMap<>();
+
+  /** When each room's clock was found to be lost. */
+  private final Map<EventId, Long> lostAt = new HashMap<>();
+
+  ClockInquiry(Archive archive, Device self, Clock clock, boolean startedRestored, Sync sync) {
+    this.archive = archive;
+    this.self = self;
+    this.clock = clock;
+    this.startedRestored = startedRestored;
+    this.poll = sync.pollRoomTimes(this);
+  }
+
+  /** For a group that is committed. */
+  void note(Group group) {
+    for (Arrival each : group.stored) {
+      if (each.from() != null
+          && each.event() instanceof RoomEvent event
+          && event.device().equals(self.id()))
+        returnedOwn.merge(event.roomHint(), event.clock() + event.advance(), Math::max);
+    }
+    Map<EventId, Placed> toAsk = new LinkedHashMap<>();
+    for (Placed placed : group.placed) {
+      if (lostAt.containsKey(placed.room()) || !showsLoss(placed)) continue;
+      lostAt.put(placed.room(), clock.steadyMillis());
+      toAsk.put(placed.room(), placed);
+    }
+    for (Placed placed : group.doubtful)
+      if (archive.isHost || isLost(placed.room())) toAsk.put(placed.room(), placed);
+    toAsk.forEach((room, placed) -> poll.ask(room, placed.id(), from(placed, group), isLost(room)));
+  }
+
+  /**
+   * The room has gone on since the backup, or the device has signed there and has no mark of it.
+   */
+  private boolean showsLoss(Placed placed) {
+    if (placed.room().equals(EventId.VENUE)) return false;
+    Long ownTime = returnedOwn.get(placed.room().hint());
+    if (ownTime != null && !archive.orderClock.isMarked(placed.room(), ownTime)) return true;
+    return startedRestored
+        && archive.keepsClockOf(placed.room())
+        && archive.store.own(placed.id()) == null;
+  }
+
+  private boolean isLost(EventId room) {
+    Long at = lostAt.get(room);
+    return at != null && clock.steadyMillis() - at < LOST_MILLIS;
+  }
+
+  private static @Nullable Neighbour from(Placed placed, Group group) {
+    for (Arrival each : group.stored) if (each.event().id().equals(placed.id())) return each.from();
+    return null;
+  }
+
+  /** Whether the node has lost the room's clock, and is about to be told it. */
+  boolean awaitsClockOf(EventId room) {
+    return isLost(room) && poll.isAsking(room);
+  }
+
+  boolean awaitsAnyClock() {
+    return lostAt.keySet().stream().anyMatch(this::awaitsClockOf);
+  }
+
+  @Override
+  public RoomTimePoll.@Nullable Reading read(EventId event) {
+    Placed placed = archive.history().placed(event);
+    if (placed == null || !archive.keepsClockOf(placed.room()) || awaitsClockOf(placed.room()))
+      return null;
+    return archive.orderClock.read(placed.room());
+  }
+
+  @Override
+  public boolean told(EventId event, RoomTimePoll.Reading reading) {
+    Placed placed = archive.history().placed(event);
+    return placed == null || archive.orderClock.told(placed, reading);
+  }
+
+  @Override
+  public boolean isMember(UserId user, EventId room) {
+    Room opened = archive.history().room(room);
+    return opened != null && opened.membership(user) == Membership.JOINED;
+  }
+}
