@@ -93,27 +93,36 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     Path bundle = data.resolve(DataFolder.RESTORED);
     Path unsentBundle = data.resolve(DataFolder.RESTORED_UNSENT);
-    if (Files.exists(bundle) || Files.exists(unsentBundle)) {
+    Path carriedBundle = data.resolve(DataFolder.RESTORED_CARRIED);
+    if (Files.exists(bundle) || Files.exists(unsentBundle) || Files.exists(carriedBundle)) {
       throw new IOException("the node has not yet taken in the last restore, " + bundle);
     }
+    boolean isOwnBackup = DataFolder.deviceOf(data).id().equals(DataFolder.deviceOf(unpacked).id());
     List<Event> events = new ArrayList<>();
     Set<EventId> unsent = new HashSet<>();
+    Set<EventId> carried = new HashSet<>();
     try (DataFolder folder = new DataFolder(unpacked);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
       store.events().forEachEvent(events::add);
       for (OwnEvent own : store.ownUnderway()) {
-        if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) unsent.add(own.id());
+        if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
+        (isOwnBackup && !own.isCarried() ? unsent : carried).add(own.id());
       }
     }
     // No signature can be checked before its device's enrolment.
     events.sort(Comparator.comparing(event -> !(event instanceof Enrolment)));
     // The node takes any other event to have a second holder, so these are handed over apart.
-    if (!unsent.isEmpty()) {
-      List<Event> apart = new ArrayList<>(events);
-      apart.removeIf(event -> !(event instanceof Enrolment) && !unsent.contains(event.id()));
-      new Bundle(venue, apart).write(unsentBundle);
-      events.removeIf(event -> unsent.contains(event.id()));
-    }
+    moveApart(unsent, events, venue, unsentBundle);
+    moveApart(carried, events, venue, carriedBundle);
     new Bundle(venue, events).write(bundle);
+  }
+
+  private static void moveApart(Set<EventId> ids, List<Event> events, Venue venue, Path bundle)
+      throws IOException {
+    if (ids.isEmpty()) return;
+    List<Event> apart = new ArrayList<>(events);
+    apart.removeIf(event -> !(event instanceof Enrolment) && !ids.contains(event.id()));
+    new Bundle(venue, apart).write(bundle);
+    events.removeIf(event -> ids.contains(event.id()));
   }
 }

@@ -191,12 +191,15 @@ abstract class RoleCommand implements Callable<Integer> {
       Path unsent = data.resolve(DataFolder.RESTORED_UNSENT);
       Importer unsentRestorer =
           new Importer(unsent, device.venue(), node, end, Replica::restoreUnsent);
+      Path carried = data.resolve(DataFolder.RESTORED_CARRIED);
+      Importer carriedRestorer = new Importer(carried, device.venue(), node, end, Replica::adopt);
       try (LagFile lag = new LagFile(data)) {
         lag.say(lagOf(node));
         if (!end.isDone()) announce(facts, device);
         while (!endsSoon(end)) {
           importers.forEach(Importer::poll);
           unsentRestorer.consume();
+          carriedRestorer.consume();
           restorer.consume();
           lag.say(lagOf(node));
         }

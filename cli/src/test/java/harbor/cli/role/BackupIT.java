@@ -2,6 +2,10 @@ package harbor.cli.role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.folder.DataFolder;
+import harbor.node.store.OwnEvent;
+import harbor.node.store.Sqlite;
+import harbor.node.store.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -84,6 +88,47 @@ class BackupIT {
     String last = "v3/rooms/" + RunningNode.id(venue.room) + "/messages?dir=b&limit=1";
     assertThat(again.call("GET", last, "").at("/chunk/0/unsigned/chat.harbor.delivery").asText())
         .isEqualTo("only_on_this_device");
+  }
+
+  @Test
+  void aRestoredMessageThatABrowserHadCarriedToTheNodeIsNotCalledUnsent() throws Exception {
+    home.say(venue.room, "old");
+    home.kill();
+    try (DataFolder data = new DataFolder(folder.resolve("home"));
+        Store store = data.openStore(Sqlite.NO_QUOTA)) {
+      for (OwnEvent own : store.ownUnderway()) store.putOwn(OwnEvent.carried(own.id()));
+      store.commit();
+    }
+    venue.shell.runHarbor("backup home saved.zip");
+    Files.move(folder.resolve("home/store"), folder.resolve("old-store"));
+    RunningNode again = venue.startHome();
+    again.url();
+
+    venue.shell.runHarbor("restore saved.zip home");
+
+    assertHasNoDeliveryState(again, "old");
+  }
+
+  @Test
+  void norIsOneFromTheBackupOfAnotherNode() throws Exception {
+    RunningNode ana = venue.start(SmallVenue.ANA + " --import v/venue.events");
+    ana.join(venue.room);
+    ana.say(venue.room, "old");
+    venue.shell.runHarbor("backup ana saved.zip");
+    RunningNode tablet = venue.start("phone --data tablet --badge v/badges/u3.badge");
+    tablet.url();
+
+    venue.shell.runHarbor("restore saved.zip tablet");
+
+    assertHasNoDeliveryState(tablet, "old");
+  }
+
+  private void assertHasNoDeliveryState(RunningNode node, String onlyText) throws Exception {
+    node.awaitTexts(venue.room, onlyText);
+    String last = "v3/rooms/" + RunningNode.id(venue.room) + "/messages?dir=b&limit=1";
+    assertThat(node.call("GET", last, "").at("/chunk/0").toString())
+        .contains(onlyText)
+        .doesNotContain("chat.harbor.delivery");
   }
 
   @Test

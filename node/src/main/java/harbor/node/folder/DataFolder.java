@@ -46,6 +46,9 @@ public final class DataFolder implements Closeable {
   /** Beside {@link #RESTORED}: those of the backup's events that had never left its node. */
   public static final String RESTORED_UNSENT = "restored-unsent.events";
 
+  /** The same, for those that were not made on this node. */
+  public static final String RESTORED_CARRIED = "restored-carried.events";
+
   public static final String DATABASE = STORE + "/harbor.db";
   public static final String LOG = DATABASE + "-wal";
   static final String WITNESS = DATABASE + "-witness";
@@ -67,11 +70,16 @@ public final class DataFolder implements Closeable {
 
   /** Takes no lock, so the node may be running. */
   public static Venue venueOf(Path path) throws IOException {
+    return deviceOf(path).venue();
+  }
+
+  /** As {@link #venueOf}. */
+  public static Device deviceOf(Path path) throws IOException {
     if (!Files.exists(path.resolve(DEVICE))
         || !(Files.exists(path.resolve(DATABASE)) || Files.exists(path.resolve(DATABASE_URL)))) {
       throw new IOException(path + " holds no node's history");
     }
-    return DeviceFile.read(path.resolve(DEVICE)).venue();
+    return DeviceFile.read(path.resolve(DEVICE));
   }
 
   /** Null unless the history is in PostgreSQL. Takes no lock. */
