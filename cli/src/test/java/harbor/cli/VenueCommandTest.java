@@ -10,16 +10,20 @@ import harbor.node.folder.LagFile;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.Action;
+import harbor.room.Admission;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
+import harbor.room.event.PowerLevels;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
+import harbor.room.state.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -30,6 +34,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,6 +145,45 @@ class VenueCommandTest {
     new LagFile(data).say(LagFile.Lag.LEVEL);
 
     assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("waits for some");
+  }
+
+  @Test
+  void aRevocationBringsAlongWhatOnlyThatNodeHolds() throws Exception {
+    Device ana = enrol("Ana");
+    Device ben = enrol("Ben");
+    Device home = enrol("Home", "--role=home");
+    EventId hall = EventId.parse(venue(0, "room", "Hall"));
+    History east = nodeWith(ana, ben, home);
+    List<Event> held = new ArrayList<>(Bundle.read(folder.resolve("venue.events")).events());
+    held.addAll(List.of(ana.enrolment(), ben.enrolment(), home.enrolment()));
+    Event atHome = act(east, ana, hall, new Action.Join(), held);
+    act(east, home, EventId.VENUE, new Action.Acknowledge(List.of(atHome.id())), held);
+    act(east, ben, hall, new Action.Join(), held);
+    Event question = act(east, ben, hall, new Action.Post("Anyone?", null), held);
+    Event kept = act(east, ana, hall, new Action.Post("Here", question.id()), held);
+    act(east, ana, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL), held);
+    fillData(ana, held);
+    new LagFile(data).say(LagFile.Lag.LEVEL);
+    Event later = east.compose(ana, hall, new Action.Post("Still here", null), 0);
+
+    venue(0, "revoke", "u1", "--history=" + data);
+
+    History west = nodeWith(ana);
+    assertThat(west.add(atHome)).as("what is at home is left out").isEqualTo(Admission.STORED);
+    west.add(later);
+    assertThat(
+            Stream.of(kept, later)
+                .map(each -> west.verdict(requireNonNull(west.placed(each.id())))))
+        .containsExactly(Verdict.ACCEPTED, Verdict.REVOKED);
+    assertThat(venue(0, "list")).containsOnlyOnce("room ");
+  }
+
+  private static Event act(
+      History node, Device author, EventId room, Action action, List<Event> log) throws Refused {
+    Event event = node.compose(author, room, action, 0);
+    node.add(event);
+    log.add(event);
+    return event;
   }
 
   private void fillData(Device device, List<Event> events) throws IOException {

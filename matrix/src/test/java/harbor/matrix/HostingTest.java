@@ -8,6 +8,7 @@ import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
@@ -169,6 +170,18 @@ class HostingTest {
     assertThat(Browser.present(gateway, answer).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
     assertThat(ana.askForChallenge(gateway).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
     assertThat(whoIs(bystander)).isEqualTo("@u18:harbor");
+  }
+
+  @Test
+  void soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks() {
+    Client client = ana.signIn(gateway);
+    assertThat(whoIs(client)).isEqualTo("@u17:harbor");
+    Cut elsewhere = Cut.at(List.of(new EventId(1, 2, 17)));
+    gateway.receive(List.of(Badges.revocation(new UserId(17), elsewhere)));
+
+    assertThat(whoIs(client)).isEqualTo(UNKNOWN);
+    gateway.restart();
+    assertThat(ana.askForChallenge(gateway).error()).isEqualTo("403 CHAT.HARBOR_REVOKED");
   }
 
   @Test

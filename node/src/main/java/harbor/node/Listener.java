@@ -24,6 +24,9 @@ public interface Listener {
   /** In any room, opened or not. */
   default void placed(Placed placed) {}
 
+  /** A revocation was stored. It may still wait for its tips, and so have changed no verdict. */
+  default void revoked() {}
+
   /** One of this node's own events has come further. */
   default void delivered(EventId id, Delivery delivery) {}
 

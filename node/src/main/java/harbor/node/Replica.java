@@ -13,6 +13,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
@@ -322,6 +323,8 @@ public final class Replica {
     group.answers.forEach(readers::run);
     if (!group.stored.isEmpty())
       readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));
+    if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
+      readers.forEachListener(each -> readers.run(each::revoked));
     if (group.placed.isEmpty() && group.deliveries.isEmpty() && !group.changesWhatIsVoid()) return;
     readers.forEachListener(listener -> tell(listener, group));
   }

@@ -8,19 +8,29 @@ import harbor.node.postgres.Postgres;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.History;
+import harbor.room.event.Body;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Notary;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -74,6 +84,41 @@ public final class NodeHistory implements Closeable {
 
   public History history() {
     return new History(venue, store.events(), Notary.PLAIN, new History.Observer() {});
+  }
+
+  /**
+   * What another node needs in order to place these tips, less what the home server has signed for.
+   * The enrolments come first.
+   */
+  List<Event> needsNotAtHome(List<EventId> tips) {
+    History history = history();
+    Set<Long> atHome = namedByHomeReceipts(history);
+    Set<Event> enrolments = new LinkedHashSet<>();
+    List<Event> events = new ArrayList<>();
+    Set<EventId> met = new HashSet<>(tips);
+    for (Deque<EventId> open = new ArrayDeque<>(tips); !open.isEmpty(); ) {
+      EventId id = open.remove();
+      Event event = atHome.contains(id.high()) ? null : store.events().held(id);
+      if (event == null) continue;
+      events.add(event);
+      if (event instanceof RoomEvent signed) enrolments.addAll(history.enrolments(signed.device()));
+      for (EventId need : event.needs()) if (met.add(need)) open.add(need);
+    }
+    events.addAll(0, enrolments);
+    return events;
+  }
+
+  private Set<Long> namedByHomeReceipts(History history) {
+    Set<Long> prefixes = new HashSet<>();
+    for (UserId user : history.users()) {
+      if (enrolmentsOf(user).stream().noneMatch(each -> each.badge().role() == Role.HOME)) continue;
+      for (Placed each : Pages.ofSender(store.events(), EventId.VENUE, user)) {
+        if (each.event() instanceof RoomEvent signed
+            && signed.body() instanceof Body.HomeReceipt receipt
+            && !history.isRevoked(signed.device())) prefixes.addAll(receipt.prefixes());
+      }
+    }
+    return prefixes;
   }
 
   /** Only those of this venue, so another venue's history has none. */

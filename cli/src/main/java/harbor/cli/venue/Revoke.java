@@ -106,7 +106,10 @@ final class Revoke extends Chore {
       out.printf(
           "The node holds %d messages of %s (%s).%n",
           node.messageCountOf(user), user, history.displayName(user));
-      return history.cutOf(user);
+      Cut cut = history.cutOf(user);
+      // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
+      venue.carry(node.needsNotAtHome(cut.tips()));
+      return cut;
     }
   }
 

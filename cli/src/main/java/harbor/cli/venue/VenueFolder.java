@@ -103,7 +103,11 @@ final class VenueFolder implements Closeable {
       throw e;
     }
     history = new History(venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
-    events.forEach(history::add);
+    events().forEach(history::add);
+  }
+
+  private static boolean isMadeHere(Event event) {
+    return event instanceof Revocation || FOUNDER.equals(event.author());
   }
 
   Venue venue() {
@@ -118,8 +122,9 @@ final class VenueFolder implements Closeable {
     return register;
   }
 
+  /** Those that were made here, and not the ones that it only {@link #carry carries}. */
   List<Event> events() {
-    return events;
+    return events.stream().filter(VenueFolder::isMadeHere).toList();
   }
 
   History history() {
@@ -152,7 +157,7 @@ final class VenueFolder implements Closeable {
 
   /** As the founder made them: this folder hears nothing of what happens in them. */
   List<Room> rooms() {
-    return events.stream()
+    return events().stream()
         .filter(event -> event.kind() == Kind.CREATE)
         .map(event -> Objects.requireNonNull(history.room(event.id())))
         .toList();
@@ -179,6 +184,12 @@ final class VenueFolder implements Closeable {
 
   void add(Revocation revocation) {
     events.add(revocation);
+  }
+
+  /** Puts other people's events into the file, for the nodes that import it. */
+  void carry(List<Event> needed) {
+    Set<Event> held = new HashSet<>(events);
+    for (Event event : needed) if (!isMadeHere(event) && held.add(event)) events.add(event);
   }
 
   /** The register goes first, since events may name its badges. */

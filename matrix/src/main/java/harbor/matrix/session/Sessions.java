@@ -9,7 +9,6 @@ import harbor.node.Clock;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.room.Change;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
@@ -83,8 +82,8 @@ public final class Sessions {
             replica.listen(
                 new Listener() {
                   @Override
-                  public void changed(Change change) {
-                    if (change.placed().kind() == Kind.REVOCATION) known.clear();
+                  public void revoked() {
+                    known.clear();
                   }
 
                   @Override

@@ -3,9 +3,7 @@ package harbor.node.link;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
-import harbor.room.Change;
 import harbor.room.event.Device;
-import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Frame;
@@ -86,8 +84,7 @@ final class NodeInbox implements Inbox {
     replica.listen(
         new Listener() {
           @Override
-          public void changed(Change change) {
-            if (change.placed().kind() != Kind.REVOCATION) return;
+          public void revoked() {
             admitted
                 .entrySet()
                 .removeIf(each -> dismissIfRevoked(replica, each.getKey(), each.getValue()));

@@ -4,6 +4,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.EventStore;
@@ -322,6 +323,18 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<Placed> revocations() {
     return select(PLACED + "listing = ?" + FORWARD, Kind.REVOCATION.ordinal());
+  }
+
+  /** A revocation has no author, so its id ends in two bytes that no other id does. */
+  @Override
+  public List<Revocation> waitingRevocations() {
+    List<Revocation> found =
+        group.list(
+            EVENTS + "id IN (SELECT id FROM waits WHERE substr(id, 19) = ?)",
+            row -> (Revocation) EventRows.event(row),
+            (Object) new byte[] {-1, -1});
+    found.sort(Comparator.comparing(Event::id));
+    return found;
   }
 
   @Override

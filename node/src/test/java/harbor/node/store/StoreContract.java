@@ -248,6 +248,16 @@ public abstract class StoreContract {
   }
 
   @Test
+  void findsTheRevocationsThatWait() {
+    Event waiting = Samples.revocation(ANA.user()).event();
+    events.putWaiting(waiting, 7);
+    events.putWaiting(message(BEN, HALL, 15, "hello").event(), 7);
+    put(Samples.revocation(BEN.user()));
+
+    assertThat(events.waitingRevocations()).extracting(Event::id).containsExactly(waiting.id());
+  }
+
+  @Test
   void annotationsLeaveOutRepliesAndLookalikeTargets() {
     EventId target = put(message(1)).id();
     Placed redaction = put(event(ANA, HALL, 9, target, new Body.Redaction()));

@@ -3,6 +3,7 @@ package harbor.room.graph;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Revocation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.List;
@@ -102,4 +103,7 @@ public interface EventStore extends ArrivalOrder {
   List<Placed> creations();
 
   List<Placed> revocations();
+
+  /** The revocations that are held and not placed, by id. */
+  List<Revocation> waitingRevocations();
 }

@@ -4,6 +4,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.graph.WaitingEvents.Waiter;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -301,6 +302,16 @@ public final class MemoryEventStore implements EventStore {
   @Override
   public List<Placed> revocations() {
     return landmarks.all(Kind.REVOCATION);
+  }
+
+  @Override
+  public List<Revocation> waitingRevocations() {
+    List<Revocation> found = new ArrayList<>();
+    waiting.forEach(
+        event -> {
+          if (event instanceof Revocation revocation) found.add(revocation);
+        });
+    return found;
   }
 
   @Override
