@@ -127,6 +127,20 @@ test("superseded events change no state, and whole state forgets the rest", asyn
   assert.equal(room.state.joinedCount.value, 1);
 });
 
+test("a message is not said to be only on one node once another has shown it", async () => {
+  const { session, sync } = await open([]);
+  const [atFirst, safe] = [eventAt(10, { sender: ANA }), eventAt(11, { sender: ANA })];
+  atFirst.unsigned["chat.harbor.delivery"] = "only_on_this_device";
+  safe.unsigned["chat.harbor.delivery"] = "reached_home";
+  await sync(roomSync([atFirst, safe]));
+  assert.equal(session.deliveries.of(atFirst.event_id), "only_on_this_device");
+
+  await sync(whole([eventAt(10, { sender: ANA }), eventAt(11, { sender: ANA })]));
+
+  assert.equal(session.deliveries.of(atFirst.event_id), undefined);
+  assert.equal(session.deliveries.of(safe.event_id), "reached_home");
+});
+
 test("a delivery never moves back, and a sync afresh forgets the rooms that it leaves out", async () => {
   const { session, sync } = await open([]);
   const own = eventAt(10, { sender: ANA });

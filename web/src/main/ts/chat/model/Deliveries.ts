@@ -15,9 +15,18 @@ export class Deliveries {
     this.changes.value++;
   }
 
-  noteIn(event: RoomEvent) {
-    const delivery = event.unsigned["chat.harbor.delivery"];
-    if (delivery) this.note(event.event_id, delivery);
+  /**
+   * A node gives no state for an event that was made elsewhere, and never will. So another node's
+   * word that it alone has the event is forgotten, or it would stand for good.
+   *
+   * @param isSignedHere if so, this browser asks each host for the state by uploading the event
+   */
+  noteIn({ event_id: id, unsigned }: RoomEvent, isSignedHere: boolean) {
+    const delivery = unsigned["chat.harbor.delivery"];
+    if (delivery) return this.note(id, delivery);
+    if (isSignedHere || this.steps.get(id) !== STEPS.indexOf("only_on_this_device")) return;
+    this.steps.delete(id);
+    this.changes.value++;
   }
 
   /** The least advanced of some events. Nothing is known of those made on another node. */

@@ -74,7 +74,10 @@ export class Room {
     this.timeline = new Timeline(id, session.request, {
       named: (members) => this.state.roll.fill(members),
       given: (event) => {
-        session.deliveries.noteIn(event);
+        session.deliveries.noteIn(
+          event,
+          session.hosts?.signer.nameOf(event.event_id) !== undefined,
+        );
         session.outbox.echoed(event);
         this.reading.given(event);
         this.seen.note(event, session.hosts?.visit ?? 0);
