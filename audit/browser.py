@@ -24,6 +24,7 @@ class Browser(Client):
         self.key = badge.with_seed(random.randbytes(32))
         self.enrolment = encode(badge.enrolment(self.key.verifying_key()))
         self.session, self.life, self.signed, self.secrets = None, None, [], []
+        self.seen_times = {}  # for each room, the latest time in the order that it has read
         self.needs = {}  # for each room, the events of others that its own need, as the keys of a dict
 
     @property
@@ -56,7 +57,8 @@ class Browser(Client):
         body, target = {"msgtype": "m.text", "body": text}, self._something_to_answer(room)
         if target:
             body["m.relates_to"] = {"m.in_reply_to": {"event_id": target}}
-        earliest = max((each["time"] + 1 for each in self.signed if each["room"] == room), default=0)
+        times = [each["time"] for each in self.signed if each["room"] == room]
+        earliest = max(times + [self.seen_times.get(room, -1)]) + 1
         path = f"{API}/rooms/{quote(room)}/send/m.room.message/t{next(self.numbers)}?chat.harbor.not_before={earliest}"
         status, draft = self._ask("draft", "PUT", path, body, room=room, target=target)
         if status != 428 or int(draft["time"]) < earliest or not self._keep_needs(room, draft):
@@ -70,6 +72,8 @@ class Browser(Client):
         if self.random.random() < 0.6:
             return None
         page = self.call(self.life, "GET", f"{API}/rooms/{quote(room)}/messages?dir=b&limit=5")[1]
+        for event in page.get("chunk", []):
+            self.seen_times[room] = max(self.seen_times.get(room, -1), int(event["unsigned"]["chat.harbor.order"][:16], 16))
         return next((event["event_id"] for event in page.get("chunk", []) if event["content"].get("body")), None)
 
     def _keep_needs(self, room, draft):

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Outbox } from "../../../main/ts/chat/model/Outbox";
+import { Room } from "../../../main/ts/chat/model/Room";
+import { Session } from "../../../main/ts/chat/model/Session";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
 import { pause, Unconfirmed } from "../../../main/ts/chat/model/requests";
@@ -9,7 +11,7 @@ import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { Refusal } from "../../../main/ts/common/api";
-import { ANA, eventAt, memoryStorage, memoryTable, settle } from "./fakes";
+import { ANA, eventAt, memoryStorage, memoryTable, roomSync, settle } from "./fakes";
 import { bytesOf, DEVICE, eventIdOf, Gateway, KIND, ROOM, WEST } from "./gateway";
 
 /** Two gateways and one browser, in virtual time. */
@@ -43,6 +45,12 @@ function venue(context: TestContext) {
       outbox.add(ROOM, { kind: "post", text, replyTo });
     return { hosts, outbox, say };
   };
+  /** A tab's view of the room. It is given its syncs by hand. */
+  const storage = memoryStorage();
+  const openRoom = () => {
+    const { hosts } = openTab();
+    return new Room(ROOM, new Session(ANA, hosts.request, storage, hosts), shelf.within(ROOM));
+  };
   const pass = async (millis: number) => {
     for (let passed = 0; passed < millis; passed += 50) {
       await settle();
@@ -50,7 +58,7 @@ function venue(context: TestContext) {
     }
     await settle();
   };
-  return { east, west, log, openTab, pass };
+  return { east, west, log, openTab, openRoom, pass };
 }
 
 for (const phase of [50, 1_000, 1_950]) {
@@ -178,6 +186,39 @@ test("a draft that would come before her last message is not signed", async (con
 
 /** A time that only an attacker gives an event, and the latest that an honest host then reaches. */
 const [BEYOND, REACH] = [2 ** 51, 2 ** 50 + 2 ** 31];
+
+/** Ben's message, with this time in the order. */
+function questionAt(time: number) {
+  const event = eventAt(10);
+  event.unsigned["chat.harbor.order"] = time.toString(16).padStart(16, "0") + "0".repeat(40);
+  return event;
+}
+
+for (const where of ["the same page", "a page that is opened later"]) {
+  test(`what she writes in ${where} follows what she has seen, though its host lacks that`, async (context) => {
+    const { east, openRoom, pass } = venue(context);
+    const first = openRoom();
+    first.apply(roomSync([questionAt(600_000)]));
+
+    void (where === "the same page" ? first : openRoom()).send({ kind: "post", text: "Answer!" });
+    await pass(1_000);
+
+    assert.deepEqual(east.shownTexts(), ["Answer!"]);
+    assert.equal(east.shown()[0]!.declaredTime, 600_001);
+  });
+}
+
+test("having seen a time that her host cannot reach does not keep her from writing", async (context) => {
+  const { east, openRoom, pass } = venue(context);
+  east.timeMax = 2 ** 50;
+  const room = openRoom();
+  room.apply(roomSync([questionAt(2 ** 52)]));
+
+  void room.send({ kind: "post", text: "Answer!" });
+  await pass(1_000);
+
+  assert.deepEqual(east.shownTexts(), ["Answer!"]);
+});
 
 test("a time that no host can follow does not silence her for good", async (context) => {
   const { east, west, openTab, pass } = venue(context);

@@ -39,7 +39,7 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onClose }:
       anchor={anchor}
       onClose={onClose}
       items={[
-        mayPost && { label: "Reply", icon: "reply", onSelect: () => room.beginReply(message) },
+        mayPost && { label: "Reply", icon: "reply", onSelect: () => room.draft.reply(message.id) },
         mayPost && own && { label: "Edit", icon: "edit", onSelect: () => room.draft.edit(message) },
         { label: "Copy text", icon: "copy", onSelect: () => copy(message.text) },
         mayPin(room) && { label: pinned ? "Unpin" : "Pin", icon: "pin", onSelect: togglePin },

@@ -72,7 +72,8 @@ interface Try {
 /** Whatever signs entries in this browser: see `Signer`. */
 export interface EntrySigner {
   nameOf(eventId: string): string | undefined;
-  keepPlace(id: string, room: string, after?: number): Promise<void>;
+  noteSeen(room: string, time: number): void;
+  keepPlace(id: string, room: string): Promise<void>;
   bar(id: string): Promise<boolean>;
   unbar(id: string): Promise<void>;
 }
@@ -307,7 +308,7 @@ export class Outbox {
     this.noteMissing(deed);
     const { signer } = this.options;
     if (!isReply || !signer || queue !== room) return this.queueOf(entry) !== queue;
-    return signer.keepPlace(id, room, entry.after).then(
+    return signer.keepPlace(id, room).then(
       () => this.amend(id, { asideSince: Date.now() }),
       () => false,
     );
@@ -388,7 +389,9 @@ export class Outbox {
   }
 
   private async put(entry: Outgoing): Promise<{ event_id: string }> {
-    const { id, room, deed, seen } = entry;
+    const { id, room, deed, seen, after = 0 } = entry;
+    // Another tab may have written it, or this page before it was closed.
+    this.options.signer?.noteSeen(room, after);
     const send = (deed: Deed) => {
       const { path, body } = requestOf(room, id, deed);
       return this.request<{ event_id: string }>("PUT", path, { ...body, [SEEN]: seen });

@@ -80,14 +80,19 @@ export class Room {
         );
         session.outbox.echoed(event);
         this.reading.given(event);
+        if (!verdictOf(event)) session.hosts?.signer.noteSeen(id, timeOf(orderOf(event)));
         this.seen.note(event, session.hosts?.visit ?? 0);
       },
       arrived: (event) => {
         this.reading.arrived(event);
         this.arrivals.push(event);
       },
-      changed: () => this.reading.changed(),
+      changed: () => {
+        this.reading.changed();
+        this.shareSeenTime();
+      },
     });
+    this.shareSeenTime();
     this.draft = new Draft(shelf, (deed) => this.send(deed));
     this.reading = new Reading(
       {
@@ -130,21 +135,21 @@ export class Room {
   /** False if the browser could not store it. */
   send(deed: Deed): Promise<boolean> {
     const { outbox, user } = this.session;
-    const last = this.timeline.events.value.slice(-1)[0];
-    const isReply = deed.kind === "post" && deed.replyTo !== undefined;
-    const after = Math.max(last ? timeOf(orderOf(last)) : 0, isReply ? this.answeredTime() : 0);
-    return outbox.add(this.id, deed, this.state.idsThatEntitle(user), after);
+    return outbox.add(this.id, deed, this.state.idsThatEntitle(user), this.shareSeenTime());
   }
 
-  /** The reply may be sent at a host that lacks the message, and must still be placed after it. */
-  beginReply({ id, order }: Message) {
-    this.shelf.put("answered", Math.max(timeOf(order), this.answeredTime()));
-    this.draft.reply(id);
-  }
-
-  /** The latest time in the order of any message that the user has begun to answer. */
-  private answeredTime(): number {
-    return this.shelf.get("answered") ?? 0;
+  /**
+   * Returns the latest time in the order that the user has seen. It is kept for other tabs and later
+   * visits, since their host may lack that event, and they must still write after it.
+   */
+  private shareSeenTime(): number {
+    const signer = this.session.hosts?.signer;
+    if (!signer) return 0;
+    const kept = this.shelf.get<number>("seen time") ?? 0;
+    signer.noteSeen(this.id, kept);
+    const time = signer.seenTimeIn(this.id);
+    if (time > kept) this.shelf.put("seen time", time);
+    return time;
   }
 
   /** The tips that keep what has been shown of someone, even if the present host lacks it. */

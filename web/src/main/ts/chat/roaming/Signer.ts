@@ -60,7 +60,8 @@ interface Outcome {
  *
  * A message is signed once, and logged before any host sees the signature. Whichever hosts it is
  * then given to, it is the same event, so it cannot be doubled. Each draft must come after the last
- * event signed in its room, so the order holds even at a host that has not got that one.
+ * event signed in its room, and after all that the user has seen there, so the order holds even at a
+ * host that has not got those.
  */
 export class Signer {
   readonly deliveries = new Deliveries();
@@ -73,6 +74,8 @@ export class Signer {
   private owesUpload = false;
   /** For each room whose drafts come too early in the order, since when they have. */
   private readonly tooEarlySince = new Map<string, number>();
+  /** For each room, the latest time in the order that the user has seen. */
+  private readonly seenTimes = new Map<string, number>();
   private readonly deviceTag: string;
   /** The address of the host in use. */
   private host = "";
@@ -107,12 +110,24 @@ export class Signer {
       .map(([id, { time }]) => [id, time.toString(16).padStart(16, "0") + hexOf(id)]);
   }
 
+  /**
+   * What is signed from now on is to come after this time. One that only an attacker's events reach
+   * is left out, since a host that lacks those could draft nothing.
+   */
+  noteSeen(room: string, time: number) {
+    if (time < FREE_TIME_MAX && time > this.seenTimeIn(room)) this.seenTimes.set(room, time);
+  }
+
+  /** 0 if nothing has been seen. */
+  seenTimeIn(room: string): number {
+    return this.seenTimes.get(room) ?? 0;
+  }
+
   /** Keeps an outbox entry's place in the order, so that later ones can be signed before it. */
-  async keepPlace(name: string, room: string, after = 0) {
-    const earliest = await this.notBefore(room, await this.readLog());
+  async keepPlace(name: string, room: string) {
+    const time = await this.notBefore(room, await this.readLog());
     // Out there, the time may have to be taken back: see `catchHostUp`.
-    if (earliest > FREE_TIME_MAX) throw new Error("No place can be kept.");
-    const time = Math.max(earliest, after < FREE_TIME_MAX ? after + 1 : 0);
+    if (time > FREE_TIME_MAX) throw new Error("No place can be kept.");
     await this.log.events.addIfAbsent({ name: PLACE + name, eventId: "", room, time });
   }
 
@@ -279,7 +294,8 @@ export class Signer {
 
   private async notBefore(room: string, events: Signed[]): Promise<number> {
     const places = await this.log.events.all(PLACE);
-    return timeAfter([...events, ...places].filter((each) => each.room === room));
+    const own = timeAfter([...events, ...places].filter((each) => each.room === room));
+    return Math.max(own, (this.seenTimes.get(room) ?? -1) + 1);
   }
 
   /**
