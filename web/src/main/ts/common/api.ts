@@ -1,6 +1,9 @@
 export const CLIENT = "/_matrix/client/v3";
 export const HARBOR = "/_matrix/client/unstable/chat.harbor";
 
+/** A request is given time to leave at this rate, which is a small share of the thinnest line. */
+const UPLOAD_BYTES_PER_MILLI = 2;
+
 /** The node answered, and said no. A request that got no answer fails with another error. */
 export class Refusal extends Error {
   constructor(
@@ -20,19 +23,59 @@ export interface CallOptions {
   token?: string;
   body?: unknown;
   signal?: AbortSignal;
+  /** Called whenever a part of the answer has come. */
+  onProgress?: () => void;
 }
 
 /** Calls the client API. A path without an address leads to the node that served this page. */
 export async function call<T>(method: string, path: string, options: CallOptions = {}): Promise<T> {
-  const { token, body, signal } = options;
+  const { token, body, signal, onProgress } = options;
   const response = await fetch(path, {
     method,
     signal,
     headers: token === undefined ? {} : { Authorization: `Bearer ${token}` },
     body: body === undefined ? undefined : JSON.stringify(body),
   });
-  const json = await response.json();
+  const json = await jsonOf(response, onProgress);
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
   throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict, json);
+}
+
+async function jsonOf(response: Response, onProgress?: () => void) {
+  if (!onProgress || !response.body) return response.json();
+  const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
+  for (let text = ""; ;) {
+    onProgress();
+    const { done, value } = await reader.read();
+    text += decoder.decode(value, { stream: !done });
+    if (done) return JSON.parse(text);
+  }
+}
+
+/**
+ * As `call`, but fails once the node has been silent for so long. On a thin line a large answer takes
+ * minutes, and would take as long again at each try.
+ */
+export async function callUnlessSilent<T>(
+  millis: number,
+  method: string,
+  path: string,
+  options: CallOptions,
+): Promise<T> {
+  const abort = new AbortController();
+  options.signal?.addEventListener("abort", () => abort.abort());
+  // A browser does not say how far a request has gone.
+  const uploadMillis = JSON.stringify(options.body ?? "").length / UPLOAD_BYTES_PER_MILLI;
+  let timer = setTimeout(() => abort.abort(), millis + Math.floor(uploadMillis));
+  const onProgress = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => abort.abort(), millis);
+    options.onProgress?.();
+  };
+  try {
+    return await call<T>(method, path, { ...options, signal: abort.signal, onProgress });
+  } finally {
+    clearTimeout(timer);
+  }
 }

@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { call, HARBOR, Refusal } from "../common/api";
+import { callUnlessSilent, HARBOR, Refusal } from "../common/api";
 import type { Overview, Span } from "./overview";
 
 const PAUSE_MILLIS = 2_500;
@@ -38,17 +38,13 @@ export const isRefusal = (trouble: Watch["trouble"]) =>
 async function fetchOverview(token: string, span: Span): Promise<Watch> {
   // No header can carry other characters, and fetch would fail as if the node were gone.
   if (!/^[ -~]+$/.test(token)) return { trouble: "unknown_token" };
-  const patience = new AbortController();
-  const limit = setTimeout(() => patience.abort(), PATIENCE_MILLIS);
   try {
-    const options = { token, signal: patience.signal };
-    return { overview: await call<Overview>("GET", `${HARBOR}/overview?span=${span}`, options) };
+    const path = `${HARBOR}/overview?span=${span}`;
+    return { overview: await callUnlessSilent<Overview>(PATIENCE_MILLIS, "GET", path, { token }) };
   } catch (failure) {
     if (!(failure instanceof Refusal)) return { trouble: "silent" };
     if (failure.status === 401) return { trouble: "unknown_token" };
     if (failure.status === 403) return { trouble: "not_in_charge" };
     return { trouble: failure.errcode === "CHAT.HARBOR_STUCK" ? "stuck" : "silent" };
-  } finally {
-    clearTimeout(limit);
   }
 }

@@ -79,7 +79,9 @@ export class Gateway {
   /** Whether it can read an event. One that it cannot fails the whole request. */
   reads = (_event: string) => true;
   /** What a request waits for, before it is served. */
-  delay = (_path: string): Promise<void> | undefined => undefined;
+  delay = (_path: string, _signal: AbortSignal): Promise<void> | undefined => undefined;
+  /** An answer that comes in parts, in place of the usual one. */
+  stream = (_path: string, _signal: AbortSignal): ReadableStream | undefined => undefined;
   /** Its answer to a signature. */
   signed = (): [status: number, json: unknown] => [200, {}];
   /** The least time that each request for a draft has named. */

@@ -23,7 +23,9 @@ function venue(context: TestContext) {
     if (gateway.power === "off") {
       return new Promise((_, fail) => request.signal.addEventListener("abort", fail));
     }
-    await gateway.delay(url);
+    await gateway.delay(url, request.signal);
+    const body = gateway.stream(url, request.signal);
+    if (body) return new Response(body);
     const hasToken = "Authorization" in request.headers;
     const [status, json] = gateway.answer(url, hasToken, JSON.parse(request.body ?? "{}"));
     return { ok: status === 200, status, json: async () => json };
@@ -93,6 +95,52 @@ test("so is one that loses power while the page asks a silent one how fit it is"
   await pass(6_000);
 
   assert.equal(hosts.current.value?.name, "West");
+});
+
+/** An answer that takes 100 s, unless it stalls after so many. */
+function trickle(signal: AbortSignal, stallsAfter = Infinity) {
+  let seconds = 0;
+  return new ReadableStream({
+    start: (stream) => signal.addEventListener("abort", () => stream.error(signal.reason)),
+    async pull(stream) {
+      await pause(seconds++ < stallsAfter ? 1_000 : 3_600_000);
+      if (signal.aborted) return;
+      stream.enqueue(new TextEncoder().encode(seconds < 100 ? " " : '"whole"'));
+      if (seconds === 100) stream.close();
+    },
+  });
+}
+
+const outcomeOf = (request: Promise<unknown>) => {
+  const outcome = { value: "awaited" as unknown };
+  void request.catch(() => "failed").then((value) => (outcome.value = value));
+  return outcome;
+};
+
+for (const probes of ["pass it", "wait behind it"]) {
+  test(`a sync that takes 100 s on a thin line is read to its end, if probes ${probes}`, async (context) => {
+    const { east, openTab, pass } = venue(context);
+    east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal) : undefined);
+    const { hosts } = openTab();
+    const sync = outcomeOf(hosts.request("GET", "/sync?timeout=25000"));
+    await pass(500);
+    if (probes === "wait behind it")
+      east.delay = (_, signal) => new Promise((_, fail) => signal.addEventListener("abort", fail));
+    await pass(101_000);
+
+    assert.equal(sync.value, "whole");
+  });
+}
+
+test("one that stalls halfway is given up", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal, 50) : undefined);
+  const sync = outcomeOf(openTab().hosts.request("GET", "/sync?timeout=25000"));
+  await pass(85_000);
+  assert.equal(sync.value, "awaited");
+
+  await pass(10_000);
+  assert.equal(sync.value, "failed");
 });
 
 test("two tabs that get different drafts of one message sign only one", async (context) => {

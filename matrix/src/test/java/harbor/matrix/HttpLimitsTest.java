@@ -17,14 +17,19 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -206,6 +211,31 @@ class HttpLimitsTest {
 
     waiting.get(1, TimeUnit.MINUTES).hungUp().get(1, TimeUnit.MINUTES);
     assertThat(deaf.drain()).isLessThan(HUGE_BYTES);
+  }
+
+  /** It takes at least twice as long as the server would wait for one that reads nothing. */
+  @Test
+  void aClientThatKeepsReadingIsNot() throws Exception {
+    RawHttp slow = connect(serve(1, 3_000));
+    slow.write(request("GET", "/huge", ""));
+
+    for (int taken = 0; taken < HUGE_BYTES; taken += HUGE_BYTES / 64) {
+      assertThat(slow.take(HUGE_BYTES / 64)).hasSize(HUGE_BYTES / 64);
+      Thread.sleep(120);
+    }
+  }
+
+  @Test
+  void aLargeAnswerIsCompressedForAClientThatTakesThat() throws Exception {
+    URL url = URI.create("http://localhost:" + serve(1, 60_000).getPort() + "/huge").toURL();
+    URLConnection asked = url.openConnection();
+    asked.setRequestProperty("Accept-Encoding", "gzip");
+
+    assertThat(asked.getContentEncoding()).isEqualTo("gzip");
+    assertThat(asked.getContentLength()).isLessThan(HUGE_BYTES / 10);
+    try (InputStream in = new GZIPInputStream(asked.getInputStream())) {
+      assertThat(in.readAllBytes().length).isEqualTo(HUGE_BYTES + "{'text':''}".length());
+    }
   }
 
   @Test

@@ -57,6 +57,10 @@ final class RawHttp implements AutoCloseable {
     return new Response(Integer.parseInt(head.substring(9, 12)), new String(body, UTF_8));
   }
 
+  byte[] take(int bytes) throws IOException {
+    return in.readNBytes(bytes);
+  }
+
   /** Reads until the server hangs up, and returns how many bytes came first. */
   long drain() throws IOException {
     long count = 0;

@@ -1,4 +1,4 @@
-import { call, CLIENT, Refusal } from "../../common/api";
+import { callUnlessSilent, CLIENT, Refusal } from "../../common/api";
 
 /** Calls the client API as the user. The path is whole, or what follows `/_matrix/client/v3`. */
 export type Request = <T>(method: string, path: string, body?: unknown) => Promise<T>;
@@ -45,21 +45,16 @@ interface Target {
   token?: string;
   millis?: number;
   abort?: AbortController;
+  onProgress?: () => void;
 }
 
-/** Requests that fail if the answer takes longer than `millis`. */
+/** Requests that fail if nothing of the answer comes for `millis`. */
 export function requestWithin(target: Target): Request {
-  const { address = "", token, millis = PATIENCE_MILLIS } = target;
-  return async <T>(method: string, path: string, body?: unknown) => {
-    const abort = new AbortController();
-    target.abort?.signal.addEventListener("abort", () => abort.abort());
-    const timer = setTimeout(() => abort.abort(), millis);
+  const { address = "", token, millis = PATIENCE_MILLIS, abort, onProgress } = target;
+  return <T>(method: string, path: string, body?: unknown) => {
     const whole = address + (path.startsWith("/_matrix/") ? path : CLIENT + path);
-    try {
-      return await call<T>(method, whole, { token, body, signal: abort.signal });
-    } finally {
-      clearTimeout(timer);
-    }
+    const options = { token, body, signal: abort?.signal, onProgress };
+    return callUnlessSilent<T>(millis, method, whole, options);
   };
 }
 

@@ -79,6 +79,8 @@ export class Hosts {
   private connection: Promise<Connection> | undefined;
   /** The connection for which `tend` is under way. */
   private tended: Connection | undefined;
+  /** Counts the parts of answers that the host in use has sent, other than to probes. */
+  private partsHeard = 0;
   private searching = false;
   private stopped = false;
   /** Since when the host in use has not been well, or since the others were last asked. */
@@ -126,8 +128,9 @@ export class Hosts {
   private async send<T>(to: Connection, method: string, path: string, body?: unknown): Promise<T> {
     const abort = new AbortController();
     this.underway.set(abort, { isPoll: path.includes("timeout=") });
+    const onProgress = () => void (to === this.last && this.partsHeard++);
     try {
-      return await requestWithin({ ...to, abort })<T>(method, path, body);
+      return await requestWithin({ ...to, abort, onProgress })<T>(method, path, body);
     } catch (failure) {
       if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
@@ -145,14 +148,19 @@ export class Hosts {
       if (!connection || this.searching) continue;
       if (!this.options.isVisible() && since(probedAt) < HIDDEN_PROBE_EVERY_MILLIS) continue;
       probedAt = Date.now();
+      let partsBefore = this.partsHeard;
+      // Only what comes late counts, so that a host that has just failed is still left at once.
+      void pause(PROBE_PATIENCE_MILLIS / 2).then(() => (partsBefore = this.partsHeard));
       try {
         const info = await this.probe(connection.address, connection.token, PROBE_PATIENCE_MILLIS);
         if (connection !== this.last) continue;
         this.current.value = info;
         // That can take seconds, and the next probe must not wait for it.
         if (this.tended !== connection) void this.tend(connection, info.fitness ?? WELL);
-      } catch {
-        if (connection === this.last) this.search();
+      } catch (failure) {
+        // On a thin line a probe waits behind a large answer, which a search would throw away.
+        const isBusy = !(failure instanceof Refusal) && this.partsHeard > partsBefore;
+        if (connection === this.last && !isBusy) this.search();
       }
     }
   }

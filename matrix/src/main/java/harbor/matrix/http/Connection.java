@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -153,32 +155,45 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void write(Iterator<HttpObject> parts, boolean keepAlive) {
+    ChannelFuture writing = channel.writeAndFlush(parts.next());
     awaitClient();
-    channel
-        .writeAndFlush(parts.next())
-        .addListener(
-            written -> {
-              if (written.isSuccess() && parts.hasNext()) {
-                // Not at once, so that other connections get their turn.
-                channel.eventLoop().execute(() -> write(parts, keepAlive));
-                return;
-              }
-              if (!keepAlive || !written.isSuccess()) {
-                channel.close();
-                return;
-              }
-              hungUp = null;
-              awaitClient();
-            });
+    writing.addListener(
+        written -> {
+          if (written.isSuccess() && parts.hasNext()) {
+            // Not at once, so that other connections get their turn.
+            channel.eventLoop().execute(() -> write(parts, keepAlive));
+            return;
+          }
+          if (!keepAlive || !written.isSuccess()) {
+            channel.close();
+            return;
+          }
+          hungUp = null;
+          awaitClient();
+        });
   }
 
-  /** Bytes that trickle do not move the deadline. */
+  /** Bytes that trickle do not move the deadline, but a good part of a large response does. */
   private void awaitClient() {
     stopWaiting();
     if (!channel.isActive()) return;
     idle.add(channel, peer);
-    deadline =
-        channel.eventLoop().schedule(() -> channel.close(), maxWaitMillis, TimeUnit.MILLISECONDS);
+    closeUnlessProgressFrom(unsentBytes());
+  }
+
+  private void closeUnlessProgressFrom(long unsentBefore) {
+    Runnable check =
+        () -> {
+          long unsent = unsentBytes();
+          if (unsentBefore - unsent < HttpLimits.PROGRESS_BYTES_MIN) channel.close();
+          else closeUnlessProgressFrom(unsent);
+        };
+    deadline = channel.eventLoop().schedule(check, maxWaitMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private long unsentBytes() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
   }
 
   private void stopWaiting() {

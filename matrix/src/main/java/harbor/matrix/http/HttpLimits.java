@@ -4,7 +4,8 @@ package harbor.matrix.http;
  * What strangers may cost.
  *
  * @param backlogBytes of unanswered requests and responses not yet taken, on all connections
- * @param maxWaitMillis how long a client has to send a whole request, or to take a whole response
+ * @param maxWaitMillis how long a client has to send a whole request, or to take a response or
+ *     {@link #PROGRESS_BYTES_MIN} more of it
  * @param requestBurst how far one address may run ahead of {@link #REQUEST_GAP_MILLIS}
  * @param evictsIdle whether a connection too many takes the place of the one that has kept the
  *     server waiting longest, instead of being turned away
@@ -18,6 +19,9 @@ public record HttpLimits(
     boolean evictsIdle) {
   /** Each message ends the long polls of all 750 browsers that may be behind one address. */
   static final double REQUEST_GAP_MILLIS = 0.2;
+
+  /** In a minute, that is 4 kbit/s. */
+  static final int PROGRESS_BYTES_MIN = 32_768;
 
   static final int BODY_BYTES_MAX = 65_536;
   static final int HEAD_BYTES_MAX = 8_192;

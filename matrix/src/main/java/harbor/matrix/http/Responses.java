@@ -8,12 +8,16 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import java.util.zip.CRC32;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.bouncycastle.util.io.Streams;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +26,25 @@ import org.slf4j.LoggerFactory;
 final class Responses {
   private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
 
+  /** Ten seconds of the thinnest line. No answer that is so large holds a token. */
+  private static final int COMPRESSED_FROM_BYTES = 128 << 10;
+
   private Responses() {}
 
-  static FullHttpResponse of(int status, JsonNode json) {
+  /** A stock client gives up on a sync after about 110 s, however much of it has come. */
+  static FullHttpResponse of(JsonNode json, HttpHeaders asked) {
     byte[] body = Json.bytes(json);
+    if (body.length < COMPRESSED_FROM_BYTES || !takesGzip(asked)) return ofJson(200, body);
+    FullHttpResponse response = ofJson(200, packed(body));
+    response.headers().set("Content-Encoding", "gzip");
+    return response;
+  }
+
+  static FullHttpResponse of(int status, JsonNode json) {
+    return ofJson(status, Json.bytes(json));
+  }
+
+  private static FullHttpResponse ofJson(int status, byte[] body) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
@@ -44,7 +63,7 @@ final class Responses {
 
   /** A browser asks each time whether its copy is still good, which costs one small response. */
   static FullHttpResponse of(Document document, HttpHeaders asked) {
-    boolean gzip = document.gzipped() && asked.get("Accept-Encoding", "").contains("gzip");
+    boolean gzip = document.gzipped() && takesGzip(asked);
     CRC32 checksum = new CRC32();
     checksum.update(document.body(), 0, document.body().length);
     String tag = "W/\"" + checksum.getValue() + "\"";
@@ -70,6 +89,28 @@ final class Responses {
         .set("X-Content-Type-Options", "nosniff");
     document.headers().forEach(response.headers()::set);
     return response;
+  }
+
+  private static boolean takesGzip(HttpHeaders asked) {
+    return asked.get("Accept-Encoding", "").contains("gzip");
+  }
+
+  private static byte[] packed(byte[] body) {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream(body.length / 4);
+    try (OutputStream out = new QuickGzip(packed)) {
+      out.write(body);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return packed.toByteArray();
+  }
+
+  /** It runs on an event loop, where other connections wait for it. */
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream out) throws IOException {
+      super(out, 8_192);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
   }
 
   private static byte[] unpacked(byte[] gzipped) {

@@ -88,7 +88,7 @@ public final class Routes {
   /** In the pattern, a part such as {@code :room} matches anything. */
   public void add(String method, String pattern, Handler handler) {
     Answerer answerer =
-        call -> handler.handle(call).thenApply(json -> asked -> Responses.of(200, json));
+        call -> handler.handle(call).thenApply(json -> asked -> Responses.of(json, asked));
     routes.add(new Route(method, parts(pattern), answerer));
   }
 
