@@ -10,6 +10,7 @@ import harbor.node.store.OwnEvent;
 import harbor.node.store.Salvage;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -19,9 +20,12 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -77,39 +81,50 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** The node checks every signature, so nothing of the damaged store is taken on trust. */
   private int salvage() throws IOException {
-    Venue venue = DataFolder.venueOf(data);
-    Path bundle = data.resolve(DataFolder.RESTORED);
-    if (Files.exists(bundle)) throw new IOException("the node has yet to take in " + bundle);
-    List<Event> events = Salvage.eventsIn(file.resolve(Path.of(DataFolder.DATABASE).getFileName()));
-    events.sort(Comparator.comparing(event -> !(event instanceof Enrolment)));
-    new Bundle(venue, events).write(bundle);
-    return events.size();
+    Salvage.Finds finds = Salvage.of(file.resolve(Path.of(DataFolder.DATABASE).getFileName()));
+    Map<EventId, OwnEvent> records = new HashMap<>();
+    // Any event whose record may have been lost may never have left.
+    if (!finds.hasAllOwn())
+      for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
+    for (OwnEvent own : finds.own()) records.put(own.id(), own);
+    handOver(finds.events(), records.values(), true);
+    return finds.events().size();
   }
 
   private void handOver(Path unpacked) throws IOException {
-    Venue venue = DataFolder.venueOf(data);
-    if (!venue.equals(DataFolder.venueOf(unpacked))) {
-      throw new IOException(file + " is of another venue");
+    Device device = DataFolder.deviceOf(data);
+    Device saved = DataFolder.deviceOf(unpacked);
+    if (!device.venue().equals(saved.venue())) throw new IOException(file + " is of another venue");
+    List<Event> events = new ArrayList<>();
+    List<OwnEvent> records;
+    try (DataFolder folder = new DataFolder(unpacked);
+        Store store = folder.openStore(Sqlite.NO_QUOTA)) {
+      store.events().forEachEvent(events::add);
+      records = store.ownUnderway();
     }
+    handOver(events, records, device.id().equals(saved.id()));
+  }
+
+  /**
+   * @param isOwnStore whether the events and their records come from this very node
+   */
+  private void handOver(List<Event> all, Collection<OwnEvent> records, boolean isOwnStore)
+      throws IOException {
+    Venue venue = DataFolder.venueOf(data);
     Path bundle = data.resolve(DataFolder.RESTORED);
     Path unsentBundle = data.resolve(DataFolder.RESTORED_UNSENT);
     Path carriedBundle = data.resolve(DataFolder.RESTORED_CARRIED);
     if (Files.exists(bundle) || Files.exists(unsentBundle) || Files.exists(carriedBundle)) {
       throw new IOException("the node has not yet taken in the last restore, " + bundle);
     }
-    boolean isOwnBackup = DataFolder.deviceOf(data).id().equals(DataFolder.deviceOf(unpacked).id());
-    List<Event> events = new ArrayList<>();
     Set<EventId> unsent = new HashSet<>();
     Set<EventId> carried = new HashSet<>();
-    try (DataFolder folder = new DataFolder(unpacked);
-        Store store = folder.openStore(Sqlite.NO_QUOTA)) {
-      store.events().forEachEvent(events::add);
-      for (OwnEvent own : store.ownUnderway()) {
-        if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
-        (isOwnBackup && !own.isCarried() ? unsent : carried).add(own.id());
-      }
+    for (OwnEvent own : records) {
+      if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE) continue;
+      (isOwnStore && !own.isCarried() ? unsent : carried).add(own.id());
     }
     // No signature can be checked before its device's enrolment.
+    List<Event> events = new ArrayList<>(all);
     events.sort(Comparator.comparing(event -> !(event instanceof Enrolment)));
     // The node takes any other event to have a second holder, so these are handed over apart.
     moveApart(unsent, events, venue, unsentBundle);
@@ -123,6 +138,6 @@ public final class RestoreCommand implements Callable<Integer> {
     List<Event> apart = new ArrayList<>(events);
     apart.removeIf(event -> !(event instanceof Enrolment) && !ids.contains(event.id()));
     new Bundle(venue, apart).write(bundle);
-    events.removeIf(event -> ids.contains(event.id()));
+    events.removeIf(event -> !(event instanceof Enrolment) && ids.contains(event.id()));
   }
 }

@@ -146,6 +146,9 @@ class BackupIT {
 
     Shell.await("it is taken in", () -> !Files.exists(folder.resolve("home/restored.events")));
     again.awaitTexts(venue.room, "unsent");
+    String last = "v3/rooms/" + RunningNode.id(venue.room) + "/messages?dir=b&limit=1";
+    assertThat(again.call("GET", last, "").at("/chunk/0/unsigned/chat.harbor.delivery").asText())
+        .isEqualTo("only_on_this_device");
   }
 
   @Test

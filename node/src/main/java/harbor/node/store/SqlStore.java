@@ -83,12 +83,19 @@ public final class SqlStore implements Store {
   }
 
   private static OwnEvent readOwn(Row row) {
-    for (Delivery delivery : Delivery.values()) {
-      if (delivery.ordinal() != row.number(2)) continue;
-      OwnEvent own = new OwnEvent(EventRows.id(row, 0), row.text(1), delivery);
-      if (checksum(own) == row.number(3)) return own;
-    }
+    OwnEvent own = ownIfSound(EventRows.id(row, 0), row.text(1), row.number(2), row.number(3));
+    if (own != null) return own;
     throw StorageException.damaged("the record of an own event fails its checksum");
+  }
+
+  static @Nullable OwnEvent ownIfSound(
+      EventId id, @Nullable String request, long ordinal, long checksum) {
+    for (Delivery delivery : Delivery.values()) {
+      if (delivery.ordinal() != ordinal) continue;
+      OwnEvent own = new OwnEvent(id, request, delivery);
+      if (checksum(own) == checksum) return own;
+    }
+    return null;
   }
 
   private static int checksum(OwnEvent own) {

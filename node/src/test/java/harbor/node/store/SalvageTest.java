@@ -51,7 +51,35 @@ class SalvageTest {
     }
     assertFails(StorageException.Reason.DAMAGED, () -> Sqlite.open(file, Sqlite.NO_QUOTA));
 
-    assertThat(Salvage.eventsIn(file)).containsExactlyInAnyOrderElementsOf(stored);
+    assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(stored);
+  }
+
+  @Test
+  void theRecordsOfOwnEventsAreNeverSaidToBeWholeIfOneIsLost() throws IOException {
+    Path database = original.resolve("own.db");
+    List<OwnEvent> own = new ArrayList<>();
+    try (Store store = Sqlite.open(database, Sqlite.NO_QUOTA)) {
+      for (int i = 0; i < 120; i++) {
+        String request = i % 7 == 0 ? null : "é".repeat(50) + i;
+        own.add(new OwnEvent(stored.get(i).id(), request, Delivery.values()[i % 3]));
+        store.putOwn(own.get(i));
+      }
+      store.commit();
+    }
+    assertThat(Salvage.of(database)).isEqualTo(new Salvage.Finds(List.of(), own, true));
+
+    byte[] whole = Files.readAllBytes(database);
+    int losses = 0;
+    for (int at = 0; at < whole.length; at += 512) {
+      byte[] bytes = whole.clone();
+      Arrays.fill(bytes, at, at + 512, (byte) 0);
+      Files.write(database, bytes);
+      Salvage.Finds finds = Salvage.of(database);
+      if (finds.own().equals(own)) continue;
+      losses++;
+      assertThat(finds.hasAllOwn()).as("with damage at %d", at).isFalse();
+    }
+    assertThat(losses).isGreaterThan(20);
   }
 
   @Test
@@ -63,7 +91,7 @@ class SalvageTest {
       Files.write(each, bytes);
     }
 
-    assertThat(Salvage.eventsIn(file)).isSubsetOf(stored).hasSizeGreaterThan(100);
+    assertThat(Salvage.of(file).events()).isSubsetOf(stored).hasSizeGreaterThan(100);
   }
 
   @Test
@@ -71,7 +99,7 @@ class SalvageTest {
     byte[] log = Files.readAllBytes(Sqlite.logOf(file));
     Files.write(Sqlite.logOf(file), Arrays.copyOf(log, log.length - 1));
 
-    assertThat(Salvage.eventsIn(file))
+    assertThat(Salvage.of(file).events())
         .containsExactlyInAnyOrderElementsOf(stored.subList(0, stored.size() - 1));
   }
 }
