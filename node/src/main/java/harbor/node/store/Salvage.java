@@ -10,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,13 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the events out of a store that SQLite cannot be trusted to open. It looks at every page of
- * the file and of its log on its own (sqlite.org/fileformat.html), so damage costs only the rows
- * that it hit. A row counts if its bytes hash to its id, or to its checksum. Nothing is written.
+ * Reads the events out of a store that SQLite cannot be trusted to open. It searches every page of
+ * the file and of its log for their rows (sqlite.org/fileformat.html), whatever the page says of
+ * itself, so damage costs only the events that it hit. A row counts if its bytes hash to its id, or
+ * to its checksum. Nothing is written.
  */
 public final class Salvage {
   private static final int PAGE = Sqlite.PAGE_BYTES;
@@ -35,14 +38,16 @@ public final class Salvage {
   private static final int LOCAL_MIN = (PAGE - 12) * 32 / 255 - 23;
   private static final int ROW_BYTES_MAX = 1 << 20;
   private static final int BLOB_TYPES_FROM = 12;
+  private static final int ID_TYPE = BLOB_TYPES_FROM + 2 * EventId.BYTES;
   private static final int ONE_TYPE = 9;
   private static final int[] INTEGER_BYTES = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 
-  private record Page(RandomAccessFile file, long at) {
+  private record Page(int number, RandomAccessFile file, long at) {
+    /** What is cut off reads as zeros. */
     ByteBuffer read() throws IOException {
       byte[] bytes = new byte[PAGE];
       file.seek(at);
-      file.readFully(bytes);
+      file.readFully(bytes, 0, (int) Math.min(PAGE, file.length() - at));
       return ByteBuffer.wrap(bytes);
     }
   }
@@ -51,6 +56,9 @@ public final class Salvage {
   private final Map<Integer, Page> pages = new HashMap<>();
 
   private final Map<EventId, Event> events = new LinkedHashMap<>();
+
+  /** The highest number of a commit so far: see {@link WitnessedDatabase}. */
+  private @Nullable Integer newest;
 
   /** By the row's number. */
   private final NavigableMap<Long, OwnEvent> own = new TreeMap<>();
@@ -66,19 +74,15 @@ public final class Salvage {
    */
   public record Finds(List<Event> events, List<OwnEvent> own, boolean hasAllOwn) {}
 
+  /** Either the file or its log may be gone. */
   public static Finds of(Path database) throws IOException {
     Salvage salvage = new Salvage();
-    Path logPath = Sqlite.logOf(database);
-    try (RandomAccessFile file = new RandomAccessFile(database.toFile(), "r")) {
-      Map<Integer, Page> all = new LinkedHashMap<>();
-      for (long at = 0; at + PAGE <= file.length(); at += PAGE)
-        all.put(all.size() + 1, new Page(file, at));
-      salvage.takeCommit(all);
-      if (!Files.exists(logPath)) return salvage.finds();
-      try (RandomAccessFile log = new RandomAccessFile(logPath.toFile(), "r")) {
-        salvage.takeLog(log);
-        return salvage.finds();
-      }
+    try (RandomAccessFile file = openIfThere(database);
+        RandomAccessFile log = openIfThere(Sqlite.logOf(database))) {
+      if (file == null && log == null) throw new NoSuchFileException(database.toString());
+      if (file != null) salvage.takeFile(file);
+      if (log != null) salvage.takeLog(log, new Witness(Sqlite.witnessOf(database)).read());
+      return salvage.finds();
     }
   }
 
@@ -105,31 +109,79 @@ public final class Salvage {
     return true;
   }
 
-  /** Frames that no commit follows are left out: their messages were refused. */
-  private void takeLog(RandomAccessFile log) throws IOException {
-    int frameBytes = WriteAheadLog.FRAME_HEADER_BYTES + PAGE;
-    Map<Integer, Page> written = new LinkedHashMap<>();
+  private static @Nullable RandomAccessFile openIfThere(Path path) throws IOException {
+    return Files.exists(path) ? new RandomAccessFile(path.toFile(), "r") : null;
+  }
+
+  private void takeFile(RandomAccessFile file) throws IOException {
+    List<Page> all = new ArrayList<>();
+    for (long at = 0; at < file.length(); at += PAGE) all.add(new Page(all.size() + 1, file, at));
+    newest = commitNumberIn(all);
+    takeCommit(all);
+  }
+
+  /**
+   * Frames that no commit ends belong to messages that were refused, or to a commit whose end is
+   * damaged. They are taken if a newer commit follows them, or if the witness knows of one.
+   */
+  private void takeLog(RandomAccessFile log, OptionalInt confirmed) throws IOException {
+    List<Page> written = new ArrayList<>();
+    List<Page> unended = new ArrayList<>();
     long salt = 0;
-    for (long at = WriteAheadLog.HEADER_BYTES; at + frameBytes <= log.length(); at += frameBytes) {
-      log.seek(at);
+    for (long at = WriteAheadLog.HEADER_BYTES + WriteAheadLog.FRAME_HEADER_BYTES;
+        at < log.length();
+        at += WriteAheadLog.FRAME_HEADER_BYTES + PAGE) {
+      log.seek(at - WriteAheadLog.FRAME_HEADER_BYTES);
       int number = log.readInt();
-      boolean commits = log.readInt() != 0;
+      boolean commits = log.readInt() != 0 && at + PAGE <= log.length();
       long frameSalt = log.readLong();
-      if (frameSalt != salt) written.clear();
+      if (frameSalt != salt) {
+        unended.addAll(written);
+        written.clear();
+      }
       salt = frameSalt;
-      written.put(number, new Page(log, at + WriteAheadLog.FRAME_HEADER_BYTES));
+      written.add(new Page(number, log, at));
       if (!commits) continue;
+      Integer commit = commitNumberIn(written);
+      if (commit != null && isNew(commit)) {
+        newest = commit;
+        written.addAll(0, unended);
+        unended.clear();
+      }
       takeCommit(written);
       written.clear();
     }
+    unended.addAll(written);
+    if (confirmed.isPresent() && isNew(confirmed.getAsInt())) takeCommit(unended);
   }
 
-  private void takeCommit(Map<Integer, Page> written) throws IOException {
-    pages.putAll(written);
-    for (Map.Entry<Integer, Page> each : written.entrySet()) {
-      ByteBuffer page = each.getValue().read();
-      if (page.get(0) != TABLE_LEAF) continue;
-      for (ByteBuffer cell : cellsOf(page, CELLS_AT)) takeCell(cell, each.getKey());
+  private boolean isNew(int commit) {
+    return newest == null || commit - newest > 0;
+  }
+
+  private static @Nullable Integer commitNumberIn(List<Page> written) throws IOException {
+    Integer commit = null;
+    for (Page each : written) {
+      if (each.number() == 1) commit = each.read().getInt(SqliteDriver.APPLICATION_ID_AT);
+    }
+    return commit;
+  }
+
+  private void takeCommit(List<Page> written) throws IOException {
+    for (Page each : written) pages.put(each.number(), each);
+    for (Page each : written) {
+      ByteBuffer page = each.read();
+      if (page.get(0) == TABLE_LEAF) {
+        for (ByteBuffer cell : cellsOf(page, CELLS_AT)) takeCell(cell, each.number());
+      }
+      for (int at = 0; at + 1 < PAGE; at++) {
+        if (page.get(at + 1) != ID_TYPE) continue;
+        try {
+          takeRow(page, at);
+        } catch (Malformed | BufferUnderflowException | IllegalArgumentException e) {
+          // It is damaged, or no row of an event.
+        }
+      }
     }
   }
 
@@ -152,9 +204,7 @@ public final class Salvage {
     try {
       int size = length(varint(cell));
       long number = varint(cell);
-      ByteBuffer row = rowAt(cell, size);
-      takeRow(row.duplicate());
-      OwnEvent record = ownIn(row);
+      OwnEvent record = ownIn(rowAt(cell, size));
       if (record == null) return false;
       // A page may be an old version, and a delivery state only rises.
       own.merge(
@@ -163,17 +213,45 @@ public final class Salvage {
           (one, other) -> one.delivery().compareTo(other.delivery()) > 0 ? one : other);
       if (number == own.lastKey()) lastOwnPage = pageNumber;
       return true;
-    } catch (Malformed | BufferUnderflowException | IllegalArgumentException e) {
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
       // It is damaged, or a row of another table.
       return false;
     }
+  }
+
+  /**
+   * A row begins with the length of its header, and the type of each column. An event's first three
+   * columns are its id, its clock and its bytes.
+   */
+  private void takeRow(ByteBuffer page, int at) throws IOException {
+    int headerBytes = page.get(at);
+    page.position(at + 1);
+    List<Integer> columnBytes = new ArrayList<>();
+    int size = headerBytes;
+    while (page.position() < at + headerBytes) {
+      int type = length(varint(page));
+      int bytes =
+          type < INTEGER_BYTES.length ? INTEGER_BYTES[type] : length((type - BLOB_TYPES_FROM) / 2);
+      columnBytes.add(bytes);
+      size = length(size + bytes);
+    }
+    if (columnBytes.size() < 3 || columnBytes.get(1) > Long.BYTES) return;
+    page.position(at);
+    ByteBuffer row = rowAt(page, size);
+    byte[] id = new byte[EventId.BYTES];
+    byte[] bytes = new byte[columnBytes.get(2)];
+    row.position(headerBytes);
+    row.get(id).get(new byte[columnBytes.get(1)]).get(bytes);
+    if (events.containsKey(EventId.fromBytes(id))) return;
+    Event event = Event.decode(bytes);
+    if (event.id().equals(EventId.fromBytes(id))) events.put(event.id(), event);
   }
 
   private ByteBuffer rowAt(ByteBuffer page, int size) throws IOException {
     int spread = LOCAL_MIN + (size - LOCAL_MIN) % (PAGE - Integer.BYTES);
     int local = size <= LOCAL_MAX ? size : spread <= LOCAL_MAX ? spread : LOCAL_MIN;
     byte[] row = new byte[size];
-    page.get(row, 0, local);
+    page.get(row, 0, Math.min(local, page.remaining()));
     int next = local < size ? page.getInt() : 0;
     for (int at = local; at < size; at += PAGE - Integer.BYTES) {
       Page following = pages.get(next);
@@ -183,21 +261,6 @@ public final class Salvage {
       overflow.get(row, at, Math.min(size - at, overflow.remaining()));
     }
     return ByteBuffer.wrap(row);
-  }
-
-  /** The first three columns of an event's row are its id, its clock and its bytes. */
-  private void takeRow(ByteBuffer row) {
-    int headerBytes = length(varint(row));
-    if (varint(row) != BLOB_TYPES_FROM + 2 * EventId.BYTES) return;
-    int clockType = length(varint(row));
-    if (clockType >= INTEGER_BYTES.length) return;
-    byte[] id = new byte[EventId.BYTES];
-    byte[] bytes = new byte[length((varint(row) - BLOB_TYPES_FROM) / 2)];
-    row.position(headerBytes);
-    row.get(id).get(new byte[INTEGER_BYTES[clockType]]).get(bytes);
-    if (events.containsKey(EventId.fromBytes(id))) return;
-    Event event = Event.decode(bytes);
-    if (event.id().equals(EventId.fromBytes(id))) events.put(event.id(), event);
   }
 
   /**

@@ -17,10 +17,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SalvageTest {
+  private static final int TABLE_LEAF = 0x0d;
+
   @TempDir Path original;
   @TempDir Path damaged;
   private final List<Event> stored = new ArrayList<>();
   private Path file;
+  private byte[] witnessBeforeTheLastCommit = {};
 
   /** Half of the events are in the file, and half only in its log. Some fill more than a page. */
   @BeforeEach
@@ -32,6 +35,7 @@ class SalvageTest {
           String text = "x".repeat(i % 10 == 0 ? 8_000 : 100);
           Placed placed = Samples.message(Samples.ANA, Samples.HALL, 200 * run + 2 * i, text);
           store.events().putPlaced(placed);
+          witnessBeforeTheLastCommit = Files.readAllBytes(original.resolve("harbor.db-witness"));
           store.commit();
           stored.add(placed.event());
         }
@@ -95,7 +99,47 @@ class SalvageTest {
   }
 
   @Test
+  void aPageThatMisdescribesItselfLosesNoRow() throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    for (int at = 0; at < bytes.length; at += Sqlite.PAGE_BYTES) {
+      if (bytes[at] == TABLE_LEAF) Arrays.fill(bytes, at, at + 10, (byte) 0);
+    }
+    Files.write(file, bytes);
+
+    assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(stored);
+  }
+
+  @Test
+  void aConfirmedCommitOutlivesTheEndOfTheLog() throws IOException {
+    byte[] log = Files.readAllBytes(Sqlite.logOf(file));
+    Files.write(Sqlite.logOf(file), Arrays.copyOf(log, log.length - 1));
+
+    assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(stored);
+  }
+
+  @Test
+  void aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames() throws IOException {
+    byte[] log = Files.readAllBytes(Sqlite.logOf(file));
+    int frameBytes = WriteAheadLog.FRAME_HEADER_BYTES + Sqlite.PAGE_BYTES;
+    for (int at = log.length - 30 * frameBytes; at < log.length; at += frameBytes) {
+      byte[] hit = log.clone();
+      Arrays.fill(hit, at, at + WriteAheadLog.FRAME_HEADER_BYTES, (byte) 0);
+      Files.write(Sqlite.logOf(file), hit);
+
+      assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(stored);
+    }
+  }
+
+  @Test
+  void aLogWithoutItsFileGivesWhatItHolds() throws IOException {
+    Files.delete(file);
+
+    assertThat(Salvage.of(file).events()).isSubsetOf(stored).containsAll(stored.subList(60, 120));
+  }
+
+  @Test
   void whatWasNeverCommittedStaysOut() throws IOException {
+    Files.write(Sqlite.witnessOf(file), witnessBeforeTheLastCommit);
     byte[] log = Files.readAllBytes(Sqlite.logOf(file));
     Files.write(Sqlite.logOf(file), Arrays.copyOf(log, log.length - 1));
 
