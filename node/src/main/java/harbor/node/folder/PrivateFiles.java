@@ -48,6 +48,10 @@ public final class PrivateFiles {
         FileChannel.open(draft, Set.of(CREATE_NEW, WRITE), permissions("rw-------"))) {
       content.writeTo(Channels.newOutputStream(out));
       out.force(true);
+    } catch (IOException | RuntimeException e) {
+      // On a full disk, the draft holds the last of the room.
+      Files.deleteIfExists(draft);
+      throw e;
     }
     move(draft, file);
   }

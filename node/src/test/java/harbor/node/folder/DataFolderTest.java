@@ -39,6 +39,18 @@ class DataFolderTest {
   }
 
   @Test
+  void aWriteThatFailsLeavesNoDraftBehind() {
+    PrivateFiles.Content tooLarge =
+        out -> {
+          out.write(new byte[100]);
+          throw new IOException("No space left on device");
+        };
+
+    assertThatIOException().isThrownBy(() -> PrivateFiles.write(path.resolve("a.zip"), tooLarge));
+    assertThat(path).isEmptyDirectory();
+  }
+
+  @Test
   void orderMarksAreKeptWithTheKeysAndADamagedOneCostsNoOther() throws IOException {
     EventId room = EventId.hashOf(new byte[1]);
     try (DataFolder folder = new DataFolder(path)) {
