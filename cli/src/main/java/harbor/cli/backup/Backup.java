@@ -6,22 +6,25 @@ import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
- * A node's keys and store in one zip file. The store is opened, and so checked, both when the file
- * is made and when it is unpacked: a backup that cannot be restored must fail on the day it is
- * made.
+ * A node's keys and store in one zip file. The store is checked, row by row, both when the file is
+ * made and when it is unpacked: a backup that cannot be restored must fail on the day it is made.
  */
 final class Backup {
   private Backup() {}
@@ -53,14 +56,30 @@ final class Backup {
   /** Makes a data folder of an empty one, and returns how many events it holds. */
   static int unpack(Path file, Path data) throws IOException {
     try (ZipFile zip = new ZipFile(file.toFile())) {
+      checkDirectory(zip, file);
       // Only the names that we know are read, so no entry can lead out of the folder.
       for (String key : DataFolder.KEYS) extract(zip, key, data);
       extract(zip, DataFolder.DATABASE, data);
-    } catch (ZipException e) {
+    } catch (ZipException | EOFException | IllegalArgumentException e) {
+      // The last is how a name that is not UTF-8 is reported.
       throw new IOException(file + " is not a backup, or is damaged", e);
     }
     DataFolder.venueOf(data);
     return check(data);
+  }
+
+  /** No checksum covers a name, but each is there twice: before its entry, and in the directory. */
+  private static void checkDirectory(ZipFile zip, Path file) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (ZipInputStream in =
+        new ZipInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (ZipEntry entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
+        names.add(entry.getName());
+      }
+    }
+    if (!names.equals(zip.stream().map(ZipEntry::getName).toList())) {
+      throw new ZipException("the directory does not match the entries");
+    }
   }
 
   /** Closing the store also folds its log into the one file. */
@@ -68,6 +87,7 @@ final class Backup {
     AtomicInteger events = new AtomicInteger();
     try (DataFolder folder = new DataFolder(data);
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
+      store.verify();
       store.events().forEachEvent(event -> events.incrementAndGet());
     }
     if (Files.exists(data.resolve(DataFolder.LOG))) {
@@ -87,8 +107,6 @@ final class Backup {
     try (CheckedInputStream in = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
       PrivateFiles.write(data.resolve(name), in::transferTo);
       if (in.getChecksum().getValue() != entry.getCrc()) throw new ZipException(name);
-    } catch (EOFException e) {
-      throw new ZipException(name + " is cut short");
     }
   }
 }

@@ -54,6 +54,12 @@ final class EventRows {
     }
   }
 
+  /** For the {@link #PLACED_COLUMNS} of an event that may be waiting. */
+  static void verify(Row row) {
+    if (row.bytes(2) == null) event(row);
+    else placed(row);
+  }
+
   /** What an event's hints and inherited citations turned out to mean. */
   static byte[] links(Placed placed) {
     WireWriter out = new WireWriter();

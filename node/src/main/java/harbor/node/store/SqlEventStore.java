@@ -181,6 +181,12 @@ final class SqlEventStore implements EventStore {
     group.scan("events", EventRows.EVENT_COLUMNS, row -> action.accept(EventRows.event(row)));
   }
 
+  void verify() {
+    group.scan("events", EventRows.PLACED_COLUMNS, EventRows::verify);
+    weights.forEach((author, weight) -> {});
+    group.scan("citations", "id", row -> cited(EventRows.id(row, 0)));
+  }
+
   @Override
   public void forEachWaiting(Consumer<Event> action) {
     group.visit(
@@ -192,11 +198,13 @@ final class SqlEventStore implements EventStore {
     String sql = "SELECT id FROM citations WHERE author = ?";
     List<EventId> ids = group.list(sql, row -> EventRows.id(row, 0), author.number());
     Collections.sort(ids);
-    for (EventId id : ids) {
-      Event event = held(id);
-      if (event == null) throw StorageException.damaged("a citation names no event");
-      action.accept(event);
-    }
+    for (EventId id : ids) action.accept(cited(id));
+  }
+
+  private Event cited(EventId id) {
+    Event event = held(id);
+    if (event == null) throw StorageException.damaged("a citation names no event");
+    return event;
   }
 
   @Override

@@ -12,11 +12,12 @@ public final class SqlStore implements Store {
   /** A literal, so that a query is seen to match the partial index. */
   static final String UNDERWAY = "delivery < " + Delivery.REACHED_HOME.ordinal();
 
-  private static final String OWN = "SELECT id, request, delivery, checksum FROM own WHERE ";
+  private static final String OWN_COLUMNS = "id, request, delivery, checksum";
+  private static final String OWN = "SELECT " + OWN_COLUMNS + " FROM own WHERE ";
 
   private final Database database;
   private final CommitGroup group;
-  private final EventStore events;
+  private final SqlEventStore events;
 
   /**
    * Takes over a database that {@link #createTables} prepared.
@@ -128,6 +129,13 @@ public final class SqlStore implements Store {
 
   private static int checksum(String key, String value) {
     return Checksum.of(new WireWriter().sizedText(key).text(value));
+  }
+
+  @Override
+  public void verify() {
+    events.verify();
+    group.scan("own", OWN_COLUMNS, SqlStore::readOwn);
+    group.scan("notes", "value, checksum, name", row -> readNote(String.valueOf(row.text(2)), row));
   }
 
   @Override

@@ -28,6 +28,9 @@ public interface Store extends AutoCloseable {
 
   @Nullable String note(String key);
 
+  /** Reads every row, and so fails if any is damaged. It takes as long as the store is large. */
+  default void verify() {}
+
   /** Returns once all earlier writes would survive a power cut. Free if there were none. */
   void commit();
 
