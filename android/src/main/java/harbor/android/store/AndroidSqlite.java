@@ -12,6 +12,7 @@ import android.database.sqlite.SQLiteStatement;
 import harbor.node.store.SqliteDatabase;
 import harbor.node.store.StorageException;
 import harbor.node.store.StorageException.Reason;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -198,6 +199,25 @@ final class AndroidSqlite implements SqliteDatabase {
     try (thread;
         database) {
       rollback();
+    }
+  }
+
+  /** Only the last connection to close copies the log into the file, and a reader cannot. */
+  @Override
+  public void closeUnchanged() {
+    int flags = SQLiteDatabase.OPEN_READONLY | SQLiteDatabase.NO_LOCALIZED_COLLATORS;
+    // An empty log holds nothing to copy, and would only be left lying.
+    if (thread.isClosed() || new File(file + "-wal").length() == 0) {
+      close();
+      return;
+    }
+    try (SQLiteDatabase reader =
+        SQLiteDatabase.openDatabase(file.toString(), null, flags, KEEP_THE_FILE)) {
+      // It takes its lock with its first read.
+      reader.getVersion();
+      close();
+    } catch (SQLiteException e) {
+      close();
     }
   }
 

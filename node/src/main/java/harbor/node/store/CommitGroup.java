@@ -23,6 +23,7 @@ final class CommitGroup {
   private final Database database;
   private Phase phase = Phase.EMPTY;
   private long rollbacks;
+  private boolean hasFoundDamage;
 
   CommitGroup(Database database) {
     this.database = database;
@@ -92,11 +93,22 @@ final class CommitGroup {
     phase = Phase.EMPTY;
   }
 
+  /** For damage that shows only after a read. */
+  StorageException damaged(String finding) {
+    hasFoundDamage = true;
+    return StorageException.damaged(finding);
+  }
+
+  boolean hasFoundDamage() {
+    return hasFoundDamage;
+  }
+
   private <T> T guarded(Supplier<T> step) {
     if (phase == Phase.ABANDONED) rollback();
     try {
       return step.get();
     } catch (StorageException failure) {
+      hasFoundDamage |= failure.reason() == StorageException.Reason.DAMAGED;
       try {
         rollback();
       } catch (StorageException second) {

@@ -44,4 +44,9 @@ public interface Database extends AutoCloseable {
 
   @Override
   void close();
+
+  /** As {@link #close}, but without tidying up: damaged files are left as they were found. */
+  default void closeUnchanged() {
+    close();
+  }
 }

@@ -55,4 +55,9 @@ abstract class ForwardingDatabase implements Database {
   public void close() {
     database.close();
   }
+
+  @Override
+  public void closeUnchanged() {
+    database.closeUnchanged();
+  }
 }

@@ -40,7 +40,7 @@ final class JdbcSqlite implements SqliteDatabase {
         database.pragma("cache_size = -" + CACHE_KIB);
         return database;
       } catch (RuntimeException e) {
-        database.close();
+        database.closeUnchanged();
         throw e;
       }
     }
@@ -143,6 +143,18 @@ final class JdbcSqlite implements SqliteDatabase {
       connection.close();
     } catch (SQLException e) {
       throw translate(e);
+    }
+  }
+
+  /** An interrupt stops the checkpoint of a close before its first write, and the log is kept. */
+  @Override
+  public void closeUnchanged() {
+    try {
+      if (!connection.isClosed()) ((SQLiteConnection) connection).getDatabase().interrupt();
+    } catch (SQLException e) {
+      throw translate(e);
+    } finally {
+      close();
     }
   }
 

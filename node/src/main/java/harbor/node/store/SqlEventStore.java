@@ -203,7 +203,7 @@ final class SqlEventStore implements EventStore {
 
   private Event cited(EventId id) {
     Event event = held(id);
-    if (event == null) throw StorageException.damaged("a citation names no event");
+    if (event == null) throw group.damaged("a citation names no event");
     return event;
   }
 

@@ -150,6 +150,7 @@ public final class SqlStore implements Store {
 
   @Override
   public void close() {
-    database.close();
+    if (group.hasFoundDamage()) database.closeUnchanged();
+    else database.close();
   }
 }

@@ -60,13 +60,17 @@ public final class Sqlite {
       WitnessedDatabase witnessed = new WitnessedDatabase(database, absolute);
       SqlStore.checkSupported(database);
       checkIntegrity(database);
-      syncLog(database);
-      Schema.migrate(witnessed, () -> checkTables(database));
+      syncLog(absolute);
+      Database resumed = new ResumedDatabase(witnessed, database::checkpoint);
+      Schema.migrate(resumed, () -> checkTables(database));
       limit(database, quotaBytes);
       witnessed.vouch();
-      return new SqlStore(new RationedDatabase(witnessed, hasRoom));
+      return new SqlStore(new RationedDatabase(resumed, hasRoom));
     } catch (RuntimeException e) {
-      database.close();
+      // Where only room was lacking, a close may free some.
+      if (e instanceof StorageException failure && failure.reason() == Reason.FULL)
+        database.close();
+      else database.closeUnchanged();
       throw e;
     }
   }
@@ -96,12 +100,14 @@ public final class Sqlite {
    * A process that was killed between a write and its sync leaves a commit that we can read, but
    * that a power cut could still take. We must not tell anyone that we hold it until it is synced.
    */
-  private static void syncLog(SqliteDatabase database) {
-    try {
-      database.checkpoint();
-    } catch (StorageException e) {
-      // A checkpoint syncs the log before it needs any room.
-      if (e.reason() != Reason.FULL) throw e;
+  private static void syncLog(Path file) {
+    Path log = logOf(file);
+    if (!Files.exists(log)) return;
+    // SQLite holds no lock on the log, so closing it here releases none.
+    try (FileChannel channel = FileChannel.open(log, StandardOpenOption.READ)) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw new StorageException(Reason.FAILED, "cannot sync " + log + ": " + e.getMessage(), e);
     }
   }
 

@@ -24,6 +24,7 @@ final class WitnessedDatabase extends ForwardingDatabase {
   private final SqliteDatabase database;
   private final Path file;
   private final Witness witness;
+  private final boolean foundWitness;
   private int lastCommit;
   private boolean witnessed;
 
@@ -32,6 +33,7 @@ final class WitnessedDatabase extends ForwardingDatabase {
     this.database = database;
     this.file = file;
     this.witness = new Witness(Sqlite.witnessOf(file));
+    this.foundWitness = Files.exists(Sqlite.witnessOf(file));
     this.lastCommit = Integer.parseInt(database.pragma(NUMBER));
   }
 
@@ -80,9 +82,19 @@ final class WitnessedDatabase extends ForwardingDatabase {
   @Override
   public void close() {
     super.close();
+    closeWitness(false);
+  }
+
+  @Override
+  public void closeUnchanged() {
+    super.closeUnchanged();
+    closeWitness(foundWitness);
+  }
+
+  private void closeWitness(boolean keeps) {
     try {
       witness.close();
-      if (!Files.exists(Sqlite.logOf(file))) witness.delete();
+      if (!keeps && !Files.exists(Sqlite.logOf(file))) witness.delete();
     } catch (IOException e) {
       LOG.debug("the witness stays, and is still true: {}", e.toString());
     }

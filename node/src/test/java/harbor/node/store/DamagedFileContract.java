@@ -3,6 +3,7 @@ package harbor.node.store;
 import static harbor.node.store.Failures.assertFails;
 import static harbor.node.store.Samples.ANA;
 import static harbor.node.store.Samples.HALL;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,6 +84,34 @@ public abstract class DamagedFileContract {
     try (Store store = open()) {
       assertFails(Reason.DAMAGED, () -> store.events().pageAfter(HALL, null, 9));
       assertThat(store.events().latestOf(HALL, ANA.id())).isNotNull();
+    }
+  }
+
+  @Test
+  void damageThatIsFoundAfterAKillChangesNoFile() throws IOException {
+    Remains killed;
+    try (Store store = open()) {
+      Ledger.append(store);
+      killed = new Remains(file);
+    }
+    byte[] event = Ledger.event(0).event().bytes();
+    int eventAt = new String(sound, ISO_8859_1).lastIndexOf(new String(event, ISO_8859_1));
+    for (int at : new int[] {eventAt + event.length - 1, eventAt - eventAt % Sqlite.PAGE_BYTES}) {
+      killed.database[at] ^= 1;
+      killed.writeTo(file);
+
+      assertFails(
+          Reason.DAMAGED,
+          () -> {
+            try (Store store = open()) {
+              Ledger.audit(store);
+            }
+          });
+
+      assertThat(file).hasBinaryContent(killed.database);
+      assertThat(Sqlite.logOf(file)).hasBinaryContent(killed.log);
+      assertThat(Sqlite.witnessOf(file)).hasBinaryContent(killed.witness);
+      killed.database[at] ^= 1;
     }
   }
 
