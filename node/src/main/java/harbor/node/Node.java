@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node implements AutoCloseable {
   private static final int GROUP_MAX = 512;
+  private static final long SCRUB_MILLIS = 1_000;
 
   /** About what it takes to check one. */
   private static final long SIGNATURE_NANOS = 200_000;
@@ -122,8 +123,14 @@ public final class Node implements AutoCloseable {
   private void run() {
     try {
       long deadline = replica.advance();
+      long scrubAt = Clock.SYSTEM.steadyMillis() + SCRUB_MILLIS;
       while (running) {
         deadline = turn(deadline);
+        // It wakes no node: one that sleeps gives no answers either.
+        if (Clock.SYSTEM.steadyMillis() >= scrubAt) {
+          replica.scrub();
+          scrubAt = Clock.SYSTEM.steadyMillis() + SCRUB_MILLIS;
+        }
         for (LongSupplier watcher : watchers) deadline = Math.min(deadline, dueAt(watcher));
       }
       stopped.complete(null);

@@ -259,6 +259,16 @@ public final class Replica {
     return dueAt;
   }
 
+  /** See {@link Store#scrub}. Call it straight after {@link #advance}. */
+  void scrub() {
+    try {
+      archive.store.scrub();
+    } catch (StorageException failure) {
+      if (failure.isFatal()) throw failure;
+      LOG.debug("cannot check the store: {}", failure.getMessage());
+    }
+  }
+
   private List<Write> takeWrites() {
     List<Write> writes = new ArrayList<>(chores);
     chores.clear();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
 
 import harbor.node.store.DamagedFileContract;
+import harbor.node.store.DamagedIndexContract;
 import harbor.node.store.DamagedLogContract;
 import harbor.node.store.OldHistoryContract;
 import harbor.node.store.Sqlite;
@@ -42,6 +43,11 @@ public class ContractsTest {
   @Test
   public void aDamagedLogIsReportedAndKept() {
     assertPasses(WithDamagedLog.class);
+  }
+
+  @Test
+  public void aDamagedIndexIsNoticed() {
+    assertPasses(WithDamagedIndex.class);
   }
 
   @Test
@@ -96,6 +102,13 @@ public class ContractsTest {
   }
 
   static class WithDamagedLog extends DamagedLogContract {
+    @Override
+    protected SqliteDriver driver() {
+      return new AndroidDriver();
+    }
+  }
+
+  static class WithDamagedIndex extends DamagedIndexContract {
     @Override
     protected SqliteDriver driver() {
       return new AndroidDriver();

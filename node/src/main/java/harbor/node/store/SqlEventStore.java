@@ -39,6 +39,7 @@ final class SqlEventStore implements EventStore {
 
   private final CommitGroup group;
   private final Weights weights;
+  private final @Nullable PageCheck pageCheck;
 
   /** Read when a number is first looked for, since no index has them apart from their rooms. */
   private @Nullable ArrivalNumbers arrivalNumbers;
@@ -47,6 +48,11 @@ final class SqlEventStore implements EventStore {
   private long latestReadAtRollback = -1;
 
   SqlEventStore(CommitGroup group) {
+    this(group, null);
+  }
+
+  SqlEventStore(CommitGroup group, @Nullable PageCheck pageCheck) {
+    this.pageCheck = pageCheck;
     this.group = group;
     this.weights = new Weights(group);
   }
@@ -108,6 +114,7 @@ final class SqlEventStore implements EventStore {
         arrival);
     latestArrival = arrival;
     if (arrivalNumbers != null) arrivalNumbers.add(arrival);
+    if (pageCheck != null) pageCheck.placed(placed);
   }
 
   /** For an event that was not held before. */
@@ -231,13 +238,27 @@ final class SqlEventStore implements EventStore {
 
   @Override
   public List<Placed> pageBefore(EventId room, @Nullable OrderKey before, int limit) {
-    return page(
-        IN_ROOM + BEFORE + BACKWARD + " LIMIT ?", room, before == null ? END : before, limit);
+    OrderKey from = before == null ? END : before;
+    List<Placed> page = page(IN_ROOM + BEFORE + BACKWARD + " LIMIT ?", room, from, limit);
+    if (pageCheck != null && limit > 0) {
+      pageCheck.check(room, reach(page, limit, START), from.time(), page);
+    }
+    return page;
   }
 
   @Override
   public List<Placed> pageAfter(EventId room, @Nullable OrderKey after, int limit) {
-    return page(IN_ROOM + AFTER + FORWARD + " LIMIT ?", room, after == null ? START : after, limit);
+    OrderKey from = after == null ? START : after;
+    List<Placed> page = page(IN_ROOM + AFTER + FORWARD + " LIMIT ?", room, from, limit);
+    if (pageCheck != null && limit > 0) {
+      pageCheck.check(room, from.time(), reach(page, limit, END), page);
+    }
+    return page;
+  }
+
+  /** A page that is not full claims that there is no more. */
+  private static long reach(List<Placed> page, int limit, OrderKey end) {
+    return page.size() < limit ? end.time() : page.get(limit - 1).time();
   }
 
   private List<Placed> page(String sql, EventId room, OrderKey from, int limit) {

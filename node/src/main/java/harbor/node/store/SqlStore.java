@@ -18,6 +18,7 @@ public final class SqlStore implements Store {
   private final Database database;
   private final CommitGroup group;
   private final SqlEventStore events;
+  private final @Nullable Scrubber scrubber;
 
   /**
    * Takes over a database that {@link #createTables} prepared.
@@ -25,10 +26,18 @@ public final class SqlStore implements Store {
    * @throws StorageException if it is not Harbor's, or its tables are not the current ones
    */
   public SqlStore(Database database) {
+    this(database, false);
+  }
+
+  /**
+   * @param checksIndexes for SQLite, which has no checksums on its pages
+   */
+  SqlStore(Database database, boolean checksIndexes) {
     Schema.checkCurrent(database);
     this.database = database;
     this.group = new CommitGroup(database);
-    this.events = new SqlEventStore(group);
+    this.events = new SqlEventStore(group, checksIndexes ? new PageCheck(group) : null);
+    this.scrubber = checksIndexes ? new Scrubber(group) : null;
   }
 
   /** Apart from opening, so that a database that lost its content is never taken for a new one. */
@@ -136,6 +145,11 @@ public final class SqlStore implements Store {
     events.verify();
     group.scan("own", OWN_COLUMNS, SqlStore::readOwn);
     group.scan("notes", "value, checksum, name", row -> readNote(String.valueOf(row.text(2)), row));
+  }
+
+  @Override
+  public void scrub() {
+    if (scrubber != null) scrubber.step();
   }
 
   @Override

@@ -31,6 +31,9 @@ public interface Store extends AutoCloseable {
   /** Reads every row, and so fails if any is damaged. It takes as long as the store is large. */
   default void verify() {}
 
+  /** Looks for damage in the next small part of the store. Enough calls cover all its indexes. */
+  default void scrub() {}
+
   /** Returns once all earlier writes would survive a power cut. Free if there were none. */
   void commit();
 

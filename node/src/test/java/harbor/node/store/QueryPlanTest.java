@@ -74,6 +74,24 @@ class QueryPlanTest {
     }
   }
 
+  @Test
+  void theChecksForDamageGoStraightToTheirEntries() {
+    Path file = folder.resolve("store.db");
+    Sqlite.open(file, Sqlite.NO_QUOTA).close();
+    try (Store store = new SqlStore(explaining(new JdbcSqlite.Driver().open(file), true), true)) {
+      assertPlan("COVERING INDEX events_by_sender", () -> store.events().pageAfter(HALL, null, 1));
+
+      plans.clear();
+      for (int table = 0; table < 5; table++) store.scrub();
+
+      assertThat(plans.stream().filter(each -> each.contains("INDEX")))
+          .hasSize(15)
+          .allMatch(each -> each.startsWith("SEARCH"))
+          .allMatch(
+              each -> each.contains("rowid=?") || each.matches(".*(autoindex|by_id|underway).*"));
+    }
+  }
+
   private void assertPlan(String step, Runnable call) {
     plans.clear();
     call.run();

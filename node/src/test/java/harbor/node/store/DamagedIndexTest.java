@@ -1,0 +1,49 @@
+package harbor.node.store;
+
+import static harbor.node.store.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.Clock;
+import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.node.store.StorageException.Reason;
+import harbor.room.event.Notary;
+import harbor.room.graph.ArrivalOrder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class DamagedIndexTest extends DamagedIndexContract {
+  @Override
+  protected SqliteDriver driver() {
+    return new JdbcSqlite.Driver();
+  }
+
+  @Test
+  void aNodeThatIsAwakeFindsItUnaskedAndStops() throws IOException {
+    try (Store store = runningWithAnEntryLostFrom("events_by_room_arrival");
+        Node node =
+            new Node(new Replica(Samples.BEN, store, Notary.PLAIN, Clock.SYSTEM, new Random(1)))) {
+      node.watch(() -> Clock.SYSTEM.steadyMillis() + 100);
+      node.start();
+      node.tell(replica -> {});
+
+      assertThat(node.stopped())
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withMessageContaining("an index of events lacks a row");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("N75: only a room's history is checked as it is read")
+  void whatHasArrivedIsNeverServedWithAGap() throws IOException {
+    try (Store store = runningWithAnEntryLostFrom("events_by_room_arrival")) {
+      assertFails(
+          Reason.DAMAGED,
+          () -> store.events().arrivedAfter(Samples.HALL, ArrivalOrder.START, EVENTS));
+    }
+  }
+}
