@@ -1,9 +1,9 @@
 # K10. A stranger's false time stamps could slow all of a radio's connections to a crawl
 
 - **Status:** partly fixed
-- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`; expected to fail: `SharedChannelTest.norDoTheyIfTheyPauseEveryFewSeconds`
-- **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format
-- **Known issue:** A stranger who holds two of a node's connections, and feigns a queue for a few seconds at a time, can slow what the node sends on its other connections, in a model to between a tenth and a third of the channel. Nothing is lost, and it ends with the attack.
+- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`; expected to fail: `SharedChannelTest.norDoTheyIfTheyPauseForOneSecondInSix`
+- **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format
+- **Known issue:** A stranger who holds two of a node's connections, and feigns a queue for a few seconds at a time, can slow what the node sends on its other connections, in a model to a tenth of the channel or less. In most rhythms that ends after five minutes, and in a few only with the attack. He can also hide a true queue, so that the node overfills the channel. Nothing is lost.
 
 **How it showed.** In a model of one channel, two peers of three feigned a queue of 2 s for 25 s in every 30. While they did, the node sent at 2% of what the channel carries. A steady lie is learnt as a long path ([T1](bug-t1-longer-delay-stops-wifi.md)), but this one never was.
 
@@ -18,3 +18,11 @@ Pinging at every disagreement was tried first. Honest peers disagree whenever a 
 The fix has been shown only in that model, and not with a stranger in a simulated venue. [Forged beacons](bug-k10-forged-beacons.md) have their own account.
 
 **Review.** Thirteen rhythms of the lie were tried in the model. Liars who pause every few seconds are never checked, since the check takes 5 s and two pongs. The node then kept between 11% and 99% of the channel, and about a quarter at 3 s on and 3 s off. A shorter wait is what the fix had tried first. The check also trusts an honest peer that is in other air: see [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).
+
+**Short lies.** Disputes now also count in sum (`DenialRecord`). A peer that has denied six more queues than it has confirmed, over five minutes or more, is pinged through the liars' pauses too, and stays trusted through them.
+Of 28 runs with a feigned queue of 2 s, in 14 rhythms on two media, the node then used the whole channel in 26 from the tenth minute on. Before, it kept between none and 73%.
+
+An honest peer in other air shows a node just what the honest peer beside two liars does, so only the duration tells them apart. With 10 s or two minutes in place of the five, honest peers in `BasinTest`'s rush got such a record.
+
+In the other two runs the rate had fallen to its floor within the five minutes, and stayed there, as it did before. The model then has a sample only every 2 s, which may be the cause.
+A feigned queue of 400 ms can also be learnt as the path. The two liars then hide the true queue, and the model's sender overran the channel in 5 runs of 28. Nothing was tried against that.

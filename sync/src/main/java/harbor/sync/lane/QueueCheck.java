@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Stamps can be forged either way, so no count of them settles it. But nobody can make a round
  * trip shorter than the queues on its way. So the peer that disagrees is pinged, and for as long as
- * it answers promptly, its stamps count instead of the majority's.
+ * it answers promptly, its stamps count instead of the majority's. That begins once the queue has
+ * stood for a few seconds, or the peer has a {@link DenialRecord record} of denying short ones.
  */
 final class QueueCheck {
   /** Under jitter, one pong is prompt by chance. */
@@ -22,6 +23,7 @@ final class QueueCheck {
   private static final long PING_GAP_MIN_MILLIS = 1_000;
 
   private final Timers timers;
+  private final DenialRecord denials;
 
   /** They take turns, so that liars cannot keep an honest peer from being asked. */
   private final Set<Lane> dissenters = new LinkedHashSet<>();
@@ -37,6 +39,7 @@ final class QueueCheck {
 
   QueueCheck(Timers timers) {
     this.timers = timers;
+    this.denials = new DenialRecord(timers);
     this.undisputedAt = timers.now();
   }
 
@@ -49,13 +52,14 @@ final class QueueCheck {
    */
   long note(Lane lane, long ownMillis, long medianMillis, long pathMillis, double aimMillis) {
     claimedMillis = medianMillis - pathMillis;
+    if (!disputed && claimedMillis > aimMillis) denials.disputeBegan();
     disputed = claimedMillis > aimMillis;
     if (!disputed) undisputedAt = timers.now();
-    // While a queue builds up or drains, honest peers disagree too.
-    boolean standing = isStanding();
     boolean dissents = ownMillis - pathMillis < claimedMillis / 4;
-    if (standing && dissents && dissenters.size() < DISSENTERS_MAX) dissenters.add(lane);
-    else if (!standing || !dissents) forgetUnlessProved(lane);
+    if (disputed) denials.note(lane, dissents);
+    // While a queue builds up or drains, honest peers disagree too.
+    if (!(isStanding() && dissents) && !denials.keepsDenying(lane)) forgetUnlessProved(lane);
+    else if (dissenters.size() < DISSENTERS_MAX) dissenters.add(lane);
     if (lane == first()) firstsMillis = ownMillis;
     return timers.now() < trustedUntil ? Math.min(medianMillis, firstsMillis) : medianMillis;
   }
@@ -72,7 +76,9 @@ final class QueueCheck {
 
   /** The peer that should be pinged now, if any. */
   @Nullable Lane takeLaneToPing(long stepMillis) {
-    if (!disputed || (!isStanding() && promptPongs < PONGS_TO_TRUST)) return null;
+    boolean isDue = disputed && (isStanding() || promptPongs >= PONGS_TO_TRUST);
+    if (!isDue && (dissenters.isEmpty() || !denials.keepsDenying(dissenters.iterator().next())))
+      return null;
     if (timers.since(pingedAt) < gapMillis(stepMillis)) return null;
     if (unanswered == UNANSWERED_MAX) dropFirst();
     Lane lane = first();
@@ -88,9 +94,12 @@ final class QueueCheck {
   void answered(Lane lane, long excessMillis, long stepMillis) {
     if (lane != first()) return;
     unanswered = 0;
-    if (!disputed) return;
+    // While liars pause, the queue may be true. A proved peer need then only have shown it too.
+    boolean staysProved = promptPongs >= PONGS_TO_TRUST && denials.keepsDenying(lane);
+    if (!disputed && !staysProved) return;
+    long shownMillis = staysProved ? 2 * firstsMillis : 0;
     // A true queue delays the ping, the pong or both.
-    if (excessMillis > claimedMillis / 2) dropFirst();
+    if (disputed && excessMillis > shownMillis + claimedMillis / 2) dropFirst();
     else if (++promptPongs >= PONGS_TO_TRUST)
       trustedUntil = timers.now() + (UNANSWERED_MAX + 1) * gapMillis(stepMillis);
   }

@@ -157,19 +157,30 @@ class SharedChannelTest {
   }
 
   @Test
-  @ExpectedToFail("Each feigned queue ends before the honest peer has answered two pings")
   void norDoTheyIfTheyPauseEveryFewSeconds() {
+    assertThat(shareBesideLiars(2, 6)).isGreaterThan(0.5);
+  }
+
+  @Test
+  @ExpectedToFail("The rate is at its floor before their record counts, and does not recover")
+  void norDoTheyIfTheyPauseForOneSecondInSix() {
+    assertThat(shareBesideLiars(1, 5)).isGreaterThan(0.5);
+  }
+
+  /** On average over ten minutes, while they lie. */
+  private double shareBesideLiars(int pauseSeconds, int lieSeconds) {
+    int turns = 600 / (pauseSeconds + lieSeconds);
     Sender sender = new Sender(Link.Medium.BLUETOOTH);
     run(60);
     double shares = 0;
-    for (int turn = 0; turn < 75; turn++) {
+    for (int turn = 0; turn < turns; turn++) {
       sender.liars = 0;
-      run(2);
+      run(pauseSeconds);
       sender.liars = 2;
-      run(6);
+      run(lieSeconds);
       shares += sender.share();
     }
-    assertThat(shares / 75).isGreaterThan(0.5);
+    return shares / turns;
   }
 
   @Test
