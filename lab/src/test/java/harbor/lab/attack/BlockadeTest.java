@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trickle of forged frames may delay talk. It must not stop it, nor outlast the forger. */
 @Execution(CONCURRENT)
@@ -68,26 +67,32 @@ class BlockadeTest {
   }
 
   @Test
-  @ExpectedToFail("The made-up names keep the two leaves' beacons rare for ten minutes more")
   void twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp() {
-    for (int seed = 1; seed <= 40; seed++) {
-      Plan plan = new Plan(Blockade.TALK_TO + 90, seed);
-      List<String> west = plan.nodes("w", "phone", 12);
-      List<String> east = plan.nodes("e", "phone", 12);
-      List<String> eve = plan.nodes("eve", "phone", 1);
-      plan.cell("west", Plan.BROADCASTS, Plan.all(west, eve));
-      plan.cell("east", Plan.BROADCASTS, Plan.all(east, eve));
-      plan.cell("door", Plan.BROADCASTS, List.of());
-      plan.step(60, "'do': 'enter', 'cell': 'door', 'nodes': " + List.of(west.get(0), east.get(0)));
-      plan.room("talk", Plan.all(west, east, eve));
-      List<String> talkers = Plan.all(west.subList(1, 12), east.subList(1, 12));
-      plan.talk("talk", talkers, 5, Blockade.ATTACK_TO, 0.05);
-      plan.step(
-          Blockade.ATTACK_FROM,
-          "'do': 'attack', 'node': 'eve0', 'room': 'talk', 'id': 'x', 'kind': 'crowd',"
-              + " 'count': 600, 'for_s': 300");
-      plan.assertHolds();
-    }
+    for (int seed = 1; seed <= 40; seed++) makeUpACrowd(seed, false);
+  }
+
+  @Test
+  void soTheyDoIfOnlyThoseTwoLeavesHeardItsForger() {
+    for (int seed = 1; seed <= 20; seed++) makeUpACrowd(seed, true);
+  }
+
+  private static void makeUpACrowd(int seed, boolean inDoorway) {
+    Plan plan = new Plan(Blockade.TALK_TO + 90, seed);
+    List<String> west = plan.nodes("w", "phone", 12);
+    List<String> east = plan.nodes("e", "phone", 12);
+    List<String> eve = plan.nodes("eve", "phone", 1);
+    plan.cell("west", Plan.BROADCASTS, inDoorway ? west : Plan.all(west, eve));
+    plan.cell("east", Plan.BROADCASTS, inDoorway ? east : Plan.all(east, eve));
+    plan.cell("door", Plan.BROADCASTS, inDoorway ? eve : List.of());
+    plan.step(60, "'do': 'enter', 'cell': 'door', 'nodes': " + List.of(west.get(0), east.get(0)));
+    plan.room("talk", Plan.all(west, east, eve));
+    List<String> talkers = Plan.all(west.subList(1, 12), east.subList(1, 12));
+    plan.talk("talk", talkers, 5, Blockade.ATTACK_TO, 0.05);
+    plan.step(
+        Blockade.ATTACK_FROM,
+        "'do': 'attack', 'node': 'eve0', 'room': 'talk', 'id': 'x', 'kind': 'crowd',"
+            + " 'count': 600, 'for_s': 300");
+    plan.assertHolds();
   }
 
   private static double p90(List<Double> waits) {

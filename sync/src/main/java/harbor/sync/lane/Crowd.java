@@ -80,6 +80,11 @@ public final class Crowd {
     return count;
   }
 
+  /** Forgets those who have signed nothing, and have been silent for longer than this. */
+  public void forgetUnproved(long silentMillis) {
+    neighbours.values().removeIf(each -> !each.isReal() && each.silentMillis() > silentMillis);
+  }
+
   /** Up to {@code count} neighbours that pass a test, the last heard first. */
   public List<Neighbour> latest(int count, Predicate<Neighbour> test) {
     List<Neighbour> all = new ArrayList<>(neighbours.values());

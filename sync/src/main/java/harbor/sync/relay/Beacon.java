@@ -3,6 +3,7 @@ package harbor.sync.relay;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -29,6 +30,7 @@ final class Beacon {
   private final Local local;
   private final Election election;
   private final LongConsumer speak;
+  private final CrowdAudit audit;
   private final Timers.Alarm next;
   private final Timers.Alarm soon;
   private long spokeAt = Timers.LONG_AGO;
@@ -47,6 +49,7 @@ final class Beacon {
     this.local = local;
     this.election = election;
     this.speak = speak;
+    this.audit = new CrowdAudit(lane.crowd, local.timers);
     this.next = local.timers.alarm(() -> say(copiesOwed > 0 ? 0 : ownPaceMillis() * 3 / 4));
     this.soon = local.timers.alarm(() -> say(0));
     this.reviewedAt = local.timers.now();
@@ -72,7 +75,9 @@ final class Beacon {
     announce();
   }
 
-  void heard(Item.Presence presence) {
+  void heard(Item.Presence presence, Neighbour from) {
+    if (!presence.office().isHub() && presence.office() != Item.Office.BRIDGE)
+      audit.heardLeaf(from.device);
     if (!presence.office().isHub() && presence.partition().name() == election.partition().name())
       leafHeardAt = local.timers.now();
   }
@@ -91,10 +96,17 @@ final class Beacon {
     announce();
   }
 
-  void review() {
+  /**
+   * @param isOnlyWay whether other partitions can find this node by nothing but its beacons
+   */
+  void review(boolean isOnlyWay) {
+    long millis = local.timers.since(reviewedAt);
+    // One who has not been listening cannot say how many beacons there were.
+    if (isOnlyWay && local.power().listens() && millis <= BRISK_MILLIS)
+      audit.review(millis, leafGapMillis());
+    else audit.skip();
     double gapMillis = ownGapMillis();
-    boolean isLeafsTurn =
-        !lane.isSpeaker() && local.random.nextDouble() * gapMillis < local.timers.since(reviewedAt);
+    boolean isLeafsTurn = !lane.isSpeaker() && local.random.nextDouble() * gapMillis < millis;
     if (isLeafsTurn || !said.equals(news())) announce();
     reviewedAt = local.timers.now();
   }

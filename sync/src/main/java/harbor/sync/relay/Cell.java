@@ -266,7 +266,7 @@ public final class Cell {
   public void heard(Item item, Neighbour from) {
     watchBorder(item, from);
     if (item instanceof Item.Presence presence) {
-      beacon.heard(presence);
+      beacon.heard(presence, from);
       election.heard(presence, from);
       Speaker hub = hubs.of(from);
       if (hub != null) hub.comparePartition(election.partition());
@@ -417,7 +417,7 @@ public final class Cell {
         lane.link.medium(), lane.longestQueueMillis() - (lane.isSlow() ? OWN_QUEUE_MILLIS : 0));
     if (!isIgnored()) {
       probe.review();
-      beacon.review();
+      beacon.review(reliesOnBeacons());
     }
     unspoken.review(isIgnored() ? null : hub(), patienceMillis());
     while (!retold.isEmpty()
