@@ -44,7 +44,7 @@ An item is a bug if a node stays stuck after the attack, or a trickle stops deli
 | Probes that hide a node | a test of the local network | A bug: [Y61](bug-y61-probes-hide-a-node.md) |
 | Forged reports of large frames, and of a full disk | tests of their own | Were bugs: [Y42](bug-y42-forged-report-of-large-frames.md), [Y43](bug-y43-forged-storage-claim-lasts.md) |
 | False time stamps on connections | a model of one channel | [A bug of its own](bug-k10-false-time-stamps.md) |
-| Crowding out Bluetooth neighbours | `HostileNeighboursTest` | An open bug: [N55](bug-n55-false-listeners-keep-phones-apart.md) |
+| Crowding out Bluetooth neighbours | `HostileNeighboursTest` | Partly fixed: [N55](bug-n55-false-listeners-keep-phones-apart.md) |
 | Jamming; CPU and battery; many peers at once | none | No trickle, and nothing is left when it ends |
 | Similar names, false times, two events with one id | none | These stop no delivery |
 

@@ -62,6 +62,7 @@ public final class Sync {
   private @Nullable TimeExchange timeExchange;
   private @Nullable RoomTimeExchange roomTimeExchange;
   private @Nullable RoomTimePoll roomTimePoll;
+  private @Nullable BadgeCheck badgeCheck;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
@@ -86,6 +87,7 @@ public final class Sync {
   public void share(TimeExchange.Source time) {
     local.ages.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
     timeExchange = new TimeExchange(local, outlook, time);
+    badgeCheck = new BadgeCheck(local, ports, claimant, timeExchange.poll);
   }
 
   /** A host then keeps its rooms' order clocks level with those of other hosts. */
@@ -108,6 +110,7 @@ public final class Sync {
 
   /** Does what is due, and returns when it must next be called. */
   public long advance() {
+    if (badgeCheck != null) badgeCheck.reviewIfDue();
     long next = local.timers.ring();
     return gatherer.intake.isEmpty() ? next : local.timers.now();
   }
@@ -371,6 +374,7 @@ public final class Sync {
       timeExchange.poll.heard(query, from);
     } else if (item instanceof Item.Vote vote && timeExchange != null) {
       timeExchange.heard(vote);
+      if (badgeCheck != null) badgeCheck.heard(vote, from);
     } else if (item instanceof Item.RoomTime time && roomTimeExchange != null) {
       roomTimeExchange.heard(time, from);
     } else if (item instanceof Item.RoomTimeQuery query && roomTimePoll != null) {
@@ -418,7 +422,9 @@ public final class Sync {
   }
 
   public List<Receipted> takeReceipts() {
-    return claimant.takeReceipts();
+    List<Receipted> receipts = claimant.takeReceipts();
+    if (badgeCheck != null && !receipts.isEmpty()) badgeCheck.noteContact();
+    return receipts;
   }
 
   /** These events are new, and durable. */
@@ -443,6 +449,7 @@ public final class Sync {
       Station station = from == null ? null : stationOf(from.lane);
       if (station != null) {
         station.lane.gained(arrival);
+        if (badgeCheck != null) badgeCheck.gained(station.lane);
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp();
         if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress(arrival);
         station.noteClaim(arrival);

@@ -108,9 +108,7 @@ final class TimePoll {
     if (question == null || !source.needsVotes()) return;
     Enrolment whom = question.whom();
     long roundTrip = local.timers.since(question.askedAt());
-    byte[] content = content(vote.nonce(), vote.millis(), vote.confirmed());
-    if (roundTrip > ROUND_TRIP_MILLIS_MAX || !seals.isFrom(PURPOSE, whom, content, vote.seal()))
-      return;
+    if (roundTrip > ROUND_TRIP_MILLIS_MAX || !isSealedBy(whom, vote)) return;
     questions.remove(vote.nonce());
     unanswered = 0;
     Weight weight =
@@ -118,6 +116,11 @@ final class TimePoll {
             ? Weight.PHONE
             : vote.confirmed() ? Weight.CONFIRMED_GATEWAY : Weight.GATEWAY;
     source.voted(whom.device().user(), vote.millis(), roundTrip, weight);
+  }
+
+  boolean isSealedBy(Enrolment whom, Item.Vote vote) {
+    byte[] content = content(vote.nonce(), vote.millis(), vote.confirmed());
+    return seals.isFrom(PURPOSE, whom, content, vote.seal());
   }
 
   private static byte[] content(long nonce, long millis, boolean confirmed) {

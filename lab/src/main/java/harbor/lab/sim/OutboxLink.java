@@ -80,6 +80,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void setProved(long peer, boolean proved) {
+    outbox.execute(() -> link.setProved(peer, proved));
+  }
+
+  @Override
   public void hangUp(long peer) {
     outbox.execute(() -> link.hangUp(peer));
   }

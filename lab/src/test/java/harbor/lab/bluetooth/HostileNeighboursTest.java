@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.scenario.Point;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,9 +23,37 @@ class HostileNeighboursTest {
   }
 
   @Test
-  @ExpectedToFail("A phone that has three connections to listeners dials nobody else")
   void norDoSix() {
     Crowd crowd = talkBesideFalseListeners(6);
+
+    assertAgreesWithin(600, crowd);
+  }
+
+  @Test
+  void norDoTwentyWhereMostPhonesOnlyRead() {
+    Crowd crowd = talkBeside(20, liar -> liar.mute = true, 2);
+
+    assertAgreesWithin(600, crowd);
+  }
+
+  @Test
+  void norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut() {
+    Crowd crowd = talkBesideFalseListeners(6);
+
+    List<Phone> liars = crowd.present().stream().filter(each -> each.mute).toList();
+    for (int turn = 0; turn < 75; turn++) {
+      crowd.leave(liars.get(turn % 6));
+      crowd.arrive(liars.get(turn % 6));
+      crowd.pass(4);
+    }
+
+    assertAgreesWithin(1, crowd);
+  }
+
+  @Test
+  @ExpectedToFail("They pass every challenge, so a phone stops seeking once it has its receipts")
+  void norDoSixWhoHoldBadges() {
+    Crowd crowd = talkBeside(6, liar -> liar.censorsAll = true, 20);
 
     assertAgreesWithin(600, crowd);
   }
@@ -59,11 +88,15 @@ class HostileNeighboursTest {
     assertAgreesWithin(300, crowd);
   }
 
-  /** The honest phones have no extended advertising, and so depend on connections. */
   private static Crowd talkBesideFalseListeners(int count) {
+    return talkBeside(count, liar -> liar.mute = true, 20);
+  }
+
+  /** The honest phones have no extended advertising, and so depend on connections. */
+  private static Crowd talkBeside(int count, Consumer<Phone> corrupt, int messages) {
     Crowd crowd = new Crowd(1, 1, ONE_TABLE);
     for (Phone liar : crowd.phones.subList(50, 50 + count)) {
-      liar.mute = true;
+      corrupt.accept(liar);
       crowd.arrive(liar);
     }
     crowd.pass(20);
@@ -73,7 +106,7 @@ class HostileNeighboursTest {
       crowd.pass(15);
     }
     crowd.setTalking(true);
-    crowd.pass(20);
+    crowd.pass(messages);
     crowd.setTalking(false);
     return crowd;
   }

@@ -41,6 +41,9 @@ final class Phone implements Receiver, Clock {
   /** It does all its work, except for this device's events, which it will not store or pass on. */
   @Nullable VerifyingKey censored;
 
+  /** It does all its work, but stores no room event of anyone's. */
+  boolean censorsAll;
+
   private final Agenda agenda;
   private boolean listens = true;
   private long wakeAtMillis = Long.MAX_VALUE;
@@ -63,7 +66,7 @@ final class Phone implements Receiver, Clock {
   }
 
   boolean isHonest() {
-    return !mute && censored == null;
+    return !mute && !censorsAll && censored == null;
   }
 
   private Notary censoring(Notary notary) {
@@ -80,7 +83,7 @@ final class Phone implements Receiver, Clock {
 
       @Override
       public boolean isSignedBy(Event event, Venue venue, VerifyingKey key) {
-        return !key.equals(censored) && notary.isSignedBy(event, venue, key);
+        return !censorsAll && !key.equals(censored) && notary.isSignedBy(event, venue, key);
       }
     };
   }

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six phones talk from 10 to 300 s, and at 60 s the node between them fails. */
 class FailingNeighbourTest {
@@ -43,7 +42,6 @@ class FailingNeighbourTest {
   }
 
   @Test
-  @ExpectedToFail("Any frame of sync counts as a sign that the gateway passes events on")
   void phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents() {
     onGuestWifi(
         150,

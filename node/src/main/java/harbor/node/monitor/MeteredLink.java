@@ -95,6 +95,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public void setProved(long peer, boolean proved) {
+    link.setProved(peer, proved);
+  }
+
+  @Override
   public void hangUp(long peer) {
     link.hangUp(peer);
   }

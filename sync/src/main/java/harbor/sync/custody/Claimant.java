@@ -37,6 +37,7 @@ public final class Claimant {
   private final List<Receipted> receipts = new ArrayList<>();
   private final Timers.Alarm retry;
   private int tries;
+  private long waitingSince;
 
   public Claimant(Local local, Choice choice) {
     this.local = local;
@@ -46,6 +47,7 @@ public final class Claimant {
   }
 
   public void add(EventId id) {
+    if (unconfirmed.isEmpty()) waitingSince = local.timers.now();
     unconfirmed.put(id.hint(), id);
     if (!retry.isSet()) restart();
   }
@@ -54,6 +56,11 @@ public final class Claimant {
     unconfirmed.remove(id.hint(), id);
     if (unconfirmed.isEmpty()) retry.cancel();
     tries = 0;
+  }
+
+  /** For how long there has always been an event without a receipt. */
+  public long waitedMillis() {
+    return unconfirmed.isEmpty() ? 0 : local.timers.since(waitingSince);
   }
 
   /** There is someone new to ask. */

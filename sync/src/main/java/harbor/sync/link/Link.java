@@ -45,6 +45,9 @@ public interface Link {
   /** The largest frame on a stream. */
   int STREAM_MTU = 16_000;
 
+  /** See {@link #setProved}. Meanwhile every new peer is challenged at once. */
+  long WARY_MILLIS = 1_800_000;
+
   Medium medium();
 
   Mode mode();
@@ -101,6 +104,13 @@ public interface Link {
    * peers must not rely on one that is not working. A new peer is taken to be.
    */
   default void setWorking(long peer, boolean working) {}
+
+  /**
+   * Says that a peer, which may have left since, has passed or failed a challenge to prove a badge.
+   * A link that chooses its peers must not rely on one that has failed, and for {@link
+   * #WARY_MILLIS} must allow for strangers who come back under another name or number.
+   */
+  default void setProved(long peer, boolean proved) {}
 
   /** Names the partition whose broadcasts this node hears, for a link that can advertise it. */
   default void setPartition(OptionalInt name) {}

@@ -177,6 +177,11 @@ public final class Bluetooth {
       radioThread.execute(() -> partition = name);
     }
 
+    @Override
+    public void setProved(long peer, boolean proved) {
+      if (!proved) radioThread.execute(() -> ifOn(it -> it.neighbourhood.expel(peer, now())));
+    }
+
     private void transmit(On it, long peer, byte[] frame) {
       if (mode == Mode.UNICAST) it.neighbourhood.send(peer, frame, now());
       else if (isBroadcasting()) it.broadcaster.send(frame, now());

@@ -1,5 +1,6 @@
 package harbor.node.link.bluetooth;
 
+import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * so there are few reasons to dial: too few neighbours, a phone of another mesh in sight, and a
  * rare turn. Among equals the choice is random, which keeps paths short. See
  * journal/bluetooth-neighbours.md.
+ *
+ * <p>Anyone can advertise as a listener with room, and anyone can call. So once a neighbour has
+ * been exposed as a stranger, a phone is wary for a while: it counts only the connections that it
+ * has dialled, and dials by lot, whatever is advertised.
  */
 final class Matchmaker {
   /** A phone that is far from any listener dials until it has so many. Others dial it too. */
@@ -45,10 +50,15 @@ final class Matchmaker {
   /** The oldest neighbours are never given up, so callers cannot take over a phone. */
   private static final int ELDERS = 2;
 
+  /** The callers of a wary phone come on top of these, and all must fit. */
+  private static final int DIALLED_WHEN_WARY_MAX = 2;
+
   private final Random random;
   private final Latest<Sighting> sightings = new Latest<>(128);
   private final Latest<Long> shunnedUntil = new Latest<>(32);
   private final Latest<Long> sightedAt = new Latest<>(256);
+  private final Latest<Long> exposedUntil = new Latest<>(256);
+  private long waryUntilMillis = Long.MIN_VALUE;
   private long pauseMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
@@ -75,8 +85,25 @@ final class Matchmaker {
     return sightings.values().size();
   }
 
-  static int neighboursWanted(Presence self, int wanted) {
-    return Math.max(wanted, self.hops() == Presence.FAR ? NEIGHBOURS_WANTED : 0);
+  boolean isShort(Presence self, int wanted, List<Channel> neighbours, long nowMillis) {
+    int count = Math.max(wanted, self.hops() == Presence.FAR ? NEIGHBOURS_WANTED : 0);
+    if (neighbours.size() < count) return true;
+    if (!isWary(nowMillis)) return false;
+    int dialled = 0;
+    for (Channel each : neighbours) if (each.dialled != null) dialled++;
+    return dialled < Math.min(count, DIALLED_WHEN_WARY_MAX);
+  }
+
+  void shunStranger(int phone, long nowMillis) {
+    exposedUntil.put(phone, nowMillis + Link.WARY_MILLIS);
+  }
+
+  void beWary(long nowMillis) {
+    waryUntilMillis = nowMillis + Link.WARY_MILLIS;
+  }
+
+  boolean isWary(long nowMillis) {
+    return nowMillis < waryUntilMillis;
   }
 
   void dialSucceeded() {
@@ -98,7 +125,7 @@ final class Matchmaker {
   @Nullable Sighting whomToDial(
       Presence self, int wanted, List<Channel> neighbours, long nowMillis) {
     if (nowMillis < pausedUntilMillis) return null;
-    boolean isShort = neighbours.size() < neighboursWanted(self, wanted);
+    boolean isShort = isShort(self, wanted, neighbours, nowMillis);
     if (isShort && neighbours.isEmpty()) return best(others(neighbours), nowMillis);
     if (happens(MERGE_MEAN_MILLIS) && isOurTurnToMerge(self))
       return best(those(others(neighbours), each -> isForeign(each.presence(), self)), nowMillis);
@@ -147,6 +174,8 @@ final class Matchmaker {
 
   private @Nullable Sighting best(List<Sighting> candidates, long nowMillis) {
     candidates = preferring(candidates, each -> !isShunned(each, nowMillis));
+    if (isWary(nowMillis))
+      return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
     candidates = preferring(candidates, each -> each.signalDbm() > WEAK_DBM);
     candidates = preferring(candidates, Matchmaker::hasRoom);
     candidates = preferring(candidates, each -> each.presence().hops() <= 1);
@@ -166,8 +195,13 @@ final class Matchmaker {
   }
 
   private boolean isShunned(Sighting sighting, long nowMillis) {
-    Long until = shunnedUntil.get(sighting.presence().phone());
-    return until != null && nowMillis < until;
+    int phone = sighting.presence().phone();
+    return isBefore(nowMillis, shunnedUntil.get(phone))
+        || isBefore(nowMillis, exposedUntil.get(phone));
+  }
+
+  private static boolean isBefore(long nowMillis, @Nullable Long untilMillis) {
+    return untilMillis != null && nowMillis < untilMillis;
   }
 
   private boolean happens(long meanMillis) {

@@ -117,8 +117,7 @@ final class Neighbourhood {
     Presence presence = presence(nowMillis);
     advertise(presence.asAdvertised(partitions.markAt(presence.beat())));
     for (Channel each : channels.values()) greet(each, nowMillis);
-    if (neighbours.size() < Matchmaker.neighboursWanted(presence, wanted))
-      changedAtMillis = nowMillis;
+    if (matchmaker.isShort(presence, wanted, neighbours, nowMillis)) changedAtMillis = nowMillis;
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
   }
 
@@ -131,6 +130,18 @@ final class Neighbourhood {
       if (each.peer != peer) continue;
       each.send(frame, nowMillis);
       observer.queued(peer, each.queuedBytes());
+    }
+  }
+
+  /** The peer has turned out to be a stranger. */
+  void expel(long peer, long nowMillis) {
+    matchmaker.beWary(nowMillis);
+    for (Channel each : new ArrayList<>(neighbours)) {
+      if (each.peer != peer) continue;
+      // It may have greeted under another number than it advertises.
+      matchmaker.shunStranger(
+          each.dialled != null ? each.dialled.phone() : each.phone(), nowMillis);
+      close(each, nowMillis);
     }
   }
 
@@ -205,10 +216,11 @@ final class Neighbourhood {
     return neighbours.contains(channel)
         && nowMillis - channel.beganAtMillis >= SPARE_AFTER_MILLIS
         && !channel.greeting().wanted()
-        && !isWanted(channel);
+        && !isWanted(channel, nowMillis);
   }
 
-  private boolean isWanted(Channel channel) {
+  private boolean isWanted(Channel channel, long nowMillis) {
+    if (channel.dialled != null && matchmaker.isWary(nowMillis)) return true;
     if (channel.peer == name.source() || hops() == Presence.FAR) return true;
     // The best are those nearest to a listener; among them the source, and then the oldest.
     List<Channel> best = new ArrayList<>(neighbours);
@@ -305,7 +317,8 @@ final class Neighbourhood {
 
   private void greet(Channel channel, long nowMillis) {
     boolean leans = channel.peer == name.source();
-    channel.greet(tag, new Greeting(presence(nowMillis), leans, isWanted(channel)), nowMillis);
+    channel.greet(
+        tag, new Greeting(presence(nowMillis), leans, isWanted(channel, nowMillis)), nowMillis);
   }
 
   private Presence presence(long nowMillis) {

@@ -142,6 +142,11 @@ public final class Lan {
     public void setWorking(long peer, boolean working) {
       thread.execute(() -> neighbourhood.setWorking(peer, working));
     }
+
+    @Override
+    public void setProved(long peer, boolean proved) {
+      thread.execute(() -> neighbourhood.setProved(peer, proved, now()));
+    }
   }
 
   private final class Encoder implements Wire {

@@ -112,6 +112,10 @@ final class Neighbourhood {
     peers.setWorking(peer, working);
   }
 
+  void setProved(long peer, boolean proved, long nowMillis) {
+    peers.setProved(peer, proved, nowMillis);
+  }
+
   /** What came to the port that all nodes share. Only probes are answered, or all would answer. */
   void heardInCommon(InetSocketAddress source, Packet packet, long nowMillis) {
     InetSocketAddress from = aliases.getOrDefault(source, source);

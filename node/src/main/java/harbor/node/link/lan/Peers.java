@@ -1,6 +1,7 @@
 package harbor.node.link.lan;
 
 import harbor.node.link.lan.Packet.Kind;
+import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +72,8 @@ final class Peers {
     long firstPingMillis;
     long pingGapMillis = PING_GAP_MILLIS_MIN;
     boolean working = true;
+    boolean proved;
+    boolean suspect;
 
     Peer(InetSocketAddress address, long number, int sender, long nowMillis) {
       this.address = address;
@@ -108,6 +111,7 @@ final class Peers {
   private final Wire wire;
   private final Observer observer;
   private long nextNumber;
+  private long waryUntilMillis = Long.MIN_VALUE;
   private int newcomersThisTick;
 
   Peers(Capacity capacity, Wire wire, Observer observer) {
@@ -131,6 +135,8 @@ final class Peers {
       byNumber.put(peer.number, peer);
       observer.came(peer.number);
     }
+    // Or a stranger at a gateway's address would be relied on again after each feigned restart.
+    if (configured && !peer.configured && !peer.proved) peer.suspect |= nowMillis < waryUntilMillis;
     peer.configured |= configured;
     peer.heard(nowMillis);
   }
@@ -175,10 +181,18 @@ final class Peers {
     if (peer != null) peer.working = working;
   }
 
+  void setProved(long number, boolean proved, long nowMillis) {
+    if (!proved) waryUntilMillis = nowMillis + Link.WARY_MILLIS;
+    Peer peer = byNumber.get(number);
+    if (peer == null) return;
+    peer.proved = proved;
+    peer.suspect = !proved;
+  }
+
   /** Whether it is a peer that passes nothing on, though it answers pings. */
   boolean isFailing(InetSocketAddress address) {
     Peer peer = byAddress.get(address);
-    return peer != null && !peer.working;
+    return peer != null && (!peer.working || peer.suspect);
   }
 
   int size() {

@@ -10,8 +10,10 @@ import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -301,6 +303,27 @@ class NeighbourhoodTest {
     toGateway.forEach((phone, peer) -> phone.node.setWorking(peer, true));
     hall.pass(60);
     assertThat(toGateway.keySet()).allMatch(phone -> phone.peers.size() == 1);
+  }
+
+  @Test
+  void aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne() {
+    Phone gateway = startGuestWifi(30);
+    hall.pass(60);
+    List<Phone> phones = new ArrayList<>(hall.phones.values());
+    phones.remove(gateway);
+    for (Phone each : phones)
+      each.node.setProved(Collections.max(each.peers), false, hall.nowMillis);
+    hall.pass(60);
+
+    hall.start(0);
+    hall.pass(180);
+    assertThat(phones).allMatch(phone -> phone.peers.size() > 1);
+
+    for (Phone each : phones)
+      for (long peer : each.peers) each.node.setProved(peer, true, hall.nowMillis);
+    // An old peer whose farewell is lost is pinged only after two minutes.
+    hall.pass(180);
+    assertThat(phones).allMatch(phone -> phone.peers.size() == 1);
   }
 
   @Test

@@ -1,0 +1,241 @@
+package harbor.sync;
+
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import harbor.sync.custody.Claimant;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.link.Link;
+import harbor.sync.time.Timers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Challenges a radio's peers that bring nothing to prove that they hold a badge.
+ *
+ * <p>A link that has enough peers seeks no others, so strangers who take those places and only keep
+ * answering would cut a node off (an eclipse attack). They cannot forge a new event or a receipt,
+ * and while those come, little is asked. The challenge is the question of a {@link TimePoll}, which
+ * every node answers under a seal. A peer that fails is not relied on, and for a while every other
+ * peer is challenged at once.
+ *
+ * <p>A stranger can pass the challenge on to a true node, and a badge holder can answer it. So a
+ * peer also fails if this node's own message has long had no receipt, and nothing new has come
+ * either.
+ */
+final class BadgeCheck {
+  private static final String PURPOSE = "badge check";
+  private static final long REVIEW_MILLIS = 4_000;
+  private static final int TRIES_MAX = 6;
+
+  /** A peer can feign a long round trip. */
+  private static final long TRY_GAP_MAX_MILLIS = 12_000;
+
+  private static final long FAILED_GAP_MILLIS = 60_000;
+
+  /** It outlasts the link's wariness, so that no peer waits for a challenge in vain. */
+  private static final long SUSPICION_MILLIS = Link.WARY_MILLIS + 60_000;
+
+  /** A stranger may always leave before it has failed. So many such peers in a row count as one. */
+  private static final int DEPARTURES_MAX = 4;
+
+  /** The time that a peer has to bring something, and that a message has to get its receipt. */
+  private static final long GRACE_MILLIS = 30_000;
+
+  /** A node that only reads cannot tell strangers from a silent venue. */
+  private static final long SILENCE_MILLIS = 180_000;
+
+  /** A few nodes that feed one another may still be cut off from all the rest. */
+  private static final long UNUSED_MILLIS = 600_000;
+
+  /** Far longer than a receipt takes on the worst link that must work. */
+  private static final long WITHHELD_MILLIS = 120_000;
+
+  private static final class Peer {
+    /** When it came, or last brought a new event. */
+    long usefulAt;
+
+    /** It has failed for lack of a receipt, which no answer to a challenge makes up for. */
+    boolean withholds;
+
+    /** When it came, last brought a new event, or last passed. */
+    long creditedAt;
+
+    boolean proved;
+    boolean failed;
+    boolean idle;
+    int tries;
+    long askedAt;
+    long nonce;
+
+    /** Checking a seal is dear, so each try allows one answer. */
+    boolean mayAnswer;
+
+    Peer(long nowMillis) {
+      usefulAt = nowMillis;
+      creditedAt = nowMillis;
+    }
+  }
+
+  private final Local local;
+  private final Ports ports;
+  private final Claimant claimant;
+  private final TimePoll poll;
+  private final Timers.Alarm review;
+  private final Map<Lane, Peer> peers = new LinkedHashMap<>();
+  private long fedAt;
+  private long reviewedAt;
+  private int departures;
+  private long failedAt = Timers.LONG_AGO;
+
+  BadgeCheck(Local local, Ports ports, Claimant claimant, TimePoll poll) {
+    this.local = local;
+    this.ports = ports;
+    this.claimant = claimant;
+    this.poll = poll;
+    this.fedAt = local.timers.now();
+    this.reviewedAt = fedAt;
+    this.review = local.timers.alarm(this::review);
+  }
+
+  /** A new event has come over the lane. */
+  void gained(Lane lane) {
+    noteContact();
+    Peer peer = peers.get(lane);
+    if (peer == null) return;
+    peer.usefulAt = fedAt;
+    peer.withholds = false;
+    if (peer.failed) return;
+    peer.creditedAt = fedAt;
+    peer.tries = 0;
+  }
+
+  /** An event or a receipt has come that no stranger could have made. */
+  void noteContact() {
+    fedAt = local.timers.now();
+    departures = 0;
+  }
+
+  void heard(Item.Vote vote, Neighbour from) {
+    Peer peer = peers.get(from.lane);
+    if (peer == null || !peer.mayAnswer || vote.nonce() != peer.nonce) return;
+    peer.mayAnswer = false;
+    if (local.trustedEnrolments(from.device).stream().noneMatch(by -> poll.isSealedBy(by, vote)))
+      return;
+    from.lane.link.setProved(from.lane.peer, true);
+    departures = 0;
+    peer.creditedAt = local.timers.now();
+    peer.proved = true;
+    peer.failed = false;
+    peer.tries = 0;
+  }
+
+  /** A node that is in touch with anyone wakes often enough, so only a challenge sets an alarm. */
+  void reviewIfDue() {
+    if (local.timers.since(reviewedAt) >= REVIEW_MILLIS) review();
+  }
+
+  private void review() {
+    reviewedAt = local.timers.now();
+    review.cancel();
+    for (Lane lane : List.copyOf(peers.keySet())) if (!lane.isOpen()) left(lane);
+    // A node that cannot store gains nothing from anyone.
+    if (!local.canStore()) return;
+    for (Port port : ports.all()) {
+      if (!dependsOnItsPeers(port.link)) continue;
+      for (Station station : port.stations.values())
+        if (station instanceof UnicastStation unicast) review(unicast);
+    }
+    if (peers.values().stream().anyMatch(peer -> peer.tries > 0 && !peer.failed))
+      review.after(REVIEW_MILLIS);
+  }
+
+  private void left(Lane lane) {
+    boolean wasSuspect =
+        (isUnanswered() || isSilent()) && peers.values().stream().noneMatch(each -> each.proved);
+    Peer peer = peers.remove(lane);
+    if (peer != null && !peer.idle && wasSuspect && ++departures >= DEPARTURES_MAX)
+      fail(peer, lane);
+  }
+
+  /** For how long an own message has waited, with nothing coming from anyone. */
+  private long unansweredMillis() {
+    return Math.min(local.timers.since(fedAt), claimant.waitedMillis());
+  }
+
+  private boolean isUnanswered() {
+    return unansweredMillis() >= GRACE_MILLIS;
+  }
+
+  private boolean isSilent() {
+    return local.timers.since(fedAt) >= SILENCE_MILLIS;
+  }
+
+  /** Streams are authenticated, and on Wi-Fi the phones come to a host, thousands of them. */
+  private boolean dependsOnItsPeers(Link link) {
+    return link.medium() == Link.Medium.BLUETOOTH
+        || (link.medium() == Link.Medium.WIFI
+            && !RoomTimeExchange.isHost(local.device.enrolment()));
+  }
+
+  private void review(UnicastStation station) {
+    Lane lane = station.lane;
+    Peer peer = peers.computeIfAbsent(lane, each -> new Peer(local.timers.now()));
+    peer.idle = station.isIdle();
+    if (peer.withholds) return;
+    if (Math.min(unansweredMillis(), local.timers.since(peer.usefulAt)) >= WITHHELD_MILLIS) {
+      peer.withholds = true;
+      fail(peer, lane);
+    } else if (peer.failed) {
+      if (local.timers.since(peer.askedAt) >= FAILED_GAP_MILLIS) challenge(peer, lane);
+    } else if (peer.tries == 0) {
+      // Nobody answers a device that has been revoked.
+      if (isDue(peer, lane) && !local.holdings.trustedEnrolments(local.self()).isEmpty())
+        challenge(peer, lane);
+    } else if (local.timers.since(peer.askedAt)
+        >= Math.min(lane.roundTripMillis(), TRY_GAP_MAX_MILLIS)) {
+      if (peer.tries < TRIES_MAX) challenge(peer, lane);
+      else fail(peer, lane);
+    }
+  }
+
+  private boolean isDue(Peer peer, Lane lane) {
+    // An address can be taken over, but a connection cannot.
+    if (peer.proved && lane.link.isLossless()) return false;
+    long unused = local.timers.since(peer.creditedAt);
+    if (!peer.proved && local.timers.since(failedAt) < SUSPICION_MILLIS) return true;
+    if (peer.idle) return false;
+    if (isUnanswered()) return unused >= GRACE_MILLIS;
+    if (isSilent()) return unused >= (peer.proved ? SILENCE_MILLIS : GRACE_MILLIS);
+    return unused >= UNUSED_MILLIS;
+  }
+
+  private void challenge(Peer peer, Lane lane) {
+    if (peer.tries++ == 0) peer.nonce = nonceFor(lane);
+    peer.askedAt = local.timers.now();
+    peer.mayAnswer = true;
+    // A newcomer cannot seal anything for a device that it does not know yet.
+    if (peer.tries > 2) lane.sendEvent(Priority.CONTROL, local.device.enrolment(), true, false, 0);
+    lane.send(Priority.CONTROL, new Item.VoteQuery(null, peer.nonce));
+  }
+
+  /** Whoever could foresee it could collect an answer from a true node beforehand. */
+  private long nonceFor(Lane lane) {
+    WireWriter moment = new WireWriter().fixed(8, local.timers.now()).fixed(8, lane.peer);
+    moment.fixed(8, local.random.nextLong());
+    return new WireReader(local.device.key().derive(PURPOSE, moment.toBytes()))
+        .fixed(Item.VoteQuery.NONCE_BYTES);
+  }
+
+  private void fail(Peer peer, Lane lane) {
+    peer.failed = true;
+    peer.mayAnswer = false;
+    peer.proved = false;
+    failedAt = local.timers.now();
+    lane.link.setProved(lane.peer, false);
+  }
+}
