@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SearchTest {
   private final Phone phone = new Phone(17, "Ana");
@@ -28,6 +30,22 @@ class SearchTest {
     ana.say(room, "The cafe is shut");
 
     assertThat(pages("open cafe", "{}")).containsExactly(List.of(both));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Kapı açık, KAPI",
+    "IŞIK YOK, ışık",
+    "Hauptstraße, HAUPTSTRASSE",
+    "Łódź, lodz",
+    "大阪\u3000会場, 会場\u3000大阪",
+    "مُحَمَّد, محمد",
+    "שָׁלוֹם, שלום"
+  })
+  void doesSoInOtherLanguages(String text, String term) {
+    String message = ana.say(room, text);
+
+    assertThat(pages(term, "{}")).containsExactly(List.of(message));
   }
 
   @Test

@@ -9,7 +9,15 @@ import java.util.regex.Pattern;
  */
 public final class Folding {
   static final int PIECE_LENGTH_MAX = 64;
-  private static final Pattern ACCENTS = Pattern.compile("[\\u0300-\\u036f]+");
+
+  /** With the vowel signs of Hebrew and Arabic. Other scripts' marks make other letters. */
+  private static final Pattern ACCENTS =
+      Pattern.compile(
+          "[\\u0300-\\u036f\\u0591-\\u05bd\\u05bf\\u05c1\\u05c2\\u05c7\\u0640\\u064b-\\u065f\\u0670]+");
+
+  // Unicode does not take a stroke for an accent.
+  private static final String STROKED = "đħłøŧ";
+  private static final String UNSTROKED = "dhlot";
 
   private Folding() {}
 
@@ -32,7 +40,17 @@ public final class Folding {
       to = endOfPiece(lower, from);
       apart.append(Normalizer.normalize(lower.substring(from, to), Normalizer.Form.NFD));
     }
-    return ACCENTS.matcher(apart).replaceAll("");
+    StringBuilder plain = new StringBuilder(apart.length());
+    ACCENTS.matcher(apart).replaceAll("").codePoints().forEach(letter -> fold(letter, plain));
+    return plain.toString();
+  }
+
+  /** Some small letters share their capital with another, as the dotless i does. */
+  private static void fold(int letter, StringBuilder plain) {
+    int stroked = STROKED.indexOf(letter);
+    if (stroked >= 0) plain.append(UNSTROKED.charAt(stroked));
+    else if (letter == 'ß') plain.append("ss");
+    else plain.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter)));
   }
 
   /** A letter keeps its marks, unless it has more than any language needs. */

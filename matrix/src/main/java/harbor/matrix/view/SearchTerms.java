@@ -5,6 +5,7 @@ import harbor.room.Entry;
 import harbor.room.event.Body;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 public record SearchTerms(List<String> all) {
   private static final int LENGTH_MAX = 100;
   private static final int COUNT_MAX = 8;
+  private static final Pattern SPACE = Pattern.compile("[\\s\\p{Z}]+");
 
   public static SearchTerms of(String term) {
-    List<String> words = Arrays.asList(Folding.plain(term).trim().split("\\s+"));
+    List<String> words =
+        Arrays.asList(SPACE.matcher(Folding.plain(term)).replaceAll(" ").trim().split(" "));
     if (term.length() > LENGTH_MAX || words.size() > COUNT_MAX || words.contains("")) {
       throw MatrixError.invalid("Search for one to eight words, of 100 letters at most.");
     }

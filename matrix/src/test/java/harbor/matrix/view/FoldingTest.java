@@ -5,23 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class FoldingTest {
-  /** Hebrew points, of which the canonical order puts the sheva first. */
-  private static final String SHEVA = "\u05b0";
+  /** Thai marks, of which the canonical order puts the vowel first. */
+  private static final String VOWEL = "\u0e38";
 
-  private static final String DAGESH = "\u05bc";
+  private static final String TONE = "\u0e48";
 
   /** Sorting marks takes a step for each place that one moves. */
   @Test
   void noMarkOfALongRunIsMovedFar() {
-    String plain = Folding.plain("a" + DAGESH.repeat(2_000) + SHEVA.repeat(2_000));
-    assertThat(plain.indexOf(SHEVA)).isGreaterThan(2_000 - Folding.PIECE_LENGTH_MAX);
+    String plain = Folding.plain("a" + TONE.repeat(2_000) + VOWEL.repeat(2_000));
+    assertThat(plain.indexOf(VOWEL)).isGreaterThan(2_000 - Folding.PIECE_LENGTH_MAX);
   }
 
   @Test
   void aWordIsTheSameWhereverItStands() {
     for (int before = 0; before < 2 * Folding.PIECE_LENGTH_MAX; before++) {
-      assertThat(Folding.plain("x".repeat(before) + "É𐐀ב" + DAGESH + SHEVA))
-          .isEqualTo("x".repeat(before) + "e𐐨ב" + SHEVA + DAGESH);
+      assertThat(Folding.plain("x".repeat(before) + "É𐐀ก" + TONE + VOWEL))
+          .isEqualTo("x".repeat(before) + "e𐐨ก" + VOWEL + TONE);
     }
   }
 
