@@ -1,5 +1,7 @@
 package harbor.sync.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.identity.Role;
@@ -9,7 +11,9 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,9 +100,7 @@ public final class Claimant {
       if (early > 0 || each.lane.holdsBack(retry)) return;
     }
     tries++;
-    // A receipt covers all that went before, so the latest matter most.
-    List<Integer> hints = new ArrayList<>(unconfirmed.keySet());
-    for (int hint : hints.subList(Math.max(0, hints.size() - CLAIMS_PER_TRY), hints.size())) {
+    for (int hint : hintsToClaim()) {
       for (Neighbour custodian : custodians) {
         if (tries < 3 && isClaimed(hint, custodian.lane)) continue;
         Item claim = new Item.Claim(custodian.address(), hint);
@@ -108,6 +110,24 @@ public final class Claimant {
       }
     }
     retry.after(waitMillis(custodians));
+  }
+
+  /**
+   * A receipt covers all that went before, so the latest matter most. But a guest can give its host
+   * events that nobody will ever place or hold, so those that count here come first.
+   */
+  private List<Integer> hintsToClaim() {
+    List<Integer> hints = new ArrayList<>(unconfirmed.keySet());
+    if (hints.size() <= CLAIMS_PER_TRY) return hints;
+    Deque<Integer> chosen = new ArrayDeque<>();
+    Deque<Integer> doubtful = new ArrayDeque<>();
+    for (int i = hints.size() - 1; i >= 0 && chosen.size() < CLAIMS_PER_TRY; i--) {
+      EventId id = requireNonNull(unconfirmed.get(hints.get(i)));
+      boolean counts = local.holdings.isPlaced(id) && !local.holdings.isVoid(id);
+      (counts ? chosen : doubtful).addFirst(hints.get(i));
+    }
+    while (chosen.size() < CLAIMS_PER_TRY) chosen.addLast(doubtful.removeLast());
+    return new ArrayList<>(chosen);
   }
 
   /** Whether the event itself, which claims too, went out so lately that its receipt is not due. */

@@ -10,6 +10,7 @@ import harbor.sync.Tap;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Ana wants a receipt for her note. */
@@ -92,6 +93,22 @@ class ReceiptsTest {
     assertThat(claimAt(new Rig(BEN, twins), twins.get(1)).sent(Item.Receipt.class))
         .containsExactlyInAnyOrder(
             receipt(BEN, ANA, twins.get(0)), receipt(BEN, ANA, twins.get(1)));
+  }
+
+  @Test
+  void laterEventsThatWaitForEverDoNotKeepAnEarlierOneFromBeingClaimed() {
+    List<Event> events = IntStream.rangeClosed(1, 41).mapToObj(Samples::numbered).toList();
+    Rig host = new Rig(ANA, events);
+    Tap link = linkOf(host);
+    for (Event each : events.subList(1, events.size())) host.shelf.unplaced.add(each.id());
+    for (Event each : events) host.sync.seekCustody(each.id());
+
+    for (int second = 0; second < 20; second++) {
+      host.hear(link, BEN, receipt(CY, ANA, note));
+      host.pass(1_000);
+    }
+
+    assertThat(link.sent(Item.Claim.class)).extracting(Item.Claim::hint).contains(note.id().hint());
   }
 
   private List<Receipted> anaHears(Device sender, Item.Receipt receipt) {
