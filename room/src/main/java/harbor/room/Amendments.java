@@ -52,6 +52,20 @@ final class Amendments {
     return outcomeOf(message).edits();
   }
 
+  long rankedClockOf(Placed edit) {
+    Outcome outcome = outcomeOf(requireNonNull(edit.target()));
+    long clock = edit.event().clock();
+    Placed winner = load(outcome.edit());
+    if (winner == null) return clock;
+    if (!winner.id().equals(edit.id()))
+      return Math.min(clock, Math.max(0, winner.event().clock() - 1));
+    for (EventId other : outcome.edits()) {
+      if (!other.equals(edit.id()))
+        clock = Math.max(clock, requireNonNull(load(other)).event().clock() + 1);
+    }
+    return clock;
+  }
+
   private Outcome outcomeOf(EventId target) {
     Outcome known = remembered.get(target);
     if (known != null) return known;

@@ -54,6 +54,12 @@ public interface Room {
   List<EventId> editsOf(EventId message);
 
   /**
+   * An edit's clock, moved as far as it takes for the edit that decides how the message reads to
+   * have the latest of them all.
+   */
+  long rankedClockOf(Placed edit);
+
+  /**
    * Accepted events beyond a key (null: from the start or the end), in the direction of reading.
    * The page is short only where the room ends, with one exception. If there are more rejected
    * events than one call may read, it ends with the last one that was read: go on from that.

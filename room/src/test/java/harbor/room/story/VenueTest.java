@@ -143,6 +143,27 @@ class VenueTest extends Story {
   }
 
   @Test
+  void theDigestTellsWhetherARevocationHasArrived() throws Refused {
+    Cut cut = hall.history.cutOf(ben.user());
+    EventId before = hall.room.stateDigest();
+
+    hall.add(Revocation.ofBadge(conference.organiser, ben.user(), cut, 0));
+
+    assertThat(hall.membership(ben)).isEqualTo(Membership.LEFT);
+    assertThat(hall.room.stateDigest()).isNotEqualTo(before);
+  }
+
+  @Test
+  void theDigestTellsWhetherTheTopicHasBeenDeleted() throws Refused {
+    RoomEvent topic = hall.act(mod, new Action.Configure(Body.Setting.TOPIC, "Rude"));
+    EventId before = hall.room.stateDigest();
+
+    hall.act(admin, new Action.Redact(topic.id(), ""));
+
+    assertThat(hall.room.stateDigest()).isNotEqualTo(before);
+  }
+
+  @Test
   void aRoomThatNobodyOpenedReportsNoChanges() throws Refused {
     hall.changes.clear();
 
