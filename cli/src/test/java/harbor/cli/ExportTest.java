@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harbor.matrix.view.Ids;
+import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.LagFile;
 import harbor.node.store.Sqlite;
@@ -132,6 +133,18 @@ class ExportTest {
     assertThat(export(0, "Lobby", "lobby.jsonl")).contains("still catching up");
     assertThat(jsonLines().get(0).path("warnings")).hasSize(2);
     assertThat(desk.resolve("a.txt")).content().contains("Warning: 1 events");
+  }
+
+  /** A standby's folder, or one that was restored, has no word of a running node. */
+  @Test
+  void soDoesAStoreThatHasYetToGetItsHistoryBack() throws Exception {
+    fillANode();
+    try (DataFolder data = new DataFolder(desk.resolve("data"));
+        Store store = data.openStore(Sqlite.NO_QUOTA)) {
+      Replica.noteRestore(store);
+    }
+
+    assertThat(export(0, "Lobby", "a.txt")).contains("still catching up");
   }
 
   @Test

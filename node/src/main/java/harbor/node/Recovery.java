@@ -85,6 +85,10 @@ final class Recovery {
     this.signedRoomsNoted = signedRooms.size();
   }
 
+  static boolean isNoted(Store store) {
+    return store.note(NOTE) != null || store.note(RESTORED_NOTE) != null;
+  }
+
   static void noteRestore(Store store) {
     store.putNote(RESTORED_NOTE, "yes");
     store.putNote(SIGNED_NOTE, null);

@@ -124,6 +124,11 @@ public final class Replica {
     Recovery.noteRestore(store);
   }
 
+  /** Whether the store's last node had yet to get its history back, after a loss or a restore. */
+  public static boolean wasRecovering(Store store) {
+    return Recovery.isNoted(store);
+  }
+
   public void attach(Link link) {
     sync().attach(link);
   }
@@ -309,8 +314,7 @@ public final class Replica {
         group.answers.add(write.apply(group));
       } catch (Refused refusal) {
         // A full disk cannot catch up, so "try again" would hide it. This fails if it still is.
-        if (refusal.reason() == Refused.Reason.CATCHING_UP && !canStore())
-          archive.store.putNote(PROBE_NOTE, PROBE_FILLER);
+        if (refusal.reason() == Refused.Reason.CATCHING_UP && !canStore()) writeProbe();
         group.answers.add(() -> write.refuse(refusal));
       }
     }
@@ -368,7 +372,7 @@ public final class Replica {
 
   private void probe() {
     try {
-      archive.store.putNote(PROBE_NOTE, PROBE_FILLER);
+      writeProbe();
       archive.store.commit();
       archive.store.putNote(PROBE_NOTE, null);
       archive.store.commit();
@@ -377,6 +381,11 @@ public final class Replica {
     } catch (StorageException stillFailing) {
       setProbeAt(clock.steadyMillis() + PROBE_MILLIS);
     }
+  }
+
+  private void writeProbe() {
+    archive.store.requireRoom();
+    archive.store.putNote(PROBE_NOTE, PROBE_FILLER);
   }
 
   private void setProbeAt(long millis) {

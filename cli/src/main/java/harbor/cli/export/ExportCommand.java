@@ -48,7 +48,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     // Read before the copy is made: a catch-up that ends meanwhile must not vouch for the copy.
-    boolean wasBehind = LagFile.saysBehind(data);
+    LagFile.Lag lag = LagFile.read(data);
     try (NodeHistory node = new NodeHistory(data, DataFolder.venueOf(data))) {
       History history = node.history();
       Room room =
@@ -58,7 +58,13 @@ public final class ExportCommand implements Callable<Integer> {
                   .filter(Objects::nonNull)
                   .toList());
       List<String> warnings = new ArrayList<>();
-      if (wasBehind) warnings.add("This node is still catching up, so messages may be missing.");
+      boolean isStopped = lag == LagFile.Lag.STOPPED;
+      if (lag == LagFile.Lag.BEHIND || (isStopped && node.wasRecovering())) {
+        warnings.add("This node is still catching up, so messages may be missing.");
+      } else if (isStopped && DataFolder.databaseUrl(data) != null) {
+        warnings.add(
+            "This folder's server is not in charge of the database, so it cannot tell whether messages are missing.");
+      }
       int waiting = node.waitingCount();
       if (waiting > 0) {
         warnings.add(waiting + " events, of any room, wait for others that this node lacks.");

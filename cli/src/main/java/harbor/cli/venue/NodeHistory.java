@@ -1,5 +1,6 @@
 package harbor.cli.venue;
 
+import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;
@@ -58,6 +59,10 @@ public final class NodeHistory implements Closeable {
 
   public EventStore store() {
     return store.events();
+  }
+
+  public boolean wasRecovering() {
+    return Replica.wasRecovering(store);
   }
 
   public int waitingCount() {

@@ -106,12 +106,13 @@ final class Lease {
    * Returns the bytes that the events take, or null if the lease has run out.
    *
    * @param settled whether the holder has stopped doubting that the database is up to date
+   * @param measuring false to get 0, and not wait for a migration's lock on the events
    */
-  @Nullable Long renew(Grant grant, boolean settled) {
+  @Nullable Long renew(Grant grant, boolean settled, boolean measuring) {
     return database.first(
         ("UPDATE lease SET expires = " + EXPIRY)
             + (", settled_in = CASE WHEN ? THEN " + INCARNATION + " END" + MINE)
-            + " RETURNING pg_total_relation_size('events')",
+            + (" RETURNING " + (measuring ? "pg_total_relation_size('events')" : "0")),
         row -> row.number(0),
         settled,
         grant.epoch(),

@@ -109,6 +109,13 @@ class PostgresDatabase implements Database {
     }
   }
 
+  /** A new table takes new blocks of the disk, some 150 kB of them. */
+  @Override
+  public void requireRoom() {
+    update("CREATE TABLE room_probe AS SELECT generate_series(1, 4096)");
+    update("DROP TABLE room_probe");
+  }
+
   @Override
   public final int schemaVersion() {
     if (first("SELECT 1 WHERE to_regclass('version') IS NOT NULL", row -> true) == null) return 0;

@@ -33,6 +33,7 @@ final class Term implements Tenure {
   private final Thread keeper = new Thread(this::keep, "harbor-lease");
   private volatile long sureUntilNanos;
   private volatile boolean settled;
+  private volatile boolean migrated;
   private volatile long usedBytes;
   private volatile BooleanSupplier nodeAnswers = () -> true;
 
@@ -57,6 +58,8 @@ final class Term implements Tenure {
     try {
       // Only under the lease: a standby must not change the tables beneath an older writer.
       SqlStore.migrate(writer);
+      migrated = true;
+      news.release();
       this.store = new SqlStore(writer);
     } catch (StorageException e) {
       close();
@@ -80,7 +83,7 @@ final class Term implements Tenure {
   private boolean renew() {
     if (!nodeAnswers.getAsBoolean()) lose("the node's own thread does not answer");
     long askedAtNanos = System.nanoTime();
-    Long bytes = holds() ? lease.renew(grant, settled) : null;
+    Long bytes = holds() ? lease.renew(grant, settled, migrated) : null;
     if (bytes == null || !holds()) return false;
     usedBytes = bytes;
     sureUntilNanos = askedAtNanos + SURE_NANOS;

@@ -45,6 +45,16 @@ final class CommitGroup {
         });
   }
 
+  void requireRoom() {
+    guarded(
+        () -> {
+          if (phase == Phase.EMPTY) database.begin();
+          phase = Phase.WRITING;
+          database.requireRoom();
+          return true;
+        });
+  }
+
   void visit(String sql, Consumer<Row> each, @Nullable Object... arguments) {
     guarded(
         () -> {

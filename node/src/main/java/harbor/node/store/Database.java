@@ -28,6 +28,9 @@ public interface Database extends AutoCloseable {
     @Nullable String text(int column);
   }
 
+  /** Within a transaction. Fails unless any table can grow, if each has free space of its own. */
+  default void requireRoom() {}
+
   /** 0 if it was never set. */
   int schemaVersion();
 

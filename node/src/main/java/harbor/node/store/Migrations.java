@@ -1,5 +1,8 @@
 package harbor.node.store;
 
+import harbor.room.event.EventId;
+import harbor.room.graph.ArrivalOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -35,9 +38,18 @@ final class Migrations {
    */
   private static void changeNoTable(Database database) {}
 
-  /** Events that are there already get no number: their order of arrival is not known. */
+  /** The order of arrival of the events that are there is not known, so their times stand in. */
   private static void numberArrivals(Database database) {
     database.update("ALTER TABLE events ADD COLUMN arrival BIGINT");
+    List<EventId> placed = new ArrayList<>();
+    database.query(
+        "SELECT id FROM events WHERE room IS NOT NULL ORDER BY time, id",
+        row -> placed.add(EventRows.id(row, 0)));
+    long arrival = ArrivalOrder.START;
+    for (EventId id : placed) {
+      arrival += ArrivalOrder.step(id);
+      database.update("UPDATE events SET arrival = ? WHERE id = ?", arrival, id.toBytes());
+    }
     database.update("CREATE INDEX events_by_arrival ON events (arrival) WHERE arrival IS NOT NULL");
     database.update(
         "CREATE INDEX events_by_room_arrival ON events (room, arrival) WHERE arrival IS NOT NULL");

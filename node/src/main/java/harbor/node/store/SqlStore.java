@@ -153,6 +153,11 @@ public final class SqlStore implements Store {
   }
 
   @Override
+  public void requireRoom() {
+    group.requireRoom();
+  }
+
+  @Override
   public void commit() {
     group.commit();
   }

@@ -34,6 +34,12 @@ public interface Store extends AutoCloseable {
   /** Looks for damage in the next small part of the store. Enough calls cover all its indexes. */
   default void scrub() {}
 
+  /**
+   * Part of the transaction. Fails unless there is room for events, where a note that fits does not
+   * show that.
+   */
+  default void requireRoom() {}
+
   /** Returns once all earlier writes would survive a power cut. Free if there were none. */
   void commit();
 

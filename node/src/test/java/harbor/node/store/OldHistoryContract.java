@@ -75,6 +75,20 @@ public abstract class OldHistoryContract {
     }
   }
 
+  /** A stock client is given by these numbers what it has missed. */
+  @Test
+  void itsPlacedEventsGetArrivalNumbers() throws Exception {
+    try (Store store = open(unpack())) {
+      EventStore events = store.events();
+      List<Long> numbers = new ArrayList<>();
+      events.forEachEvent(
+          event -> {
+            if (events.placed(event.id()) != null) numbers.add(events.arrivalOf(event.id()));
+          });
+      assertThat(numbers).isNotEmpty().doesNotHaveDuplicates().allMatch(number -> number > 0);
+    }
+  }
+
   private Path unpack() throws IOException {
     Path file = folder.resolve("store.db");
     try (InputStream in = new GZIPInputStream(Files.newInputStream(SAVED))) {

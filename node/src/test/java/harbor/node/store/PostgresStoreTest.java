@@ -8,13 +8,17 @@ import static harbor.node.store.Samples.message;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.node.Clock;
+import harbor.node.Replica;
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
 import harbor.room.event.Device;
+import harbor.room.event.Notary;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +34,51 @@ class PostgresStoreTest extends StoreContract {
     handBack();
     tenure = requireNonNull(postgres.claim());
     return tenure.store();
+  }
+
+  /** As on a full disk, no file can grow, while the pages of the notes still have room. */
+  @Test
+  void aNoteThatFitsIsNotTakenForRoomForEvents() {
+    Store store = open();
+    long[] nowMillis = {1_000_000};
+    Clock clock =
+        new Clock() {
+          @Override
+          public long steadyMillis() {
+            return nowMillis[0];
+          }
+
+          @Override
+          public long wallMillis() {
+            return nowMillis[0];
+          }
+        };
+    Replica replica = new Replica(ANA, store, Notary.PLAIN, clock, new Random(1));
+    Runnable secondPasses =
+        () -> {
+          nowMillis[0] += 1_000;
+          replica.advance();
+        };
+    secondPasses.run();
+    database.run(
+        """
+        CREATE FUNCTION no_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+        CREATE FUNCTION no_table() RETURNS event_trigger LANGUAGE plpgsql
+          AS 'BEGIN RAISE disk_full; END';
+        CREATE TRIGGER no_row BEFORE INSERT ON events EXECUTE FUNCTION no_row();
+        CREATE EVENT TRIGGER no_table ON ddl_command_start WHEN TAG IN ('CREATE TABLE AS')
+          EXECUTE FUNCTION no_table()
+        """);
+
+    replica.publish(BEN.enrolment(), refusal -> {});
+    for (int second = 0; second < 10; second++) {
+      secondPasses.run();
+      assertThat(replica.status().storageFull()).isTrue();
+    }
+
+    database.run("DROP FUNCTION no_row, no_table CASCADE");
+    secondPasses.run();
+    assertThat(replica.status().storageFull()).isFalse();
   }
 
   /** The plans are made while the tables are empty, as on a venue's first morning. */

@@ -74,6 +74,29 @@ class SavedStoresTest {
     }
   }
 
+  @Test
+  void inPostgresALongMigrationKeepsItsLease() throws Exception {
+    ScratchPostgres database = new ScratchPostgres();
+    SavedFolder saved = SavedFolder.ofSchema(5);
+    try (Postgres server = new Postgres(database.url(), KEYS)) {
+      try (Tenure unused = requireNonNull(server.claim())) {
+        load(saved.unpackInto(folder), saved.schema(), database);
+      }
+      // Longer than the lease, while the events are locked.
+      database.run(
+          """
+          CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS
+            'BEGIN PERFORM pg_sleep(5); END';
+          CREATE EVENT TRIGGER slow ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+            EXECUTE FUNCTION dawdle()
+          """);
+      Tenure tenure;
+      while ((tenure = server.claim()) == null) Thread.sleep(100);
+      assertThat(saved.audit(tenure.store())).isEqualTo(SavedFolder.GROUPS);
+      tenure.close();
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("supported")
   void aMigrationThatFailsAtItsEndLeavesTheOldStoreWhole(SavedFolder saved) throws IOException {
