@@ -150,7 +150,8 @@ class FilterTest {
         .contains(cy.id());
 
     phone.restart();
-    assertThat(ana.call("GET", messages + "dir=b&from=" + token, "").error())
+    assertThat(page("dir=b&from=" + token)).containsExactly("after", "before");
+    assertThat(ana.call("GET", messages + "dir=f&from=" + token, "").error())
         .isEqualTo("400 M_INVALID_PARAM");
   }
 

@@ -5,14 +5,22 @@ import static harbor.matrix.Follower.joined;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
+import harbor.room.event.Body;
 import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is made up for a client that does not know the extensions, and that no other gets it. */
 class StockSyncTest {
@@ -119,14 +127,156 @@ class StockSyncTest {
   void aRestartOfTheNodeIsFollowedByAReadingAndOnlyThenByTheEndOfTheRoom() {
     benSaysTheLastWord();
     phone.restart();
-    cy.says(room, "late");
-    cy.tells(phone);
+    ben.says(room, "news");
+    ben.tells(phone);
 
     assertReading(sync(0));
     JsonNode end = sync(300_000);
     assertThat(end.path("limited").asBoolean()).isTrue();
-    assertThat(bodies(end.path("events"))).containsExactly("late", "last");
+    assertThat(bodies(end.path("events"))).containsExactly("last", "news");
     assertThat(sync(0)).isEmpty();
+  }
+
+  /** matrix-js-sdk with timelineSupport still knows "last", and would drop all before it. */
+  @Test
+  void whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom() {
+    benSaysTheLastWord();
+    phone.restart();
+    cy.says(room, "late");
+    cy.tells(phone);
+
+    JsonNode news = sync(0);
+    assertThat(news.path("limited").asBoolean()).isFalse();
+    assertThat(bodies(news.path("events"))).containsExactly("late");
+    JsonNode reading = sync(0);
+    assertReading(reading);
+    assertThat(bodies(page("b", reading.path("prev_batch"), 2).path("chunk")))
+        .containsExactly("last", "late");
+    assertThat(sync(0)).isEmpty();
+  }
+
+  @Test
+  void aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack() {
+    for (int i = 0; i < 100; i++) benSaysTheLastWord();
+    cy.says(room, "late");
+    cy.tells(phone);
+    phone.restart();
+    since = since.replaceFirst("[-.].*", "");
+
+    assertThat(
+            drain().stream()
+                .flatMap(sync -> bodies(joined(sync, room).at("/timeline/events")).stream()))
+        .contains("late");
+  }
+
+  /** As Thread.resetLiveTimeline of matrix-js-sdk does. */
+  @Test
+  void aReadingsTokensCanBeConvertedForThreads() {
+    benSaysTheLastWord();
+    String old = since;
+    phone.restart();
+    JsonNode reading = sync(0);
+    assertReading(reading);
+
+    JsonNode end = page("f", reading.path("prev_batch"), 1).path("end");
+    assertThat(bodies(page("b", end, 1).path("chunk"))).containsExactly("last");
+    assertThat(page("f", end, 1).has("end")).isFalse();
+    assertThat(bodies(page("b", TextNode.valueOf(old), 1).path("chunk"))).containsExactly("last");
+    ben.says(room, "news");
+    ben.tells(phone);
+    assertThat(bodies(page("f", end, 1).path("chunk"))).containsExactly("news");
+    assertThat(page("f", reading.path("prev_batch"), 1).has("end")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawnStateThatNothingReplacesIsEmptied(boolean inAGap) {
+    PowerLevels levels = PowerLevels.USUAL.with(cy.user(), 50);
+    ben.does(room, new Action.SetPower(levels));
+    cy.hears(ben);
+    cy.does(room, new Action.Configure(Body.Setting.TOPIC, "spam"));
+    cy.tells(phone);
+    sync(0);
+    app.sync();
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.tells(phone);
+    if (inAGap) phone.restart();
+
+    assertThat(topicsIn(drain())).containsExactly("");
+    assertThat(topicsIn(List.of(app.sync()))).isEmpty();
+  }
+
+  @Test
+  void theLastEditHasTheLatestTimeWhateverItsClockSaid() {
+    String message = benSaysTheLastWord();
+    benEdits(message, 60_000);
+    long first = sync(0).at("/events/0/origin_server_ts").asLong();
+    benEdits(message, 0);
+
+    assertThat(sync(0).at("/events/0/origin_server_ts").asLong()).isGreaterThan(first);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-m86-sdk-ranks-edits-by-their-clocks.md")
+  void theLastEditHasTheLatestTimeInTheHistoryToo() {
+    String message = benSaysTheLastWord();
+    String first = benEdits(message, 60_000);
+    String last = benEdits(message, 0);
+
+    assertThat(ana.event(room, last).path("origin_server_ts").asLong())
+        .isGreaterThan(ana.event(room, first).path("origin_server_ts").asLong());
+  }
+
+  private String benEdits(String message, long clockErrorMillis) {
+    ben.setClock(System.currentTimeMillis() + clockErrorMillis);
+    String id = ben.does(room, new Action.Edit(Ids.parseEvent(message), "by " + clockErrorMillis));
+    ben.tells(phone);
+    return id;
+  }
+
+  private List<String> topicsIn(List<JsonNode> syncs) {
+    return syncs.stream()
+        .flatMap(sync -> joined(sync, room).at("/state/events").valueStream())
+        .filter(event -> event.path("type").asText().equals("m.room.topic"))
+        .map(event -> event.at("/content/topic").textValue())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 1_100})
+  void aGapHidesNothingThatCameBeforeTheUserLeft(int count) {
+    List<String> said = IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
+    for (String text : said) ben.says(room, text);
+    ben.tells(phone);
+    ana.post("/rooms/" + room + "/leave", "{}");
+    ben.hears(phone, room);
+    ben.says(room, "after");
+    ben.tells(phone);
+    phone.restart();
+
+    List<String> heard = new ArrayList<>();
+    for (JsonNode sync : drain()) {
+      assertThat(sync.at("/rooms/join")).isEmpty();
+      heard.addAll(bodies(sync.at("/rooms/leave").path(room).at("/timeline/events")));
+    }
+    assertThat(heard).containsAll(said).doesNotContain("after");
+  }
+
+  /** Every sync until one has no rooms. */
+  private List<JsonNode> drain() {
+    List<JsonNode> syncs = new ArrayList<>();
+    while (true) {
+      JsonNode sync = ana.get("/sync?timeout=0&since=" + since);
+      since = sync.path("next_batch").asText();
+      if (sync.path("rooms").valueStream().allMatch(JsonNode::isEmpty)) return syncs;
+      assertThat(syncs).hasSizeLessThan(20);
+      syncs.add(sync);
+    }
+  }
+
+  private JsonNode page(String direction, JsonNode from, int limit) {
+    String query = "dir=" + direction + "&limit=" + limit + "&from=" + from.asText();
+    return ana.get("/rooms/" + room + "/messages?" + query);
   }
 
   @Test

@@ -168,8 +168,12 @@ class StockClientStoriesIT {
 
       String look = kind == JS_SDK ? "scrollBack" : "shown";
       Shell.await("the new message is shown", () -> client.does(look).contains("New"));
-      if (kind == JS_SDK) assertThat(client.does(look)).containsExactly("Late", "Known", "New");
-      else Shell.await("the late one is shown", () -> client.does(look).contains("Late"));
+      if (kind == JS_SDK) {
+        assertThat(client.does(look)).containsExactlyInAnyOrder("Late", "Known", "New");
+        client.awaits(look, List.of("Late", "Known", "New"));
+      } else {
+        Shell.await("the late one is shown", () -> client.does(look).contains("Late"));
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ final class TimelineApi {
         replica -> {
           RoomView view = exchange.readable(replica).filtered(filter);
           Page.Query query = syncs.pageQuery(view, backwards, from, to, limit);
-          Page page = withEnd(Page.read(view, query), query);
+          Page page = withEnd(Page.read(view, query), query, start);
           return new Reading(
               page,
               filter.lazyMembers() ? view.membersIn(page.lines()) : null,
@@ -125,13 +126,19 @@ final class TimelineApi {
   }
 
   /**
-   * nheko throws away a page that has no end, so whoever scrolls back is given an empty last one.
+   * Whoever scrolls is given an empty last page. nheko throws away a page that has no end.
+   * matrix-js-sdk reads one event forward from a prev_batch, and scrolls its threads back from that
+   * page's end, so there must be one even if no event follows.
    */
-  private static Page withEnd(Page page, Page.Query query) {
+  private static Page withEnd(Page page, Page.Query query, String start) {
+    if (query.from() == null || query.to() != null || page.next() != null) return page;
     List<ClientEvent> lines = page.lines();
-    boolean scrolling = query.backwards() && query.from() != null && query.to() == null;
-    if (!scrolling || page.next() != null || lines.isEmpty()) return page;
-    return new Page(lines, PageTokens.tokenBefore(lines.get(lines.size() - 1).placed().key()));
+    OrderKey last = lines.isEmpty() ? null : lines.get(lines.size() - 1).placed().key();
+    if (query.backwards())
+      return last == null ? page : new Page(lines, PageTokens.tokenBefore(last));
+    if (last == null && PageTokens.isLast(start)) return page;
+    return new Page(
+        lines, PageTokens.lastTokenOf(last == null ? query.from() : PageTokens.after(last)));
   }
 
   private static JsonNode json(Reading reading, String start, Session reader) {

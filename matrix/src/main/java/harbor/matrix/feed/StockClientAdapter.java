@@ -7,6 +7,7 @@ import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.ReadCache;
 import harbor.matrix.view.RoomView;
+import harbor.matrix.view.StateKey;
 import harbor.node.Replica;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,9 +44,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>gap</em> is where the feed cannot list a room's changes, as after a restart. The client
  * is then told to read the room again, and is <em>behind</em> there until it has been given all
- * that the store gained since its token. If any of that may have changed older verdicts or marks,
- * the room is then <em>searched</em> for those, a page in each sync. No step waits for anything.
- * See journal/stock-clients.md for what else was tried.
+ * that the store gained since its token; if some of that came late, the reading follows it. If any
+ * of that may have changed older verdicts or marks, the room is then <em>searched</em> for those, a
+ * page in each sync. No step waits for anything. See journal/stock-clients.md for what else was
+ * tried.
  */
 final class StockClientAdapter {
   /**
@@ -52,6 +55,9 @@ final class StockClientAdapter {
    * room's end.
    */
   private static final int RECENT = 256;
+
+  /** How many of a room's arrivals are looked at when a gap is found. A user has many rooms. */
+  private static final int LOOKED_AT_MAX = 64;
 
   private static final char BEHIND = 'r';
   private static final char SEARCHING = 'w';
@@ -62,6 +68,7 @@ final class StockClientAdapter {
   private final long nowMillis;
   private final List<SyntheticEvent> synthetics = new ArrayList<>();
   private final List<EventId> owedMarks = new ArrayList<>();
+  private final Set<EventId> toReadSoon = new LinkedHashSet<>();
   private final Set<String> marked;
   private final Set<EventId> unmarkedIn = new HashSet<>();
   private final ArrivalOrder arrivals;
@@ -75,22 +82,28 @@ final class StockClientAdapter {
   private @Nullable Set<EventId> roomsWithUnsent;
   private ReloadSchedule reloads = ReloadSchedule.NONE;
 
-  StockClientAdapter(Replica replica, ReadCache cache, SyncQuery query, long nowMillis) {
+  StockClientAdapter(
+      Replica replica, ReadCache cache, SyncQuery query, boolean afresh, long nowMillis) {
     this.replica = replica;
     this.cache = cache;
     this.query = query;
     this.nowMillis = nowMillis;
     this.marked = RoomTag.MARKED.in(query.since());
     this.arrivals = replica.arrivals();
-    this.cursor = cursorIn(query.since(), arrivals);
+    this.cursor = cursorIn(query.since(), afresh, arrivals);
     this.gapStarts = GapStarts.in(query.since());
   }
 
-  /** Of a disk that the client has not followed, it may lack anything. */
-  private static ArrivalCursor cursorIn(@Nullable String token, ArrivalOrder arrivals) {
+  /**
+   * Of a disk that the client has not followed, it may lack anything. So it may if its token has
+   * expired, and is from before tokens had cursors.
+   */
+  private static ArrivalCursor cursorIn(
+      @Nullable String token, boolean afresh, ArrivalOrder arrivals) {
     ArrivalCursor cursor = ArrivalCursor.in(token);
-    if (cursor == null) return new ArrivalCursor(arrivals.latestArrival(), false);
-    return arrivals.hasArrival(cursor.number())
+    if (token == null || (cursor == null && !afresh))
+      return new ArrivalCursor(arrivals.latestArrival(), false);
+    return cursor != null && arrivals.hasArrival(cursor.number())
         ? cursor
         : new ArrivalCursor(ArrivalOrder.START, true);
   }
@@ -109,9 +122,10 @@ final class StockClientAdapter {
     Map<EventId, Long> numbers = byName();
     RoomPositions positions = new RoomPositions(query.since(), tag);
     if (positions.isEmpty()) return numbers;
-    for (Room room : joinedRooms(id -> positions.of(RoomTag.nameOf(id)) != null)) {
-      long number = requireNonNull(positions.of(RoomTag.nameOf(room.id())));
-      numbers.put(room.id(), arrivals.hasArrival(number) ? number : ArrivalOrder.START);
+    for (EventId id : replica.history().roomsConcerning(query.user())) {
+      Long number = positions.of(RoomTag.nameOf(id));
+      if (number != null && (isJoined(room(id)) || (tag == BEHIND && hasLeft(room(id)))))
+        numbers.put(id, arrivals.hasArrival(number) ? number : ArrivalOrder.START);
     }
     return numbers;
   }
@@ -130,12 +144,13 @@ final class StockClientAdapter {
     if (!batch.afresh()) addOwedMarks();
     Map<EventId, Long> owed = unfinished(BEHIND);
     Map<EventId, RoomBatch> newsOfOwed = new HashMap<>();
-    List<EventId> toReadSoon = new ArrayList<>();
     List<RoomBatch> given = new ArrayList<>();
     for (RoomBatch news : batch.rooms()) {
       EventId id = news.id();
       if (news.membership() != Membership.JOINED) {
-        given.add(news);
+        if (leftInAGap(news)) owed.merge(id, lastArrivalGiven(id), Math::min);
+        if (owed.containsKey(id)) newsOfOwed.put(id, news);
+        else given.add(news);
         continue;
       }
       addWithdrawals(news);
@@ -146,7 +161,7 @@ final class StockClientAdapter {
       // nheko takes any limited timeline for a reading.
       if (gap && query.clientKind() != ClientKind.NHEKO) {
         owed.merge(id, lastArrivalGiven(id), Math::min);
-        if (isMarked(id)) {
+        if (isMarked(id) || mayHideALateEvent(id, requireNonNull(owed.get(id)))) {
           toReadSoon.add(id);
         } else {
           addReload(room(id));
@@ -178,6 +193,7 @@ final class StockClientAdapter {
       }
     }
     synthetics.removeIf(synthetic -> !isWanted(synthetic));
+    for (RoomBatch news : given) rankEdits(news);
     noteMarks();
     String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
     next = RoomTag.MARKED.onto(next, marked);
@@ -185,6 +201,17 @@ final class StockClientAdapter {
     next = RoomPositions.onto(RoomPositions.onto(next, BEHIND, behind), SEARCHING, searching);
     if (!behind.isEmpty() || !searching.isEmpty()) next = GapStarts.onto(next, gapStarts);
     return batch.withRooms(given).withSynthetics(next, synthetics);
+  }
+
+  /** One user's two devices need not agree on the time. */
+  private void rankEdits(RoomBatch news) {
+    if (news.membership() != Membership.JOINED) return;
+    for (ClientEvent line : news.timeline()) {
+      if (line.placed().kind() != Kind.EDIT) continue;
+      long millis = room(news.id()).rankedClockOf(line.placed());
+      if (millis != line.placed().event().clock())
+        synthetics.add(new SyntheticEvent.Retimed(line.placed(), millis));
+    }
   }
 
   private void leaveBehind(EventId room, long number) {
@@ -215,6 +242,10 @@ final class StockClientAdapter {
   private boolean isWanted(SyntheticEvent synthetic) {
     EventId room = synthetic.about().room();
     if (!query.filter().rooms().passesRoom(room)) return false;
+    if (synthetic instanceof SyntheticEvent.Emptied) {
+      String type = requireNonNull(StateKey.of(synthetic.about())).type();
+      return query.filter().state().passes(Ids.room(room), Ids.SYSTEM_USER, type);
+    }
     String type = synthetic instanceof SyntheticEvent.Unsent ? "m.reaction" : "m.room.redaction";
     return synthetic instanceof SyntheticEvent.Reread
         || query.filter().timeline().passes(Ids.room(room), Ids.SYSTEM_USER, type);
@@ -228,7 +259,7 @@ final class StockClientAdapter {
    * that it knows in such a timeline. So if it has not just read all of them, they are appended.
    */
   private RoomBatch catchUp(Room room, long from, @Nullable RoomBatch news, TimelineBudget budget) {
-    RoomView view = view(room);
+    RoomView view = isJoined(room) ? view(room) : view(room).asDeparted();
     List<EventId> arrived = arrivals.arrivedAfter(room.id(), from, Page.LINES_MAX + 1);
     int count = 0;
     int countMax = Math.min(arrived.size(), Page.LINES_MAX);
@@ -236,15 +267,17 @@ final class StockClientAdapter {
       bytes += weightBytes(view, arrived.get(count++));
     boolean isLast = count == arrived.size();
     if (!isLast) leaveBehind(room.id(), arrivals.arrivalOf(arrived.get(count - 1)));
+    List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
+    if (news != null) for (ClientEvent line : news.timeline()) ids.add(line.id());
+    RoomReader reader = new RoomReader(view, query, budget);
+    if (!isJoined(room)) return isLast ? reader.endWith(ids) : reader.only(ids);
+
     if (lastVenueSanction() > from
         || arrived.subList(0, count).stream().anyMatch(id -> placed(id).kind().governs())
         || lastTipOfABan(replica.history().stateEvents(room.id())) > from)
       toSearch.put(room.id(), ArrivalOrder.START);
-
-    List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
-    if (news != null) for (ClientEvent line : news.timeline()) ids.add(line.id());
-    RoomReader reader = new RoomReader(view, query, budget);
-    boolean withEnd = isLast && news == null && !isMarked(room.id());
+    boolean withEnd =
+        isLast && news == null && !isMarked(room.id()) && !toReadSoon.contains(room.id());
     RoomBatch page = withEnd ? reader.endWith(ids) : reader.only(ids);
     if (page.timeline().size() > (withEnd ? query.filter().timelineLimit() : 0))
       reloads = reloads.with(room.id(), nowMillis);
@@ -483,8 +516,19 @@ final class StockClientAdapter {
   }
 
   private void addWithdrawal(Placed placed, Verdict verdict) {
-    if (!verdict.isAccepted() && isRedactable(placed.id()) && withdrawn.add(placed.id()))
-      synthetics.add(new SyntheticEvent.Withdrawn(placed, verdict));
+    if (verdict.isAccepted() || !withdrawn.add(placed.id())) return;
+    StateKey slot = StateKey.of(placed);
+    if (isRedactable(placed.id())) synthetics.add(new SyntheticEvent.Withdrawn(placed, verdict));
+    else if (slot != null && view(room(placed.room())).current(slot) == null)
+      synthetics.add(new SyntheticEvent.Emptied(placed));
+  }
+
+  /** Whether the user has left since the client's token, and the feed lacks what came before. */
+  private boolean leftInAGap(RoomBatch news) {
+    return query.since() != null
+        && news.limited()
+        && hasLeft(room(news.id()))
+        && isNew(ownMembership(news.id()));
   }
 
   /** Whether the client may hold some of the room, and cannot be given all that has changed. */
@@ -518,7 +562,25 @@ final class StockClientAdapter {
     return arrivals.arrivalOf(placed.id()) > cursor.number();
   }
 
-  /** Whether the client already has a line that belongs after one of these. */
+  /**
+   * Whether a gap may hide a late event. With {@code timelineSupport}, a reading makes
+   * matrix-js-sdk forget nothing, and it then finds no event among those that it knows. What it
+   * knows of a lost disk cannot be told.
+   */
+  private boolean mayHideALateEvent(EventId room, long from) {
+    if (from == ArrivalOrder.START) return false;
+    List<EventId> ids = arrivals.arrivedAfter(room, from, LOOKED_AT_MAX + 1);
+    if (ids.size() > LOOKED_AT_MAX) return true;
+    RoomView view = view(room(room)).filtered(query.filter().timeline());
+    return ids.stream()
+        .map(view::entry)
+        .filter(entry -> isShownLine(entry, view))
+        .map(Entry::placed)
+        .min(Comparator.comparing(Placed::key))
+        .filter(first -> comesLate(first, new HashSet<>(ids)))
+        .isPresent();
+  }
+
   private boolean comesLate(RoomBatch news) {
     Placed first =
         news.timeline().stream()
@@ -530,17 +592,21 @@ final class StockClientAdapter {
     Set<EventId> given = new HashSet<>();
     for (ClientEvent line : news.timeline()) given.add(line.id());
     for (ClientEvent line : news.superseded()) given.add(line.id());
+    return comesLate(first, given);
+  }
+
+  /** Whether the client already has a line that belongs after the first of those that are given. */
+  private boolean comesLate(Placed first, Set<EventId> given) {
     int limit = given.size() + RECENT;
-    RoomView view = view(room(news.id())).filtered(query.filter().timeline());
+    RoomView view = view(room(first.room())).filtered(query.filter().timeline());
     List<Entry> later = view.page(false, first.key(), limit);
     return later.size() == limit
         || later.stream()
-            .filter(
-                entry ->
-                    entry.verdict().isAccepted()
-                        && isLine(entry.placed())
-                        && view.shows(entry.placed()))
-            .anyMatch(entry -> !given.contains(entry.placed().id()));
+            .anyMatch(entry -> isShownLine(entry, view) && !given.contains(entry.placed().id()));
+  }
+
+  private static boolean isShownLine(Entry entry, RoomView view) {
+    return entry.verdict().isAccepted() && isLine(entry.placed()) && view.shows(entry.placed());
   }
 
   /** The rest only change other lines, so their own place does not show. */
@@ -598,6 +664,10 @@ final class StockClientAdapter {
 
   private boolean isJoined(Room room) {
     return room.membership(query.user()) == Membership.JOINED;
+  }
+
+  private boolean hasLeft(Room room) {
+    return room.membership(query.user()) == Membership.LEFT;
   }
 
   private RoomView view(Room room) {

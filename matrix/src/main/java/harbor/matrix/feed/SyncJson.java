@@ -13,6 +13,7 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -25,16 +26,21 @@ public final class SyncJson {
     ObjectNode json = Json.object().put("next_batch", batch.next());
     ObjectNode rooms = json.putObject("rooms");
     for (String section : List.of("join", "invite", "leave")) rooms.putObject(section);
+    Map<EventId, Long> times = new HashMap<>();
+    for (SyntheticEvent synthetic : batch.synthetics()) {
+      if (synthetic instanceof SyntheticEvent.Retimed edit)
+        times.put(edit.about().id(), edit.millis());
+    }
     for (RoomBatch room : batch.rooms()) {
       String section = ContentJson.word(room.membership());
       ((ObjectNode) rooms.path(section.equals("ban") ? "leave" : section))
           .set(
               Ids.room(room.id()),
-              section.equals("invite") ? invitation(room, reader) : room(room, reader));
+              section.equals("invite") ? invitation(room, reader) : room(room, times, reader));
     }
     for (SyntheticEvent synthetic : batch.synthetics()) {
       ObjectNode room = joined(json, Ids.room(synthetic.about().room()));
-      SyntheticEventJson.add(synthetic, room.withObjectProperty("timeline"), batch.next());
+      SyntheticEventJson.add(synthetic, room, batch.next());
     }
     for (AccountData.Item item : batch.accountData()) add(item, json);
     batch.unread().forEach((room, counts) -> addUnread(counts, joined(json, Ids.room(room))));
@@ -92,13 +98,19 @@ public final class SyncJson {
     return json;
   }
 
-  private ObjectNode room(RoomBatch room, Session reader) {
+  private ObjectNode room(RoomBatch room, Map<EventId, Long> times, Session reader) {
     ObjectNode json = Json.object();
     json.putObject("state")
         .put("chat.harbor.whole", room.wholeState())
         .set("events", jsonCache.print(room.state(), reader));
     ObjectNode timeline = json.putObject("timeline").put("limited", room.limited());
-    timeline.set("events", jsonCache.print(room.timeline(), reader));
+    ArrayNode events = jsonCache.print(room.timeline(), reader);
+    for (int i = 0; i < events.size(); i++) {
+      ClientEvent line = room.timeline().get(i);
+      Long millis = times.get(line.id());
+      if (millis != null) events.set(i, EventJson.of(line, reader).put("origin_server_ts", millis));
+    }
+    timeline.set("events", events);
     if (room.earlier() != null) timeline.put("prev_batch", room.earlier());
     json.set("chat.harbor.superseded", jsonCache.print(room.superseded(), reader));
     ObjectNode withdrawn = json.putObject("chat.harbor.withdrawn");

@@ -116,13 +116,15 @@ public final class Syncs {
    * The place in a room that a page token or a sync token stands for. On the node's thread.
    *
    * <p>A sync token is a moment. Where an event has come late since, no one place divides what came
-   * before it from what came after, so the place is chosen to leave out nothing that is wanted.
+   * before it from what came after, so the place is chosen to leave out nothing that is wanted. All
+   * that came before an expired token lies before the room's end.
    *
    * @param earlierWanted whether the client wants what came before the token, or what came after
    */
   public OrderKey place(String token, RoomView view, boolean earlierWanted) {
     if (!Feed.isToken(token)) return PageTokens.parseToken(token);
     Set<EventId> appeared = notifier.join().appearedSince(token, view.room().id());
+    if (appeared == null && earlierWanted) return PageTokens.END;
     if (appeared == null)
       throw MatrixError.invalid("That sync token has expired. Use a newer one, or a prev_batch.");
     if (!earlierWanted && !appeared.isEmpty()) {
@@ -218,7 +220,8 @@ public final class Syncs {
       if (found || answer.isDone()) return null;
       Batch batch = news.read(query);
       if (query.isStock())
-        batch = new StockClientAdapter(replica, cache, query, nowMillis()).adapt(batch);
+        batch =
+            new StockClientAdapter(replica, cache, query, batch.afresh(), nowMillis()).adapt(batch);
       found = !batch.isEmpty() || timeout.isDone();
       // Harbor's app counts what is unread for itself.
       if (found && query.isStock()) {

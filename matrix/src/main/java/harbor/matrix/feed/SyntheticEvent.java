@@ -19,6 +19,12 @@ public sealed interface SyntheticEvent {
   /** A redaction that says why. */
   record Withdrawn(Placed about, Verdict verdict) implements SyntheticEvent {}
 
+  /** State that says nothing, in the slot of a withdrawn event that no other has replaced. */
+  record Emptied(Placed about) implements SyntheticEvent {}
+
+  /** No event, but another time for an edit: Matrix ranks a message's edits by their times. */
+  record Retimed(Placed about, long millis) implements SyntheticEvent {}
+
   /** No event, but an empty limited timeline: read the history again, back from this one. */
   record Reread(Placed about) implements SyntheticEvent {}
 }

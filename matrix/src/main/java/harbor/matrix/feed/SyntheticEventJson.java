@@ -1,14 +1,18 @@
 package harbor.matrix.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.json.ContentJson;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.StateKey;
 import harbor.room.graph.Placed;
 
-/** Puts synthetic events into a room's timeline, as events of a user that no badge can be. */
+/** Puts synthetic events into a room's part of a sync, as events of a user that no badge can be. */
 final class SyntheticEventJson {
 
   private static final String UNSENT = "\u26a0 only on this device";
@@ -18,7 +22,8 @@ final class SyntheticEventJson {
   /**
    * @param syncToken makes ids new: clients skip an event that they know, and some all before it
    */
-  static void add(SyntheticEvent synthetic, ObjectNode timeline, String syncToken) {
+  static void add(SyntheticEvent synthetic, ObjectNode room, String syncToken) {
+    ObjectNode timeline = room.withObjectProperty("timeline");
     ArrayNode events = timeline.withArrayProperty("events");
     Placed about = synthetic.about();
     String id = Ids.event(about.id());
@@ -40,7 +45,12 @@ final class SyntheticEventJson {
     } else if (synthetic instanceof SyntheticEvent.Withdrawn withdrawn) {
       String why = "Withdrawn: " + Ids.word(withdrawn.verdict()).replace('_', ' ');
       events.add(redaction(id + ".withdrawn" + once, id, why, about));
-    } else {
+    } else if (synthetic instanceof SyntheticEvent.Emptied) {
+      StateKey slot = requireNonNull(StateKey.of(about));
+      ObjectNode state = event(slot.type(), id + ".emptied" + once, about);
+      state.put("state_key", slot.key()).set("content", ContentJson.ofEmpty(slot));
+      room.withObjectProperty("state").withArrayProperty("events").add(state);
+    } else if (synthetic instanceof SyntheticEvent.Reread) {
       timeline.put("limited", true).put("prev_batch", PageTokens.tokenAfter(about.key()));
     }
   }

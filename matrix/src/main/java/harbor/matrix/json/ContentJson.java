@@ -106,6 +106,13 @@ public final class ContentJson {
     };
   }
 
+  /** For the slot of a member or a setting, which alone can be empty. Matrix cannot remove one. */
+  public static ObjectNode ofEmpty(StateKey slot) {
+    return slot.type().equals(StateKey.MEMBER)
+        ? Json.object().put("membership", word(Membership.LEFT))
+        : Json.object().put(settingField(slot), "");
+  }
+
   static String settingField(StateKey slot) {
     return slot.type().equals(StateKey.SETTING) ? "value" : requireNonNull(slot.settingKey());
   }

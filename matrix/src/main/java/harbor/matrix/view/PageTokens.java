@@ -16,7 +16,7 @@ public final class PageTokens {
 
   private static final int TIME_DIGITS = 16;
   private static final int DIGITS = TIME_DIGITS + 2 * EventId.BYTES;
-  private static final Pattern TOKEN = Pattern.compile("t[0-7][0-9a-f]{" + (DIGITS - 1) + "}");
+  private static final Pattern TOKEN = Pattern.compile("[te][0-7][0-9a-f]{" + (DIGITS - 1) + "}");
 
   private PageTokens() {}
 
@@ -37,6 +37,15 @@ public final class PageTokens {
   /** The token of a place, which must be no event's key. */
   public static String tokenOf(OrderKey place) {
     return "t" + orderKey(place);
+  }
+
+  /** The same place, from which a forward reading that finds nothing more is over. */
+  public static String lastTokenOf(OrderKey place) {
+    return "e" + orderKey(place);
+  }
+
+  public static boolean isLast(String token) {
+    return token.startsWith("e");
   }
 
   public static String tokenBefore(OrderKey key) {

@@ -1,0 +1,17 @@
+# M82. With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it
+
+- **Status:** partly fixed
+- **Found by:** a tester of the clients
+- **Test:** `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`
+- **Cost:** after a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again
+- **Known issue:** a program that starts matrix-js-sdk with `timelineSupport` keeps a late message at the bottom, and can fail to show it after a second late message or a node's lost disk. The node has it. Call `client.setCanResetTimelineCallback(() => true)`, or start the client afresh.
+
+**How it showed.** A message that belonged second of 48 stayed at the bottom. If it reached the node during a restart, it was never shown.
+
+**Cause.** With that option the SDK keeps its old timeline through a reading, unless the program's `setCanResetTimelineCallback` allows the reset. It then never moves an event that it holds, and drops whatever comes before one of those in a limited timeline.
+
+**Fix.** If a gap may hide a late event, what arrived is appended first and the reading follows, as was already done for a client that holds a mark. `StockClientStoriesIT` had asked for the right order in the very sync that brings the new message. It now asks that the late one is there by then, and that the order follows.
+
+Appending after the reading was tried first. The message then lay in a timeline of its own, which the SDK never joined to the others. The same can still happen if nothing but late messages comes between two readings, or after a lost disk.
+
+No fix exists for the rest. A node cannot tell this client from one that forgets, so it cannot leave out the readings. And no sync moves an event that the SDK holds: [the trials](stock-clients.md) found only repeating the later events under new ids, which breaks replies and makes bots act twice.

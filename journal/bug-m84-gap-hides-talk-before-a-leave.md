@@ -1,0 +1,12 @@
+# M84. After a restart, a bot missed the messages of a room that its user had since left
+
+- **Status:** fixed
+- **Found by:** a tester of the clients
+- **Test:** `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`
+- **Cost:** after a lost disk, a stock client is also given the rooms that its user has left, whole
+
+**How it showed.** Thirty messages came while a bot was away, its user left the room, and the node restarted. The bot heard 19 of them.
+
+**Cause.** Only joined rooms were caught up by arrival numbers. Any other got just its end.
+
+**Fix.** A room that the user has left since the token, or while it was behind, is caught up in the same way, up to the departure. The tester's script passes.
