@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a tester of the clients
-- **Test:** `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`
+- **Test:** `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace`
 - **Cost:** after a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again
 - **Known issue:** a program that starts matrix-js-sdk with `timelineSupport` keeps a late message at the bottom, and can fail to show it after a second late message or a node's lost disk. The node has it. Call `client.setCanResetTimelineCallback(() => true)`, or start the client afresh.
 

@@ -9,4 +9,4 @@
 
 **Cause.** It is what [H9](bug-h9-bot-misses-a-late-message.md) left. The migration gave stored events no arrival number, and a token without one was taken to be up to date.
 
-**Fix.** The migration numbers them. An expired token without a number is treated as one from a lost disk.
+**Fix.** The migration numbers them. An expired token without a number is treated as one from a lost disk. The tester's script passes.

@@ -9,4 +9,4 @@
 
 **Cause.** The probe for room wrote a note. PostgreSQL compressed it, and it fitted into a page that the table of notes had already, while the table of events could not grow.
 
-**Fix.** On PostgreSQL the probe also makes a table, which always takes new blocks of the disk.
+**Fix.** On PostgreSQL the probe also makes a table, which always takes new blocks of the disk. The tester's script passes.

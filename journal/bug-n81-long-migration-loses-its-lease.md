@@ -9,4 +9,4 @@
 
 **Cause.** The migration locks the table of events. The renewal of the lease also asked for that table's size, waited for the lock, and timed out. That aborted the migration.
 
-**Fix.** The size is asked for only once the migration is over.
+**Fix.** The size is asked for only once the migration is over. In the tester's script, 150,000 messages are then upgraded in one term, in 33 s on a busy machine.

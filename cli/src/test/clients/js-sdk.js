@@ -38,8 +38,10 @@ await obey({
     if (crypto) await client.getCrypto().userHasCrossSigningKeys(userId, true);
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
-  async useToken(baseUrl, userId, accessToken) {
-    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken });
+  /** @param timelines "kept" or "resettable" for timelineSupport */
+  async useToken(baseUrl, userId, accessToken, timelines) {
+    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken, timelineSupport: !!timelines });
+    if (timelines === "resettable") client.setCanResetTimelineCallback(() => true);
     await client.startClient();
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
@@ -59,6 +61,14 @@ await obey({
   async scrollBack() {
     while (room().oldState.paginationToken !== null) await client.scrollback(room(), 10);
     return messages().map(describe);
+  },
+  /** Scrolls to the top, through any older timelines that the live one has been joined to. */
+  async everything() {
+    const first = (at = room().getLiveTimeline()) => (at.getNeighbouringTimeline("b") ? first(at.getNeighbouringTimeline("b")) : at);
+    while (first().getPaginationToken("b")) await client.paginateEventTimeline(first(), { backwards: true });
+    const events = [];
+    for (let at = first(); at; at = at.getNeighbouringTimeline("f")) events.push(...at.getEvents());
+    return events.filter((each) => each.getType() === "m.room.message").map(describe);
   },
   async markRead() {
     const last = messages().at(-1);
