@@ -56,6 +56,7 @@ public final class Replica {
   private final Archive archive;
   private final Sync sync;
   private final Recovery recovery;
+  private final HomeCount homeCount;
   private final Readiness readiness;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
@@ -85,9 +86,11 @@ public final class Replica {
     sync.share(archive.venueClock);
     sync.shareRoomTimes(archive.orderClock);
     recovery = new Recovery(store, clock);
+    homeCount = new HomeCount(store, sync);
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
-        new Readiness(sync, device.id(), clock, recovery, marks, archive.venueClock, inquiry);
+        new Readiness(
+            sync, device.id(), clock, recovery, marks, archive.venueClock, inquiry, homeCount);
     deliveries = new Deliveries(archive, isHome(device));
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     for (OwnEvent own : store.ownUnderway()) track(own);
@@ -319,6 +322,7 @@ public final class Replica {
       }
     }
     if (canStore()) recovery.write(archive, device.id());
+    if (canStore()) homeCount.write(archive);
     deliveries.takeEarlyReceipts();
   }
 
@@ -478,7 +482,7 @@ public final class Replica {
         online,
         sync.outlook().hasNeighbourOnline(),
         catchingUp,
-        catchingUp ? sync.missingCount() : 0,
+        catchingUp ? Math.max(sync.missingCount(), homeCount.missingCount()) : 0,
         !canStore(),
         sync.heldCount());
   }

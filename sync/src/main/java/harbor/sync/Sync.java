@@ -5,6 +5,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
+import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
@@ -14,6 +15,7 @@ import harbor.sync.custody.Reminder;
 import harbor.sync.fetch.Listener;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
@@ -592,6 +594,17 @@ public final class Sync {
     return gatherer.reconciler.isLevel();
   }
 
+  /** As {@link #isLevel}, for the home server alone. */
+  public boolean isLevelWithHome() {
+    return gatherer.reconciler.isLevelOn(Link.Medium.INTERNET);
+  }
+
+  /** The most events that the home server has counted since the start. Zero on that server. */
+  public long homeCount() {
+    boolean isHome = local.device.enrolment().badge().role() == Role.HOME;
+    return isHome ? 0 : gatherer.reconciler.streamCount();
+  }
+
   /** Whether it has met someone, and that proof is still being gathered. */
   public boolean isTakingStock() {
     return gatherer.reconciler.isTakingStock();
@@ -626,6 +639,12 @@ public final class Sync {
 
   public int heldCount() {
     return local.held.size();
+  }
+
+  /** By their authors' wall clocks. */
+  public int heldCountUpTo(long millis) {
+    long clock = Math.max(0, Math.min(millis, Event.CLOCK_MAX));
+    return local.held.count(new Range(0, Range.positionOf(clock, -1)));
   }
 
   /** The hub first, since it must have the event to repair it; later anyone, as it may be lying. */

@@ -134,6 +134,83 @@ class RecoveryTest {
     assertThat(ana.replica().status().catchingUp()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewPhoneDoesNotMakeAWipedGatewayForgetWhatTheHomeServerHas(boolean restarts) {
+    Peer gateway = venue.gateway("gateway");
+    Peer home = cutOffAmidItsCatchUp(gateway, new MemoryStore());
+    if (restarts) gateway.restart();
+    int missing = home.held().size() - gateway.held().size();
+
+    Peer newcomer = venue.bystander("newcomer");
+    venue.air.hall(gateway, newcomer);
+    venue.pass(600_000);
+    newcomer.act(new Action.Join());
+    for (int i = 0; i < missing; i++) newcomer.post("Later talk makes up for nothing");
+    venue.pass(600_000);
+
+    assertThat(gateway.replica().status().catchingUp()).isTrue();
+    assertThat(gateway.replica().status().eventsMissing()).isGreaterThan(missing / 2);
+    home.restart();
+    venue.within(300_000, () -> !gateway.replica().status().catchingUp());
+    assertThat(gateway.held()).containsAll(ben.held());
+  }
+
+  @Test
+  void norOneWithAnOldStore() {
+    Peer gateway = venue.gateway("gateway");
+    cutOffAmidItsCatchUp(gateway, gateway.disk.copy());
+
+    venue.air.hall(gateway, venue.bystander("newcomer"));
+    venue.pass(1_200_000);
+
+    assertThat(gateway.replica().status().catchingUp()).isTrue();
+  }
+
+  @Test
+  void butAPhoneThatHasItAllEndsItsCatchUpWithoutTheInternet() {
+    Peer gateway = venue.gateway("gateway");
+    cutOffAmidItsCatchUp(gateway, new MemoryStore());
+
+    venue.air.hall(gateway, ben);
+
+    venue.within(600_000, () -> !gateway.replica().status().catchingUp());
+    assertThat(gateway.held()).containsAll(ben.held());
+  }
+
+  @Test
+  void aBanWaitsForTheHomeServerBesideANewPhoneAsLongAsItDoesAlone() {
+    Peer moderator = new Peer(venue, venue.organiser);
+    cutOffAmidItsCatchUp(moderator, new MemoryStore());
+
+    venue.air.hall(moderator, venue.bystander("newcomer"));
+    venue.pass(600_000);
+    assertThat(banBen(moderator).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+
+    venue.pass(600_000);
+    assertThat(banBen(moderator).refusals).isEmpty();
+  }
+
+  /** Returns the home server, which is off. Ben holds all that it does. */
+  private Peer cutOffAmidItsCatchUp(Peer peer, MemoryStore disk) {
+    Peer home = venue.home();
+    for (int i = 0; i < 300; i++) ben.post(i + "x".repeat(1_000));
+    venue.internet.connect(peer);
+    Set<Peer> hall = venue.air.hall(peer, ben);
+    venue.pass(600_000);
+    hall.clear();
+    assertThat(home.held()).isEqualTo(ben.held()).isEqualTo(peer.held());
+
+    venue.internet.stall();
+    peer.restartWith(disk);
+    while (peer.held().size() < 20) venue.pass(1);
+    home.switchOff();
+    venue.internet.stall();
+    venue.pass(1_000);
+    assertThat(peer.held()).hasSizeLessThan(200);
+    return home;
+  }
+
   @Test
   void aWipedModeratorsBanWaitsForWhatSheHadSeen() {
     Event seen = ben.post("Seen before the wipe");

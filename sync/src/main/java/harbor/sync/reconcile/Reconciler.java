@@ -9,6 +9,7 @@ import harbor.sync.held.HeldSet;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
 import harbor.sync.sketch.Drawers;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
@@ -124,6 +125,14 @@ public final class Reconciler {
 
   public int missingCount() {
     return shortfall.size();
+  }
+
+  public long streamCount() {
+    return shortfall.streamCount();
+  }
+
+  public boolean isLevelOn(Link.Medium medium) {
+    return stocktakes.isDone(medium);
   }
 
   public OptionalLong gapsSpokenOfAt() {

@@ -45,6 +45,7 @@ final class Shortfall {
   private final Local local;
   private final Map<Integer, Naming> namings = new Latest<>(256);
   private final Map<Word, Count> counts = new Latest<>(32);
+  private long streamCount;
 
   Shortfall(Local local) {
     this.local = local;
@@ -80,6 +81,7 @@ final class Shortfall {
   }
 
   void counted(Item.Summary summary, Neighbour speaker) {
+    if (speaker.lane.isStream()) streamCount = Math.max(streamCount, total(summary));
     Count count = new Count(summary, local.timers.now());
     note(new Word(speaker, false), count);
     // A speaker's word on a part must not make the node forget how much it lacks of the whole.
@@ -87,6 +89,11 @@ final class Shortfall {
     if (widest == null
         || lacking(summary) > lacking(widest)
         || total(summary) >= total(widest.summary)) note(new Word(speaker, true), count);
+  }
+
+  /** The most events that anyone has counted on a stream, however long ago. */
+  long streamCount() {
+    return streamCount;
   }
 
   private void note(Word word, Count count) {
