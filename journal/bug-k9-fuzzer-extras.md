@@ -9,7 +9,7 @@
 
 | Seed and extras | Then | Now |
 | --- | --- | --- |
-| 923820, `connections,walkers,pockets` | Too much traffic when idle | It passed by chance for a time, and now fails again: 1,168 bytes a second against 840. It was not traced |
+| 923820, `connections,walkers,pockets` | Too much traffic when idle | It passed by chance for a time, and now fails again: 1,168 bytes a second against 840. It fails on 4 of 12 other draws of its losses, which its test now tries too. It was not traced |
 | 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | Passes: a promotion no longer waits |
 | 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced |
 | 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees after 38 minutes |

@@ -11,6 +11,9 @@
 **Fix.** A phone asks until its time is confirmed, whatever it has signed. The old rule is left only for a first start on a store that already holds the device's own events. That is how the lab prepares phones that have long been in a venue, and such phones would be confirmed.
 So the lab's figures do not include these questions. When its phones asked too, two cases of `BasinTest` missed their limits for catching up, by 20 and 25 s. Whether the questions or the other draws of loss did that was not traced.
 
+The exception was later taken out once more, before [N56](bug-n56-phones-never-learn-the-time.md), and put back because three gates failed. `BasinTest` held then. *guest-wifi* had one room at 86% in time, and seed 37 of `WalkingTest` a p90 of 11.4 s, and neither was traced.
+*crowd-quiet* took 2.67 to 3.78 times its message bytes, and was over its limit of 3 on 8 of 12 seeds, against 2.55 to 2.79 with the exception. **So that gate's figure is too low for phones that have just started.** Two things added to it. Its seven slow phones, once told the time, polled mostly one another. And on 5 of 16 seeds, against 1 of 16, a leaf that had lost the hub's first repairs set off a second election.
+
 The new questions changed which frames are lost in `CatchUpTest`. On seed 5 the last live message and all three of its repeats were lost, 3.4 s apart, and it took 18 s. So in a small cell with a long round trip the second repeat now goes twice, and that seed takes 7.5 s.
 Runs of losses still take some other seeds beyond the test's 10 s: seeds 15 and 29 of the first 60 before this change, and 19 and 35 after it.
 

@@ -17,7 +17,8 @@ import java.util.Map;
  * <p>The home server is believed. After a reboot or a takeover it first gets the time back from a
  * gateway. A gateway that it has not told goes by any two users whose sealed answers agree, so that
  * no one clock decides. A phone takes any neighbour's word, which anyone in range can forge, and so
- * never goes beyond its wall clock for it. If that word is later, it polls as a gateway does.
+ * never goes beyond its wall clock for it. If that word is later, it polls as a gateway does. So
+ * does a phone that is asked for the time before anybody has confirmed its own.
  */
 final class VenueClock implements TimeExchange.Source {
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
@@ -67,6 +68,7 @@ final class VenueClock implements TimeExchange.Source {
   private long epoch;
   private long sleptMillis;
   private boolean seemsSlow;
+  private boolean wasAsked;
   private Basis basis = Basis.NOTHING;
   private long doubtedAt = Timers.LONG_AGO;
   private long doubtGapMillis = DOUBT_GAP_MILLIS_MIN;
@@ -155,6 +157,7 @@ final class VenueClock implements TimeExchange.Source {
   private void doubt() {
     basis = Basis.NOTHING;
     votes.clear();
+    wasAsked = false;
   }
 
   @Override
@@ -228,7 +231,13 @@ final class VenueClock implements TimeExchange.Source {
   @Override
   public boolean needsVotes() {
     if (agreesWithOthers()) return false;
-    return role == Role.HOME ? hasRebooted() : role == Role.GATEWAY || seemsSlow;
+    return role == Role.HOME ? hasRebooted() : role == Role.GATEWAY || seemsSlow || wasAsked;
+  }
+
+  @Override
+  public void wasAsked() {
+    // Phones vote with their wall clocks, and one with the same error would undo a correction.
+    wasAsked = correction == 0;
   }
 
   @Override
@@ -245,6 +254,8 @@ final class VenueClock implements TimeExchange.Source {
     votes.remove(user);
     boolean decides =
         weight == Weight.CONFIRMED_GATEWAY || votes.values().stream().anyMatch(vote::agreesWith);
+    // As a live event does. But others have told a phone that seems slow not to trust its clock.
+    if (wasAsked && !seemsSlow) decides |= isWithin(wall, millis, roundTripMillis);
     votes.put(user, vote);
     if (role == Role.HOME && weight != Weight.CONFIRMED_GATEWAY) return;
     long chosen = choose(millis, roundTripMillis, now);

@@ -54,6 +54,9 @@ public final class TimeExchange {
      */
     void told(long millis, long roundTripMillis, boolean byHome);
 
+    /** A neighbour has asked this phone, whose time is unconfirmed. It may then need votes. */
+    default void wasAsked() {}
+
     /** What it answers to a poll. */
     long voteMillis();
 
@@ -72,6 +75,7 @@ public final class TimeExchange {
   private static final long GAP_MILLIS_MAX = 600_000;
   private static final long REFINING_GAP_MILLIS = 15_000;
   private static final long DEFERRAL_MILLIS = 3_000;
+  private static final long POLL_MILLIS = 15_000;
   private static final int DEFERRED_MAX = 256;
   private static final long ROUND_TRIP_MILLIS_MAX = 60_000;
 
@@ -121,6 +125,8 @@ public final class TimeExchange {
       tries = 0;
     } else {
       if (!lane.isStream()) poll.heard(from);
+      // Those who could not answer say nothing of a newcomer.
+      if (from.frameCount() == 1) tries = 0;
       if (turn.isSet() || !isDue(lane)) return;
       toAsk = from;
       turn.after(lane.turnMillis());
@@ -210,13 +216,22 @@ public final class TimeExchange {
   void heard(Item.TimeQuery query, Neighbour from) {
     if (from.lane.isBroadcast()) overheardQuery(from.lane);
     boolean asksBack = !isGateway && source.needsVotes() && outlook.isGateway(from.device);
-    if (!asksBack || !poll.ask(from)) {
+    if (asksBack && poll.ask(from)) {
+      // The gateway would believe the answer, and then only repeat it.
+      defer(query, from, DEFERRAL_MILLIS);
+    } else if (isGateway || source.isConfirmed() || outlook.hasGateway()) {
       answer(query, from);
-      return;
+    } else {
+      // Where no phone is confirmed, none could ever answer, and a fast one would go unnoticed.
+      source.wasAsked();
+      poll.heard(from);
+      defer(query, from, POLL_MILLIS);
     }
-    // The gateway would believe the answer, and then only repeat it.
+  }
+
+  private void defer(Item.TimeQuery query, Neighbour from, long millis) {
     deferred.put(from, query);
-    if (!deferral.isSet()) deferral.after(DEFERRAL_MILLIS);
+    if (!deferral.isSet()) deferral.after(millis);
   }
 
   void heard(Item.Vote vote) {

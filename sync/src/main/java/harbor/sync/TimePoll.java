@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A gateway that the home server has not told the time asks one user after another for theirs. All
  * its guests and the phones around it depend on the result, so the answers are sealed. A home
  * server that may have another clock than before asks its gateways in the same way. So does a phone
- * whose clock seems slow, since no unsealed answer may put it forward.
+ * whose clock seems slow, since no unsealed answer may put it forward, and an unconfirmed phone
+ * that is asked for the time.
  */
 final class TimePoll {
   private static final String PURPOSE = "time";

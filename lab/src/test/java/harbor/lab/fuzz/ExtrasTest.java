@@ -2,6 +2,7 @@ package harbor.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -43,8 +44,11 @@ class ExtrasTest {
   @ExpectedToFail("When nobody talks, this floor carries more than its limit")
   void aFloorWithWalkersAndPocketsFallsQuiet() {
     Set<Extra> extras = EnumSet.of(Extra.CONNECTIONS, Extra.WALKERS, Extra.POCKETS);
-    Campaign.run(923_820, 923_820, extras, THREADS, this::note);
-    assertThat(failures).isEmpty();
+    Scenario floor = Scenario.parse(Generator.scenario(923_820, extras));
+    assertThat(Trial.findings(floor)).isEmpty();
+    // It falls quiet on two in three draws of its losses.
+    for (int seed = 1; seed <= 16; seed++)
+      assertThat(Trial.findings(floor.withSeed(seed))).isEmpty();
   }
 
   private void note(Campaign.Failure failure) {

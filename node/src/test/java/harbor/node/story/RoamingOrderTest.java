@@ -115,6 +115,37 @@ class RoamingOrderTest {
     assertRoamsInOrder(home, gateway);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight(int others) {
+    Peer gateway = cutOffGateway(0);
+    Peer fast = new Peer(venue, venue.enrol("fast", Role.ATTENDEE), HOUR);
+    Set<Peer> hall = venue.air.hall(fast);
+    for (int i = 0; i < others; i++) hall.add(venue.bystander("silent" + i));
+    venue.pass(120_000);
+
+    assertCarriedJoinLeavesTheOrder(fast, gateway);
+  }
+
+  @Test
+  void aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew() {
+    Peer gateway = cutOffGateway(0);
+    Peer fast = new Peer(venue, venue.enrol("fast", Role.ATTENDEE), HOUR);
+    Set<Peer> hall = venue.air.hall(fast, venue.bystander("friend"));
+    venue.pass(420_000);
+    hall.add(gateway);
+    venue.pass(20_000);
+
+    assertCarriedJoinLeavesTheOrder(fast, gateway);
+  }
+
+  private void assertCarriedJoinLeavesTheOrder(Peer phone, Peer gateway) {
+    gateway.publish(phone.device.enrolment());
+    gateway.publish(phone.act(new Action.Join()));
+
+    assertRoamsInOrder(gateway, home);
+  }
+
   @Test
   @ExpectedToFail("The first host must follow what it has shown, and the second cannot know of it")
   void aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead() {
