@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Found by:** a tester of the operator's tools
 - **Test:** `DamagedIndexContract`, on the desktop and on Android, and `DamagedIndexTest.aNodeThatIsAwakeFindsItUnaskedAndStops`. What remains: `DamagedIndexTest.whatHasArrivedIsNeverServedWithAGap`, expected to fail
-- **Cost:** 8 bytes of memory for each event of a room whose history has been read, and one pass over an index at its first page; a check of 200 rows, at most once a second
+- **Cost:** 8 bytes of memory for each event of a room whose history has been read, and one pass over an index at its first page (15 ms for 20,000 events); a check of 200 rows, at most once a second (about 1 ms on a desktop; not measured on a phone)
 - **Known issue:** If the disk damages an index under a running node, reads other than pages of a room's history, such as `/sync`, a room's state or one event by its id, can miss something until the node's check of its indexes comes round. That takes one second awake for each 200 rows, and an event has one to three or so: a few minutes with 20,000 events, and hours with a million. The node then stops and says that its database is damaged, as it would at its next start. Put the store aside as docs/links.md describes, and have its clients load afresh.
 
 **How it showed.** One bit was flipped in the count of entries of an index's page, on the disk of a running gateway. It then gave 498 of a room's 500 messages, and said nothing until its next start.
