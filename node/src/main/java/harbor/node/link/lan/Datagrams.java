@@ -12,6 +12,11 @@ public interface Datagrams {
 
   void send(InetSocketAddress to, byte[] datagram);
 
+  /** The largest datagram that every path is known to carry. Larger ones are checked. */
+  default int datagramBytesAssured() {
+    return PathMtu.DATAGRAM_BYTES_MIN;
+  }
+
   /** The node's own addresses, as far as they are known, with their subnets. */
   default List<Subnet> subnets() {
     return List.of();

@@ -172,6 +172,11 @@ public final class Lan {
     }
 
     @Override
+    public int datagramBytesAssured() {
+      return network.datagramBytesAssured();
+    }
+
+    @Override
     public List<Subnet> subnets() {
       return network.subnets();
     }

@@ -10,8 +10,7 @@ import harbor.room.wire.WireWriter;
  * such beacons, and never the frames, takes multicast to be blocked.
  */
 final class LargeFrames {
-  /** With its headers, this is the datagram that every IPv4 network must carry. */
-  private static final int SMALL_BYTES_MAX = 547;
+  private static final int SMALL_BYTES_MAX = PathMtu.DATAGRAM_BYTES_MIN - Packet.FRAME_HEADER_BYTES;
 
   /** A report follows so many bytes, or else waits so long, which keeps its cost near 1%. */
   private static final int REPORT_AFTER_BYTES = 4_000;

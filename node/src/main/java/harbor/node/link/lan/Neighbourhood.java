@@ -159,7 +159,7 @@ final class Neighbourhood {
         Contact again = seeker.answered(asked, packet.sender(), answer, nowMillis);
         if (again != null) ask(again, nowMillis);
       }
-      case PEER_FRAME, PING, PONG -> {
+      case PEER_FRAME, PING, PONG, SIZE, FRAGMENT -> {
         // An answer to a forged address must be no larger than the forgery.
         boolean isShort = packet.kind().isFrame() && packet.body().length < Packet.HEADER_BYTES;
         if (!peers.take(from, packet, nowMillis) && !isShort && !seeker.hasProposedTo(from))

@@ -44,7 +44,11 @@ record Packet(Kind kind, int sender, byte[] body) {
     /** To one address, on either port: a cookie, and "is there a node?" */
     PROBE,
     /** In return, from the node's own port: the same cookie. */
-    HERE;
+    HERE,
+    /** To a peer, about the size of datagrams: see {@link PathMtu}. */
+    SIZE,
+    /** Part of a frame for one peer: see {@link Fragmenter}. */
+    FRAGMENT;
 
     boolean isFrame() {
       return this == GROUP_FRAME || this == PEER_FRAME;
@@ -68,6 +72,11 @@ record Packet(Kind kind, int sender, byte[] body) {
     if (kind.isFrame()) return new Packet(kind, 0, in.bytes(in.remaining()));
     Malformed.unless((int) in.fixed(4) == tag, Flaw.UNKNOWN_VERSION);
     return new Packet(kind, (int) in.fixed(4), in.bytes(in.remaining()));
+  }
+
+  /** Of the datagram. */
+  int length() {
+    return (kind.isFrame() ? FRAME_HEADER_BYTES : HEADER_BYTES) + body.length;
   }
 
   byte[] encode(int tag) {

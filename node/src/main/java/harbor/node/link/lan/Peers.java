@@ -63,6 +63,8 @@ final class Peers {
     final long number;
     final int sender;
     final long cameMillis;
+    final PathMtu path;
+    final Fragmenter fragmenter = new Fragmenter();
     boolean configured;
     boolean knowsOurs;
     long heardMillis;
@@ -75,8 +77,9 @@ final class Peers {
     boolean proved;
     boolean suspect;
 
-    Peer(InetSocketAddress address, long number, int sender, long nowMillis) {
+    Peer(InetSocketAddress address, long number, int sender, Wire wire, long nowMillis) {
       this.address = address;
+      this.path = new PathMtu(wire, address);
       this.number = number;
       this.sender = sender;
       this.cameMillis = nowMillis;
@@ -130,7 +133,7 @@ final class Peers {
     if (peer == null) {
       remove(address);
       newcomersThisTick++;
-      peer = new Peer(address, nextNumber++, sender, nowMillis);
+      peer = new Peer(address, nextNumber++, sender, wire, nowMillis);
       byAddress.put(address, peer);
       byNumber.put(peer.number, peer);
       observer.came(peer.number);
@@ -166,6 +169,7 @@ final class Peers {
     newcomersThisTick = 0;
     List<InetSocketAddress> gone = new ArrayList<>();
     for (Peer peer : new ArrayList<>(byAddress.values())) {
+      peer.path.tick(nowMillis);
       if (!peer.isPingDue(nowMillis)) continue;
       peer.pingedMillis = nowMillis;
       if (peer.pings == 0) peer.firstPingMillis = nowMillis;
@@ -203,17 +207,34 @@ final class Peers {
     Peer peer = byNumber.get(number);
     if (peer == null) return;
     peer.framesUnanswered++;
-    wire.send(peer.address, Kind.PEER_FRAME, frame);
+    int bytesMax = peer.path.datagramBytesMax();
+    if (Packet.FRAME_HEADER_BYTES + frame.length <= bytesMax) {
+      wire.send(peer.address, Kind.PEER_FRAME, frame);
+      peer.path.sent(Packet.FRAME_HEADER_BYTES + frame.length);
+      return;
+    }
+    for (byte[] fragment : peer.fragmenter.split(frame, bytesMax)) {
+      wire.send(peer.address, Kind.FRAGMENT, fragment);
+      peer.path.sent(Packet.HEADER_BYTES + fragment.length);
+    }
   }
 
-  /** Takes a frame, a ping or a pong. Returns false if it is not from a peer. */
+  /** Takes a packet that only peers exchange. Returns false if it is not from a peer. */
   boolean take(InetSocketAddress from, Packet packet, long nowMillis) {
     Peer peer = packet.kind().isFrame() ? byAddress.get(from) : find(from, packet.sender());
     if (peer == null) return false;
     if (packet.kind() == Kind.PONG) peer.ponged(nowMillis);
     peer.heard(nowMillis);
-    if (packet.kind() == Kind.PEER_FRAME) observer.heard(peer.number, packet.body());
-    else if (packet.kind() == Kind.PING) wire.send(from, Kind.PONG, new byte[0]);
+    peer.path.heard(packet, nowMillis);
+    switch (packet.kind()) {
+      case PEER_FRAME -> observer.heard(peer.number, packet.body());
+      case FRAGMENT -> {
+        byte[] frame = peer.fragmenter.reassemble(packet.body());
+        if (frame != null) observer.heard(peer.number, frame);
+      }
+      case PING -> wire.send(from, Kind.PONG, new byte[0]);
+      default -> {}
+    }
     return true;
   }
 

@@ -11,6 +11,11 @@ interface Wire {
 
   void send(InetSocketAddress to, Packet.Kind kind, byte[] body);
 
+  /** See {@link Datagrams#datagramBytesAssured}. */
+  default int datagramBytesAssured() {
+    return PathMtu.DATAGRAM_BYTES_MIN;
+  }
+
   /** See {@link Datagrams#subnets}. */
   default List<Subnet> subnets() {
     return List.of();

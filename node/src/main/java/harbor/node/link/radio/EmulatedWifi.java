@@ -88,6 +88,11 @@ public final class EmulatedWifi implements LinkListener {
 
   private record OverLink(Link wifi, List<Subnet> subnets) implements Datagrams {
     @Override
+    public int datagramBytesAssured() {
+      return wifi.mtu();
+    }
+
+    @Override
     public void multicast(byte[] datagram) {
       wifi.send(Link.EVERYONE, datagram);
     }

@@ -4,6 +4,7 @@ import harbor.node.link.lan.Packet.Kind;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ final class Hall {
   int gateway = -1;
   int oneWayMillis;
   int multicastBytesMax = Integer.MAX_VALUE;
+  int unicastBytesMax = Integer.MAX_VALUE;
 
   /** Further addresses at which a phone receives. It sends from its first. */
   final Map<InetSocketAddress, InetSocketAddress> secondAddresses = new HashMap<>();
@@ -93,6 +95,7 @@ final class Hall {
     final Set<Long> peers = new HashSet<>();
     private final int self = random.nextInt();
     private final int phaseMillis = random.nextInt(50) * STEP_MILLIS;
+    final List<byte[]> longFramesOfPeers = new ArrayList<>();
     boolean listens = true;
     private boolean flooded;
 
@@ -125,6 +128,7 @@ final class Hall {
     @Override
     public void send(InetSocketAddress where, Kind kind, byte[] body) {
       Packet packet = count(kind, body);
+      if (packet.length() > unicastBytesMax) return;
       boolean common = where.getPort() == Lan.COMMON_PORT;
       Phone to =
           phones.get(
@@ -165,7 +169,9 @@ final class Hall {
 
     @Override
     public void heard(long peer, byte[] frame) {
-      if (peer != Link.EVERYONE) flood();
+      if (peer == Link.EVERYONE) return;
+      if (frame.length > 1) longFramesOfPeers.add(frame);
+      else flood();
     }
 
     private void flood() {

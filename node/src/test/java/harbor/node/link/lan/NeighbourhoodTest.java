@@ -11,6 +11,7 @@ import harbor.room.wire.Malformed;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -355,6 +356,50 @@ class NeighbourhoodTest {
     }
 
     assertThat(hall.floodByUnicast()).isEqualTo(reachedByUnicast);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"548, 0", "700, 0", "972, 0", "1258, 0", "1399, 0", "1258, 1000"})
+  void largeFramesReachAPeerOverAPathThatDropsLargeDatagrams(int bytesMax, int oneWayMillis) {
+    hall.oneWayMillis = oneWayMillis;
+    Phone gateway = startGuestWifi(0);
+    Phone ana = hall.start(1, gateway.address);
+    hall.pass(60);
+    byte[] frame = new byte[1_399];
+    new Random(1).nextBytes(frame);
+
+    hall.unicastBytesMax = bytesMax;
+    // The limit is tried again every five minutes.
+    for (int minute = 0; minute < 12; minute++) {
+      gateway.longFramesOfPeers.clear();
+      sendEachSecond(ana, frame, 60);
+      assertThat(gateway.longFramesOfPeers).as("minute %d", minute).isNotEmpty();
+      assertThat(gateway.longFramesOfPeers).allMatch(each -> Arrays.equals(each, frame));
+    }
+  }
+
+  @Test
+  void lossIsNotTakenForALimitAndALimitThatHasGoneIsForgotten() {
+    Phone gateway = startGuestWifi(0);
+    Phone ana = hall.start(1, gateway.address);
+    hall.pass(60);
+    hall.unicastBytesMax = 1_258;
+    sendEachSecond(ana, new byte[1_399], 60);
+    hall.unicastBytesMax = Integer.MAX_VALUE;
+    hall.pass(300);
+
+    hall.bytesSent = 0;
+    sendEachSecond(ana, new byte[1_399], 3_600);
+
+    // A whole frame takes 1,436 bytes, and one in fragments at least 1,479.
+    assertThat(hall.bytesSent / 3_600).isLessThan(1_450);
+  }
+
+  private void sendEachSecond(Phone sender, byte[] frame, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (long peer : sender.peers) sender.node.send(peer, frame);
+      hall.pass(1);
+    }
   }
 
   @Test
