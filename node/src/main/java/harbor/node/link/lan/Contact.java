@@ -149,6 +149,13 @@ final class Contact {
     dueMillis = nowMillis;
   }
 
+  /** Ends a rest early. Returns false if it was not resting. */
+  boolean wake(long nowMillis) {
+    if (answers > 0 || unanswered > 0 || dueMillis <= nowMillis) return false;
+    dueMillis = nowMillis;
+    return true;
+  }
+
   /** It is not needed, or has no room. Each time that is so again, it is left for twice as long. */
   void rest(long nowMillis) {
     restart(nowMillis + restMillis);

@@ -8,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Whose multicast this node has heard lately, and whose it should have heard and did not. */
 final class Earshot {
@@ -73,6 +75,14 @@ final class Earshot {
     heardAtMillis.clear();
     anyoneUntilMillis = Long.MIN_VALUE;
     return senders.subList(Math.max(0, senders.size() - SENDERS_KEPT), senders.size());
+  }
+
+  /** The one that was heard last, if that was lately. */
+  @Nullable InetSocketAddress latestBut(Predicate<InetSocketAddress> excluded) {
+    InetSocketAddress latest = null;
+    for (InetSocketAddress each : heardAtMillis.keySet())
+      if (hears(each) && !excluded.test(each)) latest = each;
+    return latest;
   }
 
   boolean hearsAnyone() {

@@ -33,12 +33,14 @@ final class Neighbourhood {
   private final Search search;
   private final LargeFrames largeFrames;
   private final ProbeAnswers probeAnswers;
+  private final MulticastCheck multicastCheck = new MulticastCheck();
 
   /** The address from which a configured one answers, where that is another, and which it is. */
   private final Map<InetSocketAddress, InetSocketAddress> aliases = new HashMap<>();
 
   private boolean heardMulticast;
   private boolean sentFrame;
+  private boolean isConfiguredElsewhere;
 
   Neighbourhood(
       int self,
@@ -82,6 +84,8 @@ final class Neighbourhood {
   void tick(long nowMillis) {
     earshot.forgetOld(nowMillis);
     if (sentFrame) announcer.frameWentBy(nowMillis);
+    if (sentFrame && multicastCheck.sent(nowMillis) && usesConfiguredAddresses())
+      seeker.askWhetherHeard(nowMillis);
     sentFrame = false;
     if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
     heardMulticast = earshot.hearsAnyone();
@@ -94,6 +98,11 @@ final class Neighbourhood {
     announcer.tick(heardMulticast, peers.size() >= Seeker.CHOSEN_MAX, nowMillis);
     for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
       ask(contact, nowMillis);
+  }
+
+  /** Without any, nodes depend on announcements, which also show whose multicast is lost. */
+  private boolean usesConfiguredAddresses() {
+    return isConfiguredElsewhere || !seeker.configured().isEmpty();
   }
 
   void send(long peer, byte[] frame) {
@@ -206,6 +215,7 @@ final class Neighbourhood {
   private void answer(InetSocketAddress from, int sender, Greeting ask, long nowMillis) {
     long cookie = cookies.of(from);
     boolean proven = ask.echo() == cookie;
+    isConfiguredElsewhere |= ask.configured();
     boolean needless = ask.hearsYou() && earshot.hears(from);
     boolean proposed = proven && ask.peers() && !needless;
     boolean accepted = proposed && peers.hasRoomFor(from, sender, ask.configured());

@@ -97,7 +97,7 @@ final class PathMtu {
     boolean arrived = largestHeard >= bytes;
     largestHeard = 0;
     if (arrived) return;
-    // The misses count against the largest size only until a smaller one is missed too.
+    // That larger datagrams were missed is no evidence against the fragments that replaced them.
     if (bytes <= HALF_BYTES && smallestMissed > HALF_BYTES) misses = 0;
     smallestMissed = Math.min(smallestMissed, bytes);
     misses = Math.min(misses + 1, MISSES_MAX);

@@ -145,6 +145,18 @@ final class Seeker {
     search.tick(isShort, peers.size(), each -> isInTouch(each, nowMillis), configured, nowMillis);
   }
 
+  /**
+   * Begins a trial, which one answer ends if this node's multicast is heard. A configured address
+   * is the first choice, since it can be reached even where clients are isolated.
+   */
+  void askWhetherHeard(long nowMillis) {
+    if (!earshot.hearsAnyone() || chosenWanted() == 0) return;
+    for (Contact each : contacts.values()) if (each.configured && each.wake(nowMillis)) return;
+    if (chosen(nowMillis).size() >= chosenWanted()) return;
+    InetSocketAddress address = earshot.latestBut(each -> isInTouch(each, nowMillis));
+    if (address != null) contacts.put(address, new Contact(address, false, nowMillis));
+  }
+
   void heardAnotherGroup(long nowMillis) {
     if (tradesOwed > 0 || chosenWanted() == 0) return;
     tradesOwed = TRADES_PER_SIGN;

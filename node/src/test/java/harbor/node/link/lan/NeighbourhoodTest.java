@@ -1,5 +1,6 @@
 package harbor.node.link.lan;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NeighbourhoodTest {
   private final Hall hall = new Hall();
@@ -145,6 +147,65 @@ class NeighbourhoodTest {
 
     assertThat(deaf.peers).isNotEmpty();
     assertThat(mute.peers).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "1, 3", "0, 100", "1, 100"})
+  void aNodeWhoseMulticastStopsBeingForwardedGetsAPeerOnceItTalks(int mute, int phones) {
+    hall.broadcastWorks = false;
+    hall.start(0);
+    hall.startCrowd(phones, Hall.address(0));
+    hall.pass(1_000);
+    Phone muted = requireNonNull(hall.phones.get(Hall.address(mute)));
+    talk(10, 2, mute);
+    assertThat(muted.peers).isEmpty();
+
+    hall.multicastReaches = (from, to) -> from.number != mute;
+    talk(30, 2, mute);
+
+    assertThat(muted.peers).isNotEmpty();
+    hall.multicastReaches = (from, to) -> true;
+    talk(120, 2, mute);
+    assertThat(hall.mostPeers()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Only nodes of a venue with configured addresses check their own multicast")
+  void soItDoesWhereNobodyIsGivenAnAddress() {
+    hall.broadcastWorks = false;
+    hall.startCrowd(3);
+    Phone muted = hall.start(0);
+    talk(60, 0, 1, 2);
+
+    hall.multicastReaches = (from, to) -> from.number != 0;
+    talk(300, 0, 1, 2);
+
+    assertThat(muted.peers).isNotEmpty();
+  }
+
+  @Test
+  void whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers() {
+    hall.start(0);
+    hall.startCrowd(20, Hall.address(0));
+    hall.pass(1_000);
+    hall.peersEverMade = 0;
+    long atRest = hall.bytesPerSecondOver(480);
+
+    hall.bytesSent = 0;
+    talk(480, 0, 1);
+
+    long frameBytesPerSecond = 2 * 38;
+    assertThat(hall.bytesSent / 480 - frameBytesPerSecond - atRest).isLessThan(30);
+    assertThat(hall.peersEverMade).isZero();
+  }
+
+  /** Each of them multicasts a frame every second. */
+  private void talk(int seconds, int... numbers) {
+    for (int second = 0; second < seconds; second++) {
+      for (int number : numbers)
+        requireNonNull(hall.phones.get(Hall.address(number))).node.send(Link.EVERYONE, new byte[1]);
+      hall.pass(1);
+    }
   }
 
   @Test
