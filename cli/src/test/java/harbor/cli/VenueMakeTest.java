@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.folder.Bundle;
+import harbor.node.folder.DataFolder;
 import harbor.node.link.badge.BadgeLink;
+import harbor.node.store.Sqlite;
+import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine.ParseResult;
 
 class VenueMakeTest {
@@ -388,6 +392,94 @@ class VenueMakeTest {
 
     assertThat(make(1)).hasLineCount(1).contains(file + " line " + complaint);
     assertThat(fest).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 3600000", "true, 3600000"})
+  void aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot(boolean promotes, long aheadMillis)
+      throws Exception {
+    make(0);
+    Path data = fest.resolve("setup/home/data");
+    String topic = "Who is eating where";
+    for (String next : List.of("Soup", "Salad")) {
+      setTopicInTheApp(data, promotes, aheadMillis);
+      make(0);
+      assertThat(topicAt(data)).isEqualTo("From the app");
+
+      replace(conf, topic, next);
+      topic = next;
+      make(0);
+      byte[] events = Files.readAllBytes(fest.resolve("venue.events"));
+      make(0);
+      assertThat(fest.resolve("venue.events")).hasBinaryContent(events);
+      assertThat(topicAt(data)).isEqualTo(next);
+      assertThat(room(node(), "Lunch").setting("topic")).as("at a new server").isEqualTo(next);
+    }
+  }
+
+  @Test
+  void aTopicThatWasOverruledPrevailsOnceANodeIsNamed() throws Exception {
+    make(0);
+    Path data = desk.resolve("elsewhere");
+    setTopicInTheApp(data, true, 0);
+    replace(conf, "Who is eating where", "Soup");
+    assertThat(make(0)).contains("--history");
+    topicAt(data);
+
+    venue(0, "make", conf.toString(), csv.toString(), "--history=" + data);
+
+    assertThat(topicAt(data)).isEqualTo("Soup");
+  }
+
+  @Test
+  @ExpectedToFail("The folder cannot cite levels that it has no way to learn")
+  void soItDoesWithNoNodeAtHand() throws Exception {
+    make(0);
+    Path data = desk.resolve("elsewhere");
+    setTopicInTheApp(data, true, 0);
+    replace(conf, "Who is eating where", "Soup");
+    make(0);
+
+    assertThat(topicAt(data)).isEqualTo("Soup");
+  }
+
+  private void setTopicInTheApp(Path data, boolean promotes, long aheadMillis) throws Exception {
+    try (DataFolder folder = new DataFolder(data);
+        Store store = folder.openStore(Sqlite.NO_QUOTA)) {
+      History node = importInto(store);
+      Room lunch = room(node, "Lunch");
+      Device olga = folder.device();
+      if (olga == null) {
+        olga = join(node, lunch, "Olga Lindqvist");
+        folder.enrol(olga);
+      }
+      long now = System.currentTimeMillis() + aheadMillis;
+      if (promotes) {
+        UserId someone = new UserId(100 + lunch.levels().users().size());
+        Action promotion = new Action.SetPower(lunch.levels().with(someone, 50));
+        node.add(node.compose(olga, lunch.id(), promotion, now - 1_000));
+      }
+      Action change = new Action.Configure("topic", "From the app");
+      node.add(node.compose(olga, lunch.id(), change, now - 1_000));
+      store.commit();
+    }
+  }
+
+  private String topicAt(Path data) throws IOException {
+    try (DataFolder folder = new DataFolder(data);
+        Store store = folder.openStore(Sqlite.NO_QUOTA)) {
+      String topic = room(importInto(store), "Lunch").setting("topic");
+      store.commit();
+      return requireNonNull(topic);
+    }
+  }
+
+  private History importInto(Store store) throws IOException {
+    Bundle bundle = Bundle.read(fest.resolve("setup/home/venue.events"));
+    History node =
+        new History(bundle.venue(), store.events(), Notary.PLAIN, new History.Observer() {});
+    bundle.events().forEach(node::add);
+    return node;
   }
 
   /** Called from another folder, with a path to harbor that is relative to it, and another port. */

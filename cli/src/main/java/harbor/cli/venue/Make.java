@@ -1,12 +1,17 @@
 package harbor.cli.venue;
 
 import harbor.cli.venue.plan.Plan;
+import harbor.room.Refused;
+import harbor.room.event.Event;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -22,16 +27,27 @@ final class Make extends Chore {
   @Parameters(index = "2", paramLabel = "CSV", description = "Like examples/attendees.csv.")
   Path csv;
 
+  @Option(
+      names = "--history",
+      paramLabel = "DATA",
+      description = {
+        "A gateway's data folder, so that a changed topic replaces one that was set in the app.",
+        "Default: those of the servers that were started in FOLDER/setup."
+      })
+  @Nullable Path data;
+
   /** What is handed out follows from what was saved before it, so a kill anywhere is harmless. */
   @Override
-  void run(PrintWriter out) throws IOException {
+  void run(PrintWriter out) throws IOException, Refused {
     List<String> notes = new ArrayList<>();
     Plan plan = Plan.read(venueFile, csv, notes::add);
     if (!VenueFolder.exists(path)) VenueFolder.create(path, VenueFolder.USUAL_FOUNDER_NAME);
     try (VenueFolder venue = new VenueFolder(path)) {
       Allotment allotment = Allotment.of(plan.holders(), venue, notes::add);
       venue.enter(allotment.fresh());
+      Set<Event> earlier = Set.copyOf(venue.events());
       int newRooms = new RoomKeeper(venue, allotment, notes::add).follow(plan);
+      new OverruledSettings(venue, earlier, notes::add).repeatAll(path, data);
       venue.save();
       out.printf(
           "%s: %d rooms (%d new), %d badges (%d new).%n",

@@ -35,7 +35,7 @@ import java.util.Set;
 
 /**
  * The organiser's folder: the venue's key, the register of badges, and all the events made here.
- * Rooms are created by badge 0, whose only device is this folder, so no other can fork its chains.
+ * Rooms are created by badge 0, whose keys never leave this folder, so nobody can fork its chains.
  */
 final class VenueFolder implements Closeable {
   static final UserId FOUNDER = new UserId(0);
@@ -182,8 +182,15 @@ final class VenueFolder implements Closeable {
     return event.id();
   }
 
-  void add(Revocation revocation) {
-    events.add(revocation);
+  /** For an event that the folder's own chains and rooms do not build on. */
+  void add(Event event) {
+    events.add(event);
+  }
+
+  /** Another device of badge 0, whose key is not kept. */
+  Device newFounderDevice() {
+    PrintedBadge badge = mint().badge(register.entries().get(FOUNDER.number()));
+    return Device.enrol(badge, SigningKey.generate(new SecureRandom()));
   }
 
   /** Puts other people's events into the file, for the nodes that import it. */
