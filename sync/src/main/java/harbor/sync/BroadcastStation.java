@@ -42,6 +42,11 @@ final class BroadcastStation extends Station implements Cell.Freight {
   }
 
   @Override
+  public void hurryNeedsOf(Event talk) {
+    server.hurryNeedsOf(talk);
+  }
+
+  @Override
   public boolean isUnderWay() {
     return server.isVolunteering();
   }

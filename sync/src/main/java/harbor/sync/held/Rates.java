@@ -1,6 +1,7 @@
 package harbor.sync.held;
 
 import harbor.room.event.Event;
+import harbor.room.event.Kind;
 import harbor.room.identity.UserId;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
@@ -14,6 +15,13 @@ import java.util.Map;
 public final class Rates {
   /** A hundred ordinary messages at once, or three a second for ever. */
   private static final int BURST_BYTES = 16 * 1024;
+
+  /**
+   * The ban of a heavy talker takes 2.7 kB, and a moderator may sign one every two seconds. A
+   * hostile badge gains little by this discount, since its whole allowance holds only 250 kB of
+   * bans.
+   */
+  private static final int BAN_DIVISOR = 4;
 
   private static final long SPAN_MILLIS = 30_000;
   private static final int BADGES_MAX = 128;
@@ -33,7 +41,7 @@ public final class Rates {
     // Taken out and put back, so that it is the quiet who are forgotten.
     Fading bytes = bytesLately.remove(author);
     if (bytes == null) bytes = new Fading(timers, SPAN_MILLIS);
-    bytes.add(event.bytes().length);
+    bytes.add(event.bytes().length / (event.kind() == Kind.BAN ? BAN_DIVISOR : 1));
     bytesLately.put(author, bytes);
     return flooding;
   }

@@ -34,6 +34,9 @@ public final class Cell {
      */
     void send(Arrival arrival, boolean regardless);
 
+    /** Moves the joins and permissions that this talk waits for ahead of a backlog. */
+    void hurryNeedsOf(Event talk);
+
     /** Whether much of it has yet to go. */
     boolean isUnderWay();
   }
@@ -361,6 +364,7 @@ public final class Cell {
   }
 
   private void forward(Arrival arrival) {
+    freight.hurryNeedsOf(arrival.event());
     if (goesFirst(arrival)) {
       lane.sendEvent(Priority.CONTROL, arrival.event(), false, false, 0);
       repairs.add(arrival, true);
