@@ -8,7 +8,7 @@
 
 **Cause.** Since [the fix of R4](bug-r4-one-badge-holds-up-talk.md) a ban is placed without its tips. A tip that was not placed kept nothing.
 
-**Fix.** A ban names each of its subject's events, so whichever a node has are kept at once. What is left for a subject with over 120 events is [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md).
+**Fix.** A ban names each of its subject's events, so whichever a node has are kept at once. For a subject with over 120 events, see [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md).
 
 The test holds the order of arrival that the audit met. The audit's run was not repeated.
 

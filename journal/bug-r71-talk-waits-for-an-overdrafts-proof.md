@@ -11,3 +11,9 @@
 
 **Fix.** None was built. An honest author could cover the overdraft's time with a larger credit of its own. But an overdraft must free as much time as its badge's credit could have given, so the accomplice would stay ahead by just as much.
 Left to try: carry each credit, with its signature, inside the event that uses it. No credit would then turn void, and one could be several times the size of what an overdraft frees. That changes the format of events, and with times of 56 bits it covers only a few overdrafts at once.
+
+Three shorter ways were worked through on paper, and fail. Stored histories may rest on the time that an overdraft frees, so the accomplice can always use it.
+
+- *More credits, from bystanders.* The accomplice names the same ones, and adds the overdraft's time.
+- *A larger credit that does not add up with overdrafts.* A node may never get an overdrawn badge's credit, so it must take its id for the largest amount. The accomplice names such an id, and is ahead by that amount.
+- *Not following an event that rests on an overdraft.* It would stay at the bottom of the room for good, and honest talk would come before what it had seen. That trades a delay for a wrong order.

@@ -19,5 +19,5 @@ Even so it took up to 18 s in ten seeds, for the size of the ban. With 128, the 
 Once its tips have come, a ban keeps just what it did before, so stored histories keep their verdicts.
 
 **Review.** The size of a ban broke two things, which are fixed: [R85](bug-r85-talk-goes-behind-a-backlog.md) and [R86](bug-r86-bans-tips-crowd-out-its-needs.md). With frames of 100 bytes, a ban and the next message took 2 to 13 s.
-No honest moderator overdraws by banning, since her device stops at a third of the allowance. But one who bans seven heavy talkers within seconds counts as flooding, and then travels as catch-up: after 12 such bans in 24 s, her message waited 38 s behind a backlog.
+No honest moderator overdraws by banning, since her device stops at a third of the allowance. But one who bans seven heavy talkers within seconds counted as flooding, which was [R88](bug-r88-moderators-talk-waits-after-several-bans.md).
 The promise that lost its exception is stricter for it. The case that was removed from `PlacingTest` held that a second ban stops backdated talk, and the first ban now does.

@@ -1,30 +1,44 @@
-# R83. A node that is far behind can hide a few events of a banned heavy talker until it has caught up
+# R83. A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good
 
-- **Status:** open
-- **Test:** `PlacingTest.aBanHidesNothingThatItKeepsHoweverFarBehindANodeIs` (expected to fail); `oneThatIsFarBehindInTheMiddleOfABurstHidesAFewMessagesUntilTheNextTipHasCome` holds the bound
-- **Cost:** none
-- **Known issue:** if a banned user had signed over 120 events in the room and a node lacks over 60 of them, it can hide the last few of that user's messages and deletions that it has, about a 30th of all that the user signed at most; they come back by themselves as it catches up.
+- **Status:** partly fixed
+- **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
+- **Test:** `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanAndNeverTheEndOfItsSubjectsTalkShowsAllOfThatWhichItHas`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail)
+- **Cost:** a change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below
+- **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up, or for good if that user's later ones are lost. This now takes a subject with over 14,400 events in the room (a modified client or an organiser's bot), a fifth ban of one person, a moderator or a host whose allowance is nearly spent, or a ban that an older build signed.
 
-**How it showed.** It is what is left of [P25](bug-p25-ban-before-its-tip.md) and of the deletions in [R81](bug-r81-ban-is-inexact-until-its-tips-come.md). The numbers are lower for a moderator who has spent much of her allowance, or a subject with many actions on others.
-A ban that an older version signed names fewer events, so it hides more until its tips come. So does a browser's, of events that its host lacks.
-If no later tip ever comes, since every disk that held one is lost, those events stay hidden on every node alike.
+**How it showed.** It was what was left of [P25](bug-p25-ban-before-its-tip.md) and of the deletions in [R81](bug-r81-ban-is-inexact-until-its-tips-come.md). Then a ban overtook 600 messages on a slow uplink, and was called "reached home".
+The gateway lost its disk, and up to 14 messages that the home server held were withdrawn on every node, for good.
 
-**Cause.** A ban has room for about 125 ids. A node cannot tell the events after the last tip that it has from a branch that was signed after the ban.
-
-**Fix.** The tips go where a node is most likely to stand: to the actions on others, the latest events, and those before the longest pauses. So a node that has missed a whole burst hides nothing. The rest are at even steps.
+**Cause.** A ban does not wait for its subject's events, and has room for about 125 ids. A node cannot tell the events after the last tip that it has from a branch that was signed after the ban.
 
 No digest in the ban can do it all. Let the subject's chain be *e*₁ … *eₙ*. A node may hold any prefix of it and the ban, and must accept the prefix's last event but refuse any other that the subject signs in its place.
 So the ban must be a filter that passes all *n* events. Each event has a salt, so whatever it says, the subject could have signed it in any of 2⁶⁴ ways. Suppose that the filter passes at most a share ε of those at each place.
 One ban then fits at most a share εⁿ of the possible chains, and every chain needs a ban, so there are at least ε⁻ⁿ bans, and some have *n* log₂(1/ε) bits. An event has at most 131,072 bits.
-For the 12,000 messages of an honest device that leaves ε ≥ 2⁻¹¹, and for the 41,000 of a hostile one ε ≥ 1/10. The subject holds the ban, and gets through after some 1/ε signatures.
-So a rule that reads only the ban and the node's own prefix either hides kept events or shows backdated ones. This one hides, since that touches only the banned user's own past, and no attacker gains by it.
+So a ban that is exact on every node must wait for a number of bytes that grows with its subject's talk.
 
-What would avoid the choice needs more than the ban:
+**Fix.** It now does. Its author first signs **kept lists**: events that hold a salted 10-byte digest of each of the subject's events. The ban names them in `after`, waits for them, and keeps what they list (`KeptLists`, and section 5 of the protocol).
+A browser's host signs them for it, about 320 kB at most for one guest in a run, and the browser carries them like its other needs. A ban from the venue lists its subject's actions on others.
+Verdicts remain a function of the set of events, and nothing that is signed after the ban is in a list. Older bans have no lists, so stored histories keep their verdicts.
+A receipt for a ban covers its lists. It still does not cover the tips, but the ban no longer withdraws anything for lack of those.
 
-- *Remembering what came before the ban.* Nodes would differ for good if a tip never came.
-- *Waiting for the tips,* as `6803a93` did. That is [R4](bug-r4-one-badge-holds-up-talk.md).
-- *Left to try:* further events that list a salted 8-byte hash of each kept event, and that the ban waits for. They take up to 330 kB, so a flood would delay its ban by some 100 s on Bluetooth.
-  Or a Merkle root in the ban, with a proof that each node fetches from afar before it takes the ban in.
+The lists are sent as catch-up, in parcels, behind talk and ahead of any backlog. Sent as talk, 21 hostile ones held up everybody for over 30 s. Sent as ordinary catch-up, they made the ban wait for the flood.
+This is how long the moderator's next message took, in seconds, while the subject's talk was still on its way to a hall on Bluetooth. The ban takes as long, and the subject's new talk shows until then.
 
-**Review.** It is smaller than either of the faults before it. `b74c21f4` hid all of a subject's talk until the last tip had come, and the first fix of P25 showed backdated talk.
-No small fix was found. The next tip cannot be placed without the events before it, and those are what the catch-up brings next.
+| The subject's events | Way to the hall | Before | Now |
+| --- | --- | --- | --- |
+| 600 | a gateway's broadcasts | 5 | 5 |
+| 3,000 | the same | 4 to 10 | 7 |
+| 12,000 | the same | 4 | 19 |
+| 12,000 | those, and a second hall | 9 to 17 | 26 to 41 |
+| 2,000 | connections | 2 to 5 | 13 to 23 |
+| 2,000 | a real phone's radio, which broadcasts 20 kbit/s | 3 | 37 to 61 |
+
+**What is left.** Nine lists hold all that an attendee signs honestly. With no limit, a flood could put off its own ban for minutes, which was [R4](bug-r4-one-badge-holds-up-talk.md). Beyond the lists a ban goes by its tips, as before:
+they are at the actions on others, the latest events, those before the longest pauses, and at even steps.
+
+**Considered, and not built.**
+
+- *Going on showing what was shown before the ban came.* Two nodes with the same events would differ, and for good if a tip never came.
+- *A Merkle root in the ban.* Each node would need a proof for its own prefix from someone who has the whole chain, and could not take the ban in while it is cut off from those.
+
+The reference model does not have the lists, so no random history of `ConvergenceTest` holds one.

@@ -12,3 +12,11 @@ Without the fixes of [R82](bug-r82-level-lost-without-a-demotion.md) and R84, it
 
 **Fix.** None exists. Both builds sign the same bytes for the two changes in the test, and show different levels. Every node must judge the same events alike, whichever build it was upgraded from, so only one of the two can be kept.
 It is the one that all earlier builds showed.
+
+**Review.** A second reader looked for a way round that argument, and found none among the rules that judge these events.
+
+- *Keep the talk that either build accepted, and choose only the levels.* The same bytes defeat that. Let one change promote a moderator while another drops her, and let her ban someone. One build showed the ban in force, and the other accepted what its subject said next.
+  To keep that talk would lift a ban that stood, and the subject could go on signing under it.
+- *Let each node remember which build wrote its store.* A new node has no such store, and would then differ from it for good.
+- *Let the organiser sign which build the venue ran.* That is no longer the same set of events, so the argument does not exclude it. But it is right only if no node of the venue ran the other build, and the organiser must do it before any node is upgraded.
+  Every node would have to carry the rules of those builds as well, with the faults that R82 and R84 mended. It was not built.

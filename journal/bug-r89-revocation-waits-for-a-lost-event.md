@@ -1,7 +1,7 @@
 # R89. A revocation did nothing on a node that lacked one of the events that it keeps
 
 - **Status:** fixed
-- **Found by:** a tester of the core
+- **Found by:** a tester of the core, and a tester of the operator's tools
 - **Test:** `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks`
 - **Cost:** `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes
 
@@ -14,4 +14,6 @@ The hall's gateway then lost its disk, and the badge worked for good.
 And a node ends sessions, refuses to sign for the device and hangs up on it as soon as it holds a revocation, placed or not. That also covers a revocation that an older build wrote without its needs.
 
 Verdicts still wait for the tips, as those of a kick do: until then, a node that is behind may show what the revoked badge signs on a node of its own.
-To place a revocation without its tips would hide, or after a lost disk withdraw for good, the honest history that it is meant to keep. `--keep-nothing` and a ban from the venue wait for nothing.
+To place a revocation without its tips would hide, or after a lost disk withdraw for good, the honest history that it is meant to keep. `--keep-nothing` and a ban from the venue do not wait for the badge's events.
+
+The scripts of both testers who found it pass.

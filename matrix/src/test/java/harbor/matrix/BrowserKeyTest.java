@@ -15,6 +15,7 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
@@ -214,6 +215,32 @@ class BrowserKeyTest {
       }
       assertThat(firstOfBens).as("his join").isIn(beforeTalk);
     }
+  }
+
+  @Test
+  void aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker() {
+    Client client = logIn(east, ana);
+    String room = createRoom(client, ana, PUBLIC);
+    Client atWest = logIn(west, ana);
+    Client bens = logIn(east, ben);
+    confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
+    for (int i = 0; i < 60; i++) upload(bens, draft(bens, room, "early" + i, 0), ben);
+    List<Event> early = east.eventsIn(room);
+    west.receive(early);
+    for (int i = 0; i < 340; i++) upload(bens, draft(bens, room, "late" + i, 0), ben);
+    JsonNode ban =
+        client.call("POST", "/rooms/" + room + "/ban", "{'user_id': '@u18:harbor'}").json();
+
+    List<Event> lists = new ArrayList<>();
+    for (JsonNode need : ban.path("needs")) {
+      Event event = Event.decode(Secrets.bytes(need.asText()));
+      if (event.kind() == Kind.OPAQUE || event.kind() == Kind.ENROLMENT) lists.add(event);
+    }
+    west.receive(lists);
+
+    assertThat(upload(atWest, ban, ana).path("verdict").asText()).isEqualTo("accepted");
+    JsonNode page = atWest.get("/rooms/" + room + "/messages?dir=b&limit=200");
+    assertThat(page.path("chunk").findValuesAsText("body")).hasSize(60);
   }
 
   private static void acknowledge(Phone host, List<EventId> events) {

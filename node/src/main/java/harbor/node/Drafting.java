@@ -42,16 +42,14 @@ record Drafting(
       long time =
           Math.max(
               terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
+      long now = clock.wallMillis();
       RoomEvent event =
-          archive
-              .history()
-              .compose(
-                  request.author(),
-                  request.room(),
-                  request.action(),
-                  clock.wallMillis(),
-                  time,
-                  null);
+          archive.banLister.composeForGuest(
+              request.action(),
+              action ->
+                  archive
+                      .history()
+                      .compose(request.author(), request.room(), action, now, time, null));
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
           terms.isExact() && usual.kind().isPost()

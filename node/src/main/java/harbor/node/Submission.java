@@ -65,15 +65,15 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     EventId lastSigned = lastSigned();
     archive.timeCreditor.prepareFor(request.author(), request.room(), lastSigned);
     try {
-      return archive
-          .history()
-          .compose(
-              request.author(),
-              request.room(),
-              request.action(),
-              clock.wallMillis(),
-              timeMin(lastSigned),
-              lastSigned);
+      long now = clock.wallMillis();
+      long time = timeMin(lastSigned);
+      return archive.banLister.composeFor(
+          request.author(),
+          request.action(),
+          action ->
+              archive
+                  .history()
+                  .compose(request.author(), request.room(), action, now, time, lastSigned));
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }

@@ -39,7 +39,14 @@ public sealed interface Action {
     }
   }
 
-  record Ban(UserId user, String reason) implements Action {
+  /**
+   * @param keptLists the ids of what {@link History#composeKeptLists} has signed for it
+   */
+  record Ban(UserId user, String reason, List<EventId> keptLists) implements Action {
+    public Ban(UserId user, String reason) {
+      this(user, reason, List.of());
+    }
+
     public Ban(UserId user) {
       this(user, "");
     }

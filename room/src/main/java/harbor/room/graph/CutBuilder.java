@@ -52,6 +52,7 @@ public final class CutBuilder {
   private final List<Chain> chains = new ArrayList<>();
   private final List<Placed> actions = new ArrayList<>();
   private final Deque<Placed> latest = new ArrayDeque<>();
+  private final List<OrderKey> all = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
   private final Map<EventId, Placed> ownMemberships = new HashMap<>();
 
@@ -73,6 +74,7 @@ public final class CutBuilder {
     Map<EventId, Chain> byEnd = new LinkedHashMap<>();
     for (Placed each : Pages.ofSender(store, room, user)) {
       if (skips.test(each.id())) continue;
+      all.add(each.key());
       Chain before = byEnd.remove(each.previous());
       Placed lastAction = before == null ? null : before.lastAction();
       if (isActionOnOthers(each)) {
@@ -101,6 +103,16 @@ public final class CutBuilder {
       case REDACTION -> !requireNonNull(placed.target()).author().equals(placed.id().author());
       default -> placed.kind().affectsOthers();
     };
+  }
+
+  /** All that a ban from a room is to keep. */
+  public List<OrderKey> events() {
+    return all;
+  }
+
+  /** All that a ban from the venue is to keep, besides the joins that its tips name. */
+  public List<OrderKey> actionsOnOthers() {
+    return actions.stream().map(Placed::key).collect(Collectors.toList());
   }
 
   /** For a closing. */

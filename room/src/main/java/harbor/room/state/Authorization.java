@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of sections 5.1 and 5.2 of the protocol, in the order in which they are written. */
 final class Authorization {
+  /** Of how many removals a verdict reads the kept lists. Each may cost a read of the store. */
+  private static final int LISTS_READ_MAX = 4;
+
   /** Each join is held against every later closing, so after this many the room stays closed. */
   private static final int CLOSINGS_MAX = 32;
 
@@ -112,9 +115,9 @@ final class Authorization {
     List<Step> removals = nested.toRead(anchor.laterOf(all), all, placed);
     for (int i = 0; i < removals.size(); i++) {
       Step step = removals.get(i);
-      if (counts.test(step) && (i >= NestedCuts.READ_MAX || !step.keeps(placed, cuts))) {
-        return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
-      }
+      if (!counts.test(step) || (i < NestedCuts.READ_MAX && step.keeps(placed, cuts))) continue;
+      if (i < LISTS_READ_MAX && cuts.lists(step.event(), placed)) continue;
+      return step.event().kind() == Kind.BAN ? Verdict.BANNED : Verdict.KICKED;
     }
     return isTalk && isShutOutAfterKick(placed, anchor, counts) ? Verdict.KICKED : null;
   }

@@ -74,6 +74,17 @@ final class Site implements History.Observer {
     return add(history.compose(author, where, action, conference.nowMillis()));
   }
 
+  /** As a node does. Returns the ban's kept lists, if it needs any, and then the ban. */
+  List<RoomEvent> ban(EventId where, Device author, Device subject) throws Refused {
+    Action plain = new Action.Ban(subject.user());
+    RoomEvent alone = history.compose(author, where, plain, conference.nowMillis());
+    List<RoomEvent> signed = new ArrayList<>(history.composeKeptLists(author, alone));
+    signed.forEach(this::add);
+    List<EventId> lists = signed.stream().map(Event::id).toList();
+    signed.add(actIn(where, author, new Action.Ban(subject.user(), "", lists)));
+    return signed;
+  }
+
   RoomEvent post(Device author, String text) throws Refused {
     return act(author, new Action.Post(text, null));
   }

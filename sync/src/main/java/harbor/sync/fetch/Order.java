@@ -1,6 +1,7 @@
 package harbor.sync.fetch;
 
 import harbor.room.event.Event;
+import harbor.room.graph.KeptLists;
 import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Piece;
 import harbor.sync.lane.Ledger;
@@ -16,6 +17,7 @@ final class Order {
   private static final int ASKERS_MAX = 16;
 
   final Event event;
+  final boolean isKeptList;
 
   /** Its tables, and its event both as bytes and decoded. */
   final int memoryBytes;
@@ -46,6 +48,7 @@ final class Order {
   Order(Event event, boolean mixable, long takenAt) {
     this.takenAt = takenAt;
     this.event = event;
+    this.isKeptList = KeptLists.isList(event);
     this.memoryBytes = 600 + 3 * event.bytes().length;
     this.mixable = mixable;
   }

@@ -2,6 +2,7 @@ package harbor.sync.held;
 
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
+import harbor.room.graph.KeptLists;
 import harbor.room.identity.UserId;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
@@ -33,10 +34,12 @@ public final class Rates {
     this.timers = timers;
   }
 
-  /** Counts a new live event, and tells whether its badge was flooding already. */
+  /** Counts a new live event, and tells whether it must travel as catch-up. */
   public boolean exceededBy(Event event) {
     UserId author = event.author();
     if (author == null) return false;
+    // A ban's lists are too long for news. They go uncounted, so that the ban itself stays news.
+    if (KeptLists.isList(event)) return true;
     boolean flooding = isFlooding(event);
     // Taken out and put back, so that it is the quiet who are forgotten.
     Fading bytes = bytesLately.remove(author);
