@@ -46,13 +46,15 @@ public final class CutBuilder {
   /** An event that its chain goes on from, after a pause. A flood is too large to be held whole. */
   private record Link(EventId id, DeviceId device, @Nullable EventId membership, long pause) {}
 
+  private record Position(OrderKey key, @Nullable EventId previous, boolean isAction) {}
+
   private record DeviceInRoom(DeviceId device, EventId room) {}
 
   private final EventStore store;
   private final List<Chain> chains = new ArrayList<>();
   private final List<Placed> actions = new ArrayList<>();
   private final Deque<Placed> latest = new ArrayDeque<>();
-  private final List<OrderKey> all = new ArrayList<>();
+  private final Map<EventId, Position> positions = new HashMap<>();
   private final List<Link> links = new ArrayList<>();
   private final Map<EventId, Placed> ownMemberships = new HashMap<>();
 
@@ -74,7 +76,7 @@ public final class CutBuilder {
     Map<EventId, Chain> byEnd = new LinkedHashMap<>();
     for (Placed each : Pages.ofSender(store, room, user)) {
       if (skips.test(each.id())) continue;
-      all.add(each.key());
+      positions.put(each.id(), new Position(each.key(), each.previous(), isActionOnOthers(each)));
       Chain before = byEnd.remove(each.previous());
       Placed lastAction = before == null ? null : before.lastAction();
       if (isActionOnOthers(each)) {
@@ -105,14 +107,16 @@ public final class CutBuilder {
     };
   }
 
-  /** All that a ban from a room is to keep. */
-  public List<OrderKey> events() {
-    return all;
-  }
-
-  /** All that a ban from the venue is to keep, besides the joins that its tips name. */
-  public List<OrderKey> actionsOnOthers() {
-    return actions.stream().map(Placed::key).collect(Collectors.toList());
+  /** The events that a cut keeps, or only the actions on others among them. */
+  public List<OrderKey> keptBy(Cut cut, boolean actionsOnly) {
+    List<OrderKey> kept = new ArrayList<>();
+    Set<EventId> met = new HashSet<>();
+    for (EventId tip : cut.tips()) {
+      Position at = positions.get(tip);
+      for (; at != null && met.add(at.key().id()); at = positions.get(at.previous()))
+        if (at.isAction() || !actionsOnly) kept.add(at.key());
+    }
+    return kept;
   }
 
   /** For a closing. */

@@ -90,7 +90,7 @@ public final class KeptLists {
     digests.sort((one, other) -> compare(one, 0, other));
     ByteBuffer body = ByteBuffer.allocate(HEADER_BYTES + DIGEST_BYTES * keys.size());
     body.put(salt).putLong(keys.get(0).time()).put(keys.get(0).id().toBytes());
-    for (ByteBuffer digest : digests) body.put(digest.array());
+    for (ByteBuffer digest : digests) body.put(digest);
     return ByteBuffer.wrap(body.array());
   }
 

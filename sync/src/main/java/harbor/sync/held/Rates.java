@@ -44,7 +44,8 @@ public final class Rates {
     // Taken out and put back, so that it is the quiet who are forgotten.
     Fading bytes = bytesLately.remove(author);
     if (bytes == null) bytes = new Fading(timers, SPAN_MILLIS);
-    bytes.add(event.bytes().length / (event.kind() == Kind.BAN ? BAN_DIVISOR : 1));
+    int counted = event.bytes().length / (event.kind() == Kind.BAN ? BAN_DIVISOR : 1);
+    bytes.add(counted);
     bytesLately.put(author, bytes);
     return flooding;
   }
