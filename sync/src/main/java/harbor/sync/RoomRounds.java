@@ -30,6 +30,8 @@ final class RoomRounds {
   private static final int ROUNDS_PER_SECOND_OPINION = 4;
 
   private static final int ROUNDS_PER_RECEIPTS = 4;
+  private static final int CARRIED_ROOMS_MAX = 4;
+  private static final int CARRIED_SKETCHES_IN_RANGE = 96;
 
   private final Local local;
   private final Port port;
@@ -83,6 +85,7 @@ final class RoomRounds {
       if (!station.isFeeder() && !station.isCrossing()) continue;
       compareWanted(station, station.lane.crowd.lastHeard());
       compareCarried(station, carried);
+      for (int i = 1; i < carriedRoomsPerRound(); i++) compareCarried(station, nextCarriedRoom());
     }
     if (port.link.medium() != Link.Medium.BLUETOOTH || mesh.isOnNetwork()) return;
     others.removeIf(station -> station.isFeeder() || station.lane.isToChild());
@@ -109,6 +112,12 @@ final class RoomRounds {
   private void compareCarried(Station station, int room) {
     Neighbour with = station.lane.crowd.lastHeard();
     if (with != null && !station.isSending(room, true)) station.rooms.open(with, room, true);
+  }
+
+  /** A smaller crowd has air for more, and so finds a single missed event sooner. */
+  private int carriedRoomsPerRound() {
+    if (!port.link.isInDenseCrowd()) return 1;
+    return Math.min(CARRIED_ROOMS_MAX, CARRIED_SKETCHES_IN_RANGE / port.link.radiosInRange());
   }
 
   private int nextCarriedRoom() {
