@@ -1,12 +1,14 @@
-# K27. About one new phone in 500 takes over 20 s to post
+# K27. Now and then a new phone takes over 20 s to post
 
-- **Status:** open
-- **Test:** expected to fail: `NewcomerTest.everyNewcomerHasPostedWithinTwentySeconds`
-- **Cost:** none
-- **Known issue:** On one Bluetooth link that loses a tenth of its frames, about one new phone in 500 needs a second or two more than the promised 20 s until its first message reaches its neighbour. Nothing is lost, and there is nothing to do but wait.
+- **Status:** partly fixed
+- **Test:** `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`; expected to fail: `everyNewcomerHasPostedWithinTwentySeconds`
+- **Cost:** for its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours
+- **Known issue:** On one Bluetooth link that loses a tenth of its frames, about one new phone in 5,000 needs a second or two more than the promised 20 s until its first message reaches its neighbour. Nothing is lost, and there is nothing to do but wait.
 
 **How it showed.** Of 1,400 runs after 40,000 events, on seeds 1 to 700 with unicast and with broadcast, three took 20.3, 21.0 and 21.1 s.
 
-**Cause.** The hold on sends takes 9.5 s, and each loss of the post costs about 5 s more. The three runs were not traced.
+**Cause.** Finding the room takes four round trips in a row, and the post one more flight. Each loss of one of the new phone's few frames costs 3 to 5 s.
+On a connection, the neighbour often asked for the phone's enrolment only once the post had come, which cost a round trip more.
 
-**Fix.** None was tried. Any number of frames in a row may be lost, so no design can meet a deadline every time. Sending a newcomer's first events twice would make a miss rarer, for more airtime when hundreds join at once.
+**Fix.** Once a new phone has heard how far behind it is, it sends each frame twice, and its enrolment unasked. Of 10,000 runs after 8,000 events, two now take over 20 s and six over 17 s. Before, it was two and 51 of 2,000.
+In both late runs the neighbour's first beacons were lost, so that the phone began to fetch only after 9 and 12 s. Any number of frames in a row may be lost, so no design can meet a deadline every time.

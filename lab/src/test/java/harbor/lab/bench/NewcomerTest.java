@@ -48,9 +48,20 @@ class NewcomerTest {
     assertThat(seconds[19]).isLessThan(30);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void ninetyNineOfAHundredHaveThreeSecondsToSpare(Link.Mode mode) {
+    NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
+    assertThat(
+            IntStream.rangeClosed(1, 200)
+                .mapToDouble(seed -> NewcomerBenchmark.joinAndPost(small.arrive(mode, seed)))
+                .filter(seconds -> seconds > NewcomerBenchmark.POST_SECONDS_MAX - 3))
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
   /** It ends at the first that is late. There are so many that no change of timing hides that. */
   @Test
-  @ExpectedToFail("About one in 500 loses too many frames in a row")
+  @ExpectedToFail("About one in 5,000 loses too many frames in a row")
   void everyNewcomerHasPostedWithinTwentySeconds() {
     NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
     for (int seed = 1; seed <= 5_000; seed++) {

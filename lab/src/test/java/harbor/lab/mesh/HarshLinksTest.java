@@ -28,9 +28,40 @@ class HarshLinksTest {
   }
 
   @Test
-  @ExpectedToFail("Each cell adds a second of flight, and the repair of what is lost there")
   void talkCrossesEightCellsInTime() {
     expectTalkInTimeAcross(8);
+  }
+
+  @Test
+  @ExpectedToFail("Each cell adds a second of flight")
+  void talkCrossesTenCellsInTime() {
+    expectTalkInTimeAcross(10);
+  }
+
+  /** Eight phones hear two hubs. They miss the last message, and then hear only one of the two. */
+  @Test
+  @ExpectedToFail("In a quiet crowd a hub is missed only after 31 s")
+  void aPhoneThatLeavesItsHubAsTheTalkEndsSoonGetsTheLastMessage() {
+    for (int seed = 1; seed <= 5; seed++) leaveAsTheTalkEnds(seed);
+  }
+
+  private static void leaveAsTheTalkEnds(int seed) {
+    Plan plan = new Plan(240, seed);
+    List<String> west = plan.nodes("w", "phone", 50);
+    List<String> east = plan.nodes("e", "phone", 50);
+    List<String> between = plan.nodes("b", "phone", 2);
+    List<String> walkers = plan.nodes("p", "phone", 8);
+    plan.cell("west", Plan.BROADCASTS, Plan.all(west, between, walkers));
+    plan.cell("east", Plan.BROADCASTS, Plan.all(east, between, walkers));
+    plan.room("talk", Plan.all(west, east, between, walkers));
+    plan.talk("talk", Plan.all(west, east), 5, 140, 0.5);
+    plan.step(149, "'do': 'exit', 'cell': 'west', 'nodes': " + walkers);
+    plan.step(149, "'do': 'exit', 'cell': 'east', 'nodes': " + walkers);
+    plan.talk("talk", west, 150, 151, 1);
+    plan.step(160, "'do': 'enter', 'cell': 'west', 'nodes': " + walkers.subList(0, 4));
+    plan.step(160, "'do': 'enter', 'cell': 'east', 'nodes': " + walkers.subList(4, 8));
+    plan.expectCaughtUp(160, 20);
+    plan.assertHolds();
   }
 
   private static void expectThreeTimesTheTalk(int framesLostInARow) {

@@ -281,6 +281,10 @@ public sealed interface Item {
       return new Partition(OF_NETWORK | landmark % OF_NETWORK, 0);
     }
 
+    public static boolean isOfNetwork(int name) {
+      return (name & OF_NETWORK) != 0;
+    }
+
     /** The better of this and a neighbouring hub's. */
     public Partition merge(Partition other) {
       boolean better = other.name == name ? other.hops + 1 < hops : other.name > name;

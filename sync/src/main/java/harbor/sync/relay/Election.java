@@ -218,10 +218,14 @@ final class Election {
 
   /** Whether the hub reaches another that this node does not hear. */
   boolean leadsFurther(Speaker hub) {
+    return countBeyond(hub) > 0;
+  }
+
+  private int countBeyond(Speaker hub) {
     Set<Integer> beyond = new HashSet<>(hub.presence.landmarks());
     beyond.removeIf(landmark -> Landmarks.isNetwork(landmark) || landmark == hubs.ownLandmark());
     for (Speaker heard : hubs.alive()) beyond.remove(heard.landmark);
-    return !beyond.isEmpty();
+    return beyond.size();
   }
 
   /**
@@ -257,6 +261,8 @@ final class Election {
     candidacy.cancel();
     // It misses the hubs through its own fault, and each further hub would give all more to read.
     if (lane.isOverrun()) return;
+    // It has nobody to relay between, and its one neighbour may be quicker.
+    if (lane.keepsDroppingFrames() && lane.crowd.size() == 1) return;
     terms.add(1);
     term = new Term(this, hubs, lane, local, forLeaves);
     announce();
@@ -323,6 +329,24 @@ final class Election {
   /** For how long this node has been listening all the time. */
   long listenedMillis() {
     return local.timers.since(listeningSince);
+  }
+
+  /**
+   * Whether this node is in one of more than two small crowds that only hubs join, or is such a
+   * hub. Where a faster network is in reach, that is the way onwards.
+   */
+  boolean isInARow() {
+    List<Speaker> neighbours = neighbours(Speaker::isProved);
+    if (Item.Partition.isOfNetwork(partition().name()) || neighbours.size() > DENSE_FROM)
+      return false;
+    if (keepsSpares()
+        && neighbours.stream()
+            .anyMatch(hub -> countBeyond(hub) > 1 || hub.presence.partition().hops() > 2))
+      return true;
+    return isHub()
+        && lane.crowd.size() <= 2 * SMALL_CROWD
+        && neighbours.stream().anyMatch(this::leadsFurther)
+        && fillsGap(Speaker::isProved);
   }
 
   /** Whether this hub reaches hubs that do not hear each other, as its leaves then may not. */

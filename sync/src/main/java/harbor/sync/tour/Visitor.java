@@ -44,6 +44,7 @@ public final class Visitor {
     }
     boolean isFree = tour == null || (tour.isOver() && local.timers.since(beganAt) > REST_MILLIS);
     if (!Guide.isWorthATour(mine, theirs)) return;
+    if (local.startedEmpty) from.lane.noteStartedFarBehind();
     if (!local.startedEmpty && Guide.isSoonOver(theirs - mine, from.lane)) return;
     if (isFree) follow(from);
     trust(from);

@@ -3,8 +3,10 @@ package harbor.sync.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
+import harbor.sync.Bench;
 import harbor.sync.Rig;
 import harbor.sync.Samples;
+import harbor.sync.frame.Frame;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -62,8 +64,18 @@ class OverrunRowTest {
   }
 
   @Test
-  @ExpectedToFail("A node that keeps dropping frames takes no office, though nobody else can")
   void soItDoesThoughEachDropsAFrameEverySecond() {
+    assertTalkIsInTime(1_000);
+  }
+
+  @Test
+  @ExpectedToFail("Among more than four, a node that keeps dropping frames takes no office")
+  void soItDoesThoughEachAlsoHearsFourWhoCannotRelay() {
+    for (Radio radio : row) {
+      int tag = Frame.tagOf(Samples.ANA.venue());
+      for (int i = 0; i < 4; i++)
+        radio.rig.sync.heard(radio, 9, new Frame(tag, Bench.device(i), false, List.of()).encode());
+    }
     assertTalkIsInTime(1_000);
   }
 
