@@ -31,7 +31,7 @@ Missing the hub after three events alone did no better. Four in ten messages of 
 Left to try: have such a hub learn sooner that its leaves do not hear each other.
 
 `UnevenLinksTest`'s jitter of 2.5 s took 74 s to catch up at 0f1e4b63, against 60. That was before f1567f74 told jitter from a queue. At 1b5250d3, seeds 1 to 60 all take under 12 s.
-`BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` misses on 2 of 20 seeds: a phone lacks something of a room that it only carries, 35 s after the talk. See [Y90](bug-y90-carried-room-waits-for-its-turn.md).
+`BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` missed on 2 of 20 seeds: a phone lacked something of a room that it only carries, 35 s after the talk. See [Y90](bug-y90-carried-room-waits-for-its-turn.md).
 
 **Review.** The three tests had been cut down to 7, 3 and 8 seeds, and run on their 39, 27 and 28 again. The doorway and `smear` passed on all. The long catch-up failed on six seeds of 28, its usual one among them, which led to [Y72](bug-y72-end-of-a-catch-up-is-late.md) and [Y73](bug-y73-small-crowd-misses-the-last-names.md). Two more tests had passed by their seed: see [Y71](bug-y71-second-gateway-repeats-the-hub.md) and [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).
 The gate `changeover` is marginal too. Of three builds on its usual seed, one missed: the p90 across Bluetooth and the internet was 17.8 s, against 12 s. That was not traced.

@@ -10,4 +10,4 @@
 
 **Fix.** The share is 30,000 bytes a second, less 250 for each radio's copy of the talk, and never under 6,000. The seed passes. A large crowd still falls behind in those rooms, since a copy for everyone does not fit the channel.
 
-**Review.** The test fails without the fix. With it, up to one seed in ten misses for another reason: see [Y90](bug-y90-carried-room-waits-for-its-turn.md).
+**Review.** The test fails without the fix. With it, up to one seed in ten missed for another reason: see [Y90](bug-y90-carried-room-waits-for-its-turn.md).

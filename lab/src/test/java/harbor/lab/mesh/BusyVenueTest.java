@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -129,9 +129,7 @@ class BusyVenueTest {
     plan.assertHolds();
   }
 
-  /** It ends at the first seed that misses. */
   @Test
-  @ExpectedToFail("The crowd keeps to its connections, and a copy for everyone fills the channel")
   void soDoesOneThatHasLostItsGateway() {
     for (int seed = 1; seed <= 4; seed++) {
       begin(260, seed);
@@ -153,11 +151,17 @@ class BusyVenueTest {
     carryOtherRooms(1);
   }
 
-  /** It ends at the first that misses. There are so many that no change of timing hides that. */
-  @Test
-  @ExpectedToFail("An event that the feed has missed waits for its room's turn to be compared")
-  void soItDoesWhateverTheSeed() {
-    for (int seed = 2; seed <= 300; seed++) carryOtherRooms(seed);
+  /**
+   * Three to ten in a hundred once missed. There are so many that no change of timing hides that.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("manySeeds")
+  void soItDoesWhateverTheSeed(int seed) {
+    carryOtherRooms(seed);
+  }
+
+  static IntStream manySeeds() {
+    return IntStream.rangeClosed(2, 300);
   }
 
   private void carryOtherRooms(int seed) {

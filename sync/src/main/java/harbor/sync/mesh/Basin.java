@@ -158,7 +158,7 @@ final class Basin {
    * them.
    */
   private void reviewFlood() {
-    topics.weighOwn(link.radiosInRange());
+    topics.weighOwn(link.radiosInRange(), Item.Partition.isOfNetwork(name));
     if (topics.isSwamped() || isToldOfFlood()) {
       wasSwamped = true;
       // Until its neighbours have had time to say how far behind it is.

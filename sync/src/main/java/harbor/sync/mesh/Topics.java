@@ -48,6 +48,9 @@ final class Topics {
   /** Half of a Bluetooth channel. */
   private static final double COPIES_BYTES_PER_SECOND_MAX = 60_000;
 
+  /** With no network, the rest of that goes to the parts of the backlog that phones exchange. */
+  private static final double SHARE_WITHOUT_NETWORK = 1 / 3.0;
+
   private static final double RUSH_PER_SECOND = 4;
   private static final double CROWDS_RUSH_PER_SECOND = 6;
   private static final long RUSH_MEMORY_MILLIS = 30_000;
@@ -131,10 +134,14 @@ final class Topics {
       swampedAt = local.timers.now();
   }
 
-  /** Notes whether a copy of its own rooms' talk for each radio in range would be too much. */
-  void weighOwn(int radiosInRange) {
-    if (ownBytes.perSecond() * radiosInRange > COPIES_BYTES_PER_SECOND_MAX)
-      neededBroadcastsAt = local.timers.now();
+  /**
+   * Notes whether a copy of its own rooms' talk for each radio in range would be too much.
+   *
+   * @param fedByNetwork its feeders lead to a faster network
+   */
+  void weighOwn(int radiosInRange, boolean fedByNetwork) {
+    double most = COPIES_BYTES_PER_SECOND_MAX * (fedByNetwork ? 1 : SHARE_WITHOUT_NETWORK);
+    if (ownBytes.perSecond() * radiosInRange > most) neededBroadcastsAt = local.timers.now();
   }
 
   /** Whether its own rooms have lately had more talk than connections carry for such a crowd. */
