@@ -30,8 +30,8 @@ final class RoomRounds {
   private static final int ROUNDS_PER_SECOND_OPINION = 4;
 
   private static final int ROUNDS_PER_RECEIPTS = 4;
-  private static final int CARRIED_ROOMS_MAX = 4;
-  private static final int CARRIED_SKETCHES_IN_RANGE = 96;
+  private static final int CARRIED_ROOMS_IN_A_SMALL_CROWD = 4;
+  private static final int SMALL_CROWD = 24;
 
   private final Local local;
   private final Port port;
@@ -116,8 +116,8 @@ final class RoomRounds {
 
   /** A smaller crowd has air for more, and so finds a single missed event sooner. */
   private int carriedRoomsPerRound() {
-    if (!port.link.isInDenseCrowd()) return 1;
-    return Math.min(CARRIED_ROOMS_MAX, CARRIED_SKETCHES_IN_RANGE / port.link.radiosInRange());
+    boolean isSmall = port.link.isInDenseCrowd() && port.link.radiosInRange() <= SMALL_CROWD;
+    return isSmall ? CARRIED_ROOMS_IN_A_SMALL_CROWD : 1;
   }
 
   private int nextCarriedRoom() {
