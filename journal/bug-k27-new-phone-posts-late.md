@@ -12,3 +12,6 @@ On a connection, the neighbour often asked for the phone's enrolment only once t
 
 **Fix.** Once a new phone has heard how far behind it is, it sends each frame twice, and its enrolment unasked. Of 10,000 runs after 8,000 events, two now take over 20 s and six over 17 s. Before, it was two and 51 of 2,000.
 In both late runs the neighbour's first beacons were lost, so that the phone began to fetch only after 9 and 12 s. Any number of frames in a row may be lost, so no design can meet a deadline every time.
+
+That change made `aRoomThatIsJoinedInMidCatchUpGoesAheadOfWhatIsOnOrder` miss by 0.8 s, because the request that names a newly joined room was lost three times in a row. It now goes twice until it is answered.
+That test still misses on about one seed in 16, as it did before, for a reason that was not traced.

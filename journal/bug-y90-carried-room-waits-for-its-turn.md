@@ -2,11 +2,12 @@
 
 - **Status:** fixed
 - **Test:** `BusyVenueTest.soItDoesWhateverTheSeed`
-- **Cost:** in a crowd of 16 to 48 under heavy talk, a phone sends its feeder up to four sketches of carried rooms in a round, instead of one
+- **Cost:** in a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one
 
 **How it showed.** `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries` failed after an unrelated change of event bytes. At 7db9d505 it misses on 10 seeds of 100, and at a24cbbd7 on 3. So any change to sync or to events can turn it red.
 
 **Cause.** No phone is behind. One, or a feeder with its children, lacks one or two events. On nine of the ten seeds they were said in the talk's first 25 s, while the phones were still choosing feeders.
 A swamped phone compares only one carried room in a round of 6 s, and the receipts in every fourth. With ten rooms a turn comes every 80 s. It is passed over while anything of that room is queued, and a child gains nothing from a feeder that has the same hole.
 
-**Fix.** A smaller crowd has air to spare, so it compares up to four carried rooms in a round: as many as make 96 sketches among the radios in range. None of 300 seeds misses now.
+**Fix.** A crowd of up to 24 has air to spare, so it compares four carried rooms in a round. None of 300 seeds misses now.
+With further rooms in crowds of up to 48 too, a floor of 90 that was far behind took three quarters of its channel, against the two thirds that `BusyVenueTest` allows.

@@ -64,7 +64,8 @@ class NewcomerTest {
   @ExpectedToFail("About one in 5,000 loses too many frames in a row")
   void everyNewcomerHasPostedWithinTwentySeconds() {
     NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
-    for (int seed = 1; seed <= 5_000; seed++) {
+    // From one that was late when this was written, to end soon.
+    for (int seed = 3_510; seed <= 25_000; seed++) {
       for (Link.Mode mode : Link.Mode.values())
         assertThat(NewcomerBenchmark.joinAndPost(small.arrive(mode, seed)))
             .as("%s, seed %d", mode, seed)

@@ -48,6 +48,7 @@ final class Tour {
 
   private boolean allNamed;
   private boolean answered;
+  private boolean awaitsRoom;
   private boolean over;
   private long answeredAt;
   private long behindAt;
@@ -90,6 +91,7 @@ final class Tour {
     if (askedAt.remove(page.number()) == null) return false;
     answered = true;
     answeredAt = local.timers.now();
+    awaitsRoom &= page.number() < currentFrom;
     allNamed |= page.last() && page.number() >= currentFrom;
     List<Integer> lacking = new ArrayList<>(page.hints());
     lacking.removeIf(local.held::hasHint);
@@ -132,6 +134,7 @@ final class Tour {
     for (EventId room : local.holdings.roomsOf(local.self().user())) {
       if (rooms.size() == Item.Tour.ROOMS_MAX || !rooms.add(room.hint())) continue;
       renew();
+      awaitsRoom = true;
       if (answered && !Guide.isCrowded(lane)) lead();
     }
   }
@@ -157,7 +160,7 @@ final class Tour {
     Item question =
         new Item.Tour(guide.address(), run, local.held.size(), List.copyOf(rooms), pages);
     lane.send(Priority.CONTROL, question);
-    // Somebody is waiting to see anything at all.
-    if (!answered) lane.sendAgain(question);
+    // Somebody is waiting to see anything at all, or a room that they have just joined.
+    if (!answered || awaitsRoom) lane.sendAgain(question);
   }
 }
