@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -148,7 +149,7 @@ class BusyVenueTest {
 
   @Test
   void aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries() {
-    carryOtherRooms(1);
+    carryOtherRooms(1, 18);
   }
 
   /**
@@ -157,16 +158,23 @@ class BusyVenueTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("manySeeds")
   void soItDoesWhateverTheSeed(int seed) {
-    carryOtherRooms(seed);
+    carryOtherRooms(seed, 18);
   }
 
   static IntStream manySeeds() {
     return IntStream.rangeClosed(2, 300);
   }
 
-  private void carryOtherRooms(int seed) {
+  /** It ends at the first that misses. */
+  @Test
+  @ExpectedToFail("An event that the feed has missed waits for its room's turn to be compared")
+  void soDoesACrowdOfTwentySix() {
+    for (int seed = 1; seed <= 100; seed++) carryOtherRooms(seed, 26);
+  }
+
+  private void carryOtherRooms(int seed, int count) {
     begin(200, seed);
-    List<String> phones = plan.nodes("p", "phone", 18, 5, 10);
+    List<String> phones = plan.nodes("p", "phone", count, 5, 10);
     plan.cell("floor", Plan.ANDROID, all(gateway, phones));
     plan.befall(1, "pocket", phones);
     plan.otherRooms(online, 5, 125, 5);
