@@ -31,7 +31,8 @@ for the children to notice and for their new wishes to arrive. Meanwhile a copy 
 | Stands that were told before the overload are not repeated as it begins | Six of twelve still missed, by a point or less |
 
 A fourth was to take five events within about 1.5 s for the onset of heavy talk. At 1b5250d3, 2 of 50 seeds then missed the 90%, where 13 of 30 had. On later code 4 of 24 missed.
-It was not kept: beside a rush it gained nothing on 20 seeds, and there the first seed took 105 s to catch up, against 100. It is the most promising, once that test has a margin.
+It was not kept: beside a rush it gained nothing on 20 seeds, and there the first seed took 105 s to catch up, against 100.
+Tried again once catching up after a rush had a margin, it took the misses from six of twelve seeds to three. But beside a rush the p90 was then over 10 s on three seeds, the first among them, where it had been at most 10.0 s.
 
 Left to try: send fewer tallies to a peer that is about to be sent more, since they are a third of the frames in those seconds; and take phones two connections from a well into its basin before the talk is heavy.
 `BasinTest`'s limits on catching up, 100 s after a rush and 90 s after feeders are lost, are also what was reached, and have no strict form.
