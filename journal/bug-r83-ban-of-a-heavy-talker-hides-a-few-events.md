@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
-- **Test:** `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanAndNeverTheEndOfItsSubjectsTalkShowsAllOfThatWhichItHas`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail)
+- **Test:** `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail)
 - **Cost:** a change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below
 - **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up, or for good if that user's later ones are lost. This now takes a subject with over 14,400 events in the room (a modified client or an organiser's bot), a fifth ban of one person, a moderator or a host whose allowance is nearly spent, or a ban that an older build signed.
 

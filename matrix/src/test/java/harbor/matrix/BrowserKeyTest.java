@@ -224,10 +224,10 @@ class BrowserKeyTest {
     Client atWest = logIn(west, ana);
     Client bens = logIn(east, ben);
     confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
-    for (int i = 0; i < 60; i++) upload(bens, draft(bens, room, "early" + i, 0), ben);
-    List<Event> early = east.eventsIn(room);
-    west.receive(early);
-    for (int i = 0; i < 340; i++) upload(bens, draft(bens, room, "late" + i, 0), ben);
+    west.receive(east.eventsIn(room));
+    for (int i = 0; i < 400; i++) upload(bens, draft(bens, room, "talk" + i, 0), ben);
+    List<Event> talk = new ArrayList<>(east.eventsIn(room));
+    talk.removeIf(each -> each.kind() != Kind.MESSAGE);
     JsonNode ban =
         client.call("POST", "/rooms/" + room + "/ban", "{'user_id': '@u18:harbor'}").json();
 
@@ -239,8 +239,12 @@ class BrowserKeyTest {
     west.receive(lists);
 
     assertThat(upload(atWest, ban, ana).path("verdict").asText()).isEqualTo("accepted");
-    JsonNode page = atWest.get("/rooms/" + room + "/messages?dir=b&limit=200");
-    assertThat(page.path("chunk").findValuesAsText("body")).hasSize(60);
+    // Of so many in a row, the ban has no room to name all.
+    for (Event each : talk.subList(0, 130)) {
+      west.receive(List.of(each));
+      JsonNode page = atWest.get("/rooms/" + room + "/messages?dir=b&limit=200");
+      assertThat(page.path("chunk").findValuesAsText("body")).hasSize(talk.indexOf(each) + 1);
+    }
   }
 
   private static void acknowledge(Phone host, List<EventId> events) {
