@@ -671,6 +671,7 @@ public final class Lane {
       if (yieldMillis > 0) flush.after(yieldMillis);
       if (yieldMillis == 0 && hasBacklog() && outbox.queuedBytes(Priority.BULK) < room) {
         Objects.requireNonNull(backlog).refill();
+        channel.noteAnswer();
         continue;
       }
       if (window != null && outbox.catchUpBytes() > 0) {

@@ -80,6 +80,7 @@ public final class SharedChannel {
   private boolean slowStart = true;
   private int shares = 1;
   private boolean spare;
+  private boolean answered;
   private double freeAt = (double) Timers.LONG_AGO;
 
   private long queueMillis;
@@ -154,6 +155,18 @@ public final class SharedChannel {
   public void setDemand(int peers, boolean spare) {
     this.shares = spare ? 0 : Math.min(peers, 8);
     this.spare = spare;
+  }
+
+  /** A lane has taken some of the rate to answer a request. */
+  void noteAnswer() {
+    answered = true;
+  }
+
+  /** Whether one has since this was last asked. */
+  public boolean takeHasAnswered() {
+    boolean result = answered;
+    answered = false;
+    return result;
   }
 
   /** Events of rooms that no peer wants are waiting, and may not go at any rate. */

@@ -76,9 +76,12 @@ final class Scheduler {
   /** Returns how long to wait before the next round. */
   private long serveInTurn(List<PeerSendQueue> due) {
     probe(due.get(0));
-    channel.setDemand(waiting.size(), due.get(0).rank() >= Arrears.RECEIPTS);
+    boolean spare = due.get(0).rank() >= Arrears.RECEIPTS;
+    channel.setDemand(waiting.size(), spare);
     long wait = channel.waitMillis();
-    if (wait > 0) return wait;
+    // Answers can take the whole rate first, so what peers want takes turns with them.
+    boolean passedOver = channel.takeHasAnswered() && !spare;
+    if (wait > 0 && !passedOver) return wait;
     // Frames leave, and are counted, only after this returns.
     int bytes = 0;
     for (PeerSendQueue queue : due) {

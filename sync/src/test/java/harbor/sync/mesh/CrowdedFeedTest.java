@@ -12,10 +12,13 @@ import harbor.sync.Samples;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
@@ -55,6 +58,19 @@ class CrowdedFeedTest {
     oweABacklog();
     first.queue.owe(store(WANTED), true);
     assertThat(bytesPerSecond(10, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+  }
+
+  @Test
+  void endlessAnswersToOnePeerDoNotStopWhatAnotherWants() {
+    radiosInRange = 2;
+    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    bytesPerSecond(30, 0);
+    bytesPerSecond(10, 400);
+    assertThat(channel.isFull()).isTrue();
+    second.lane.drain(new EndlessAnswers());
+    bytesPerSecond(5, 400);
+    for (int i = 0; i < 1_000; i++) first.queue.owe(store(WANTED), true);
+    for (int round = 0; round < 3; round++) assertThat(bytesPerSecond(10, 400)).isGreaterThan(100);
   }
 
   /** The delay is near the aim, so the channel seems to be in full use for as long as it lasts. */
@@ -162,6 +178,24 @@ class CrowdedFeedTest {
     bench.shelf.add(event);
     bench.local.held.add(event, false);
     return event;
+  }
+
+  /** Names stand in for the events, so that they are not counted as sent. */
+  private final class EndlessAnswers implements Lane.Backlog {
+    @Override
+    public boolean isEmpty() {
+      return false;
+    }
+
+    @Override
+    public boolean isLong() {
+      return true;
+    }
+
+    @Override
+    public void refill() {
+      second.lane.send(Priority.BULK, new Item.Have(Item.Tone.BULK, Collections.nCopies(50, 1)));
+    }
   }
 
   private final class Radio implements Link {
