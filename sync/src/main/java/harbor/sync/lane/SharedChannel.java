@@ -48,6 +48,12 @@ public final class SharedChannel {
   /** What nobody is waiting for aims at a shorter queue, and so yields to what somebody is. */
   private static final double SPARE_AIM_SHARE = 0.5;
 
+  /**
+   * The least share of its rate that it gives up in each second of a standing queue. On a long path
+   * the two aims alone differ by 2% a step, so that it would take minutes to yield.
+   */
+  private static final double SPARE_YIELD_PER_SECOND = 0.1;
+
   /** In bytes a second. */
   private static final double RATE_MIN = 100;
 
@@ -313,14 +319,25 @@ public final class SharedChannel {
   }
 
   private double factor(long step) {
-
     if (isBlind()) return timers.since(limitedAt) < 2 * step ? 0.8 : 1;
     if (queueMillis > OVERFLOW_MILLIS) return FACTOR_MIN;
     if (spare && overheardMillis > 2 * aimMillis()) return FACTOR_MIN;
     double aim = aimMillis() * (spare ? SPARE_AIM_SHARE : 1);
-    if (queueMillis < aim * EMPTY_SHARE) return slowStart ? SLOW_START_FACTOR : PROBE_FACTOR;
+    if (queueMillis < aim * EMPTY_SHARE)
+      return slowStart || isRecovering() ? SLOW_START_FACTOR : PROBE_FACTOR;
     double pressure =
         QUEUE_GAIN * (queueMillis - aim) + GROWTH_GAIN * (queueMillis - formerQueueMillis);
-    return Math.max(FACTOR_MIN, 1 - pressure / step);
+    double factor = 1 - pressure / step;
+    if (spare && queueMillis > FULL_SHARE * aimMillis())
+      factor = Math.min(factor, 1 - SPARE_YIELD_PER_SECOND * step / 1_000);
+    return Math.max(FACTOR_MIN, factor);
+  }
+
+  /**
+   * One overflow can leave the rate at its minimum, and on a long path probing would then take over
+   * a minute to reach one that is of use. Under jitter, though, a prompt frame is only chance.
+   */
+  private boolean isRecovering() {
+    return !spare && rate < HARMLESS_RATE && pathDelay.isTolerable();
   }
 }

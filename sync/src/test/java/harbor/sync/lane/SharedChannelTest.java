@@ -19,7 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * would wait more than 2 s. Each learns how long a frame waited a round trip after it got through.
  */
 class SharedChannelTest {
-  private static final long ROUND_TRIP_MILLIS = 200;
   private static final long DROP_MILLIS = 2_000;
   private static final int FRAME_BYTES = 200;
   private static final int PEERS = 3;
@@ -30,6 +29,7 @@ class SharedChannelTest {
   private final List<Sender> senders = new ArrayList<>();
   private final ArrayDeque<Report> reports = new ArrayDeque<>();
   private double bytesPerSecond = 20_000;
+  private long roundTripMillis = 200;
   private int addedMillis;
   private int jitterMillis;
   private double freeAt;
@@ -132,6 +132,34 @@ class SharedChannelTest {
   }
 
   @Test
+  void onALongPathItStillYieldsHalfWithinAMinute() {
+    roundTripMillis = 2_000;
+    Sender spare = new Sender(Link.Medium.BLUETOOTH);
+    spare.channel.setDemand(1, true);
+    run(120);
+    Sender wanted = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    run(30);
+    assertThat(wanted.share()).isGreaterThan(spare.share());
+  }
+
+  @Test
+  void aRateThatAnOverflowHasCutSoonRecoversOnALongPath() {
+    roundTripMillis = 2_000;
+    Sender sender = new Sender(Link.Medium.BLUETOOTH);
+    run(60);
+    addedMillis = 1_900;
+    sender.idle = true;
+    run(12);
+    addedMillis = 0;
+    sender.idle = false;
+    run(25);
+    run(10);
+    // Probing alone reaches a tenth.
+    assertThat(sender.share()).isGreaterThan(0.12);
+  }
+
+  @Test
   void onePeerInThreeThatFeignsAQueueSlowsNobody() {
     Sender sender = new Sender(Link.Medium.WIFI);
     sender.liars = 1;
@@ -224,6 +252,9 @@ class SharedChannelTest {
     int liars;
     boolean deaf;
 
+    /** It has nothing to send, but hears its peers. */
+    boolean idle;
+
     /** The first peer stamps its frames as if they never waited. */
     boolean hidesQueue;
 
@@ -234,7 +265,7 @@ class SharedChannelTest {
 
     Sender(Link.Medium medium) {
       channel = new SharedChannel(medium, bench.timers);
-      channel.measuredRoundTrip(ROUND_TRIP_MILLIS);
+      channel.measuredRoundTrip(roundTripMillis);
       Link link = new Tap(medium, Link.Mode.UNICAST, 244);
       for (int peer = 0; peer < PEERS; peer++) peers.add(bench.lane(link, peer, channel));
       senders.add(this);
@@ -252,6 +283,10 @@ class SharedChannelTest {
 
     void send() {
       long now = bench.timers.now();
+      if (idle) {
+        learn(0);
+        return;
+      }
       Lane pinged = channel.takeLaneToPing();
       if (pinged != null) ping(pinged, (long) Math.max(0, freeAt - now));
       while (channel.waitMillis() == 0) {
@@ -261,7 +296,7 @@ class SharedChannelTest {
         longestQueueMillis = Math.max(longestQueueMillis, queueMillis);
         if (queueMillis > DROP_MILLIS) continue;
         freeAt = Math.max(freeAt, (double) now) + 1_000 * FRAME_BYTES / bytesPerSecond;
-        reports.add(new Report((long) freeAt + ROUND_TRIP_MILLIS, this, queueMillis));
+        reports.add(new Report((long) freeAt + roundTripMillis, this, queueMillis));
       }
     }
 
@@ -269,7 +304,7 @@ class SharedChannelTest {
     private void ping(Lane peer, long queueMillis) {
       if (deaf || queueMillis > DROP_MILLIS) return;
       long held = peers.indexOf(peer) < liars ? 2 * DROP_MILLIS : 0;
-      long millis = ROUND_TRIP_MILLIS + delayOf(queueMillis) + delayOf(queueMillis) + held;
+      long millis = roundTripMillis + delayOf(queueMillis) + delayOf(queueMillis) + held;
       bench.timers.alarm(() -> channel.answered(peer, millis)).after(millis);
     }
 
