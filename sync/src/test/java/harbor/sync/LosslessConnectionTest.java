@@ -39,6 +39,37 @@ class LosslessConnectionTest {
   }
 
   @Test
+  void aLongAnswerIsGivenMoreTimeToArrive() {
+    ask(events, Item.Manner.PLAIN);
+    rig.pass(20_000);
+    assertThat(connection.tap.sent(Item.Slice.class)).hasSameSizeAs(events);
+    ask(events, Item.Manner.PLAIN);
+    rig.pass(40_000);
+    assertThat(connection.tap.sent(Item.Slice.class)).hasSameSizeAs(events);
+
+    ask(events, Item.Manner.PLAIN);
+    rig.pass(20_000);
+    assertThat(connection.tap.sent(Item.Slice.class)).hasSize(2 * events.size());
+  }
+
+  @Test
+  void aParcelThatWaitedLongForTheRadioIsNotSentAgain() {
+    Item want = new Item.Want(null, hintsOf(events), List.of(), true, Item.Manner.PLAIN);
+    connection.stalled = true;
+    hear(want);
+    rig.pass(90_000);
+    connection.stalled = false;
+    connection.queuedBytes = 0;
+    rig.pass(10_000);
+    assertThat(connection.tap.sent(Item.Share.class)).isNotEmpty();
+
+    connection.tap.sent().clear();
+    hear(want);
+    rig.pass(10_000);
+    assertThat(connection.tap.sent(Item.Share.class)).isEmpty();
+  }
+
+  @Test
   void framesWaitWhileTheRadioIsBehindSoThatAPongOvertakesThem() {
     connection.stalled = true;
     ask(events, Item.Manner.PLAIN);
@@ -59,8 +90,11 @@ class LosslessConnectionTest {
   }
 
   private void ask(List<Event> wanted, Item.Manner manner) {
-    List<Integer> hints = wanted.stream().map(event -> event.id().hint()).toList();
-    hear(new Item.Want(null, hints, List.of(), false, manner));
+    hear(new Item.Want(null, hintsOf(wanted), List.of(), false, manner));
+  }
+
+  private static List<Integer> hintsOf(List<Event> wanted) {
+    return wanted.stream().map(event -> event.id().hint()).toList();
   }
 
   private void hear(Item item) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bluetooth connections whose delay varies, or that are slow and lose many frames. */
 @Execution(CONCURRENT)
@@ -31,7 +30,6 @@ class StrainedConnectionsTest {
 
   /** A copy of everything for each phone fills the channel for under five minutes, with losses. */
   @Test
-  @ExpectedToFail("Phones that hear two groups are cut off for minutes, and half of all seeds miss")
   void pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel() {
     for (int seed = 1; seed <= 16; seed++) catchUpInPockets(seed);
   }

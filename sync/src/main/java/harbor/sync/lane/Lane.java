@@ -57,7 +57,12 @@ public final class Lane {
   private static final int OVERFLOW_ROUND_TRIP_MILLIS = 4_000;
 
   /** A radio that repeats lost frames drops none, so what it has taken can wait this long. */
-  private static final long DELIVERY_MAX_MILLIS = 10_000;
+  private static final long DELIVERY_MILLIS = 10_000;
+
+  /** The more it has taken, the longer: a jam at the peer's end shows in no delay here. */
+  private static final long DELIVERY_MILLIS_PER_BYTE = 5;
+
+  private static final long DELIVERY_MAX_MILLIS = 60_000;
 
   private static final long OUTBOX_WAIT_MAX_MILLIS = 60_000;
 
@@ -116,6 +121,7 @@ public final class Lane {
   private final Repeater repeater;
   private final Restraint restraint;
   private final Spell catchUp;
+  private final Fading bytesSent;
   private final Timers.Alarm flush;
   private final int room;
   private @Nullable Backlog backlog;
@@ -169,6 +175,7 @@ public final class Lane {
     this.doubt = new Doubt(this, local.timers);
     this.catchUp = new Spell(local.timers);
     this.traffic = new Fading(local.timers, 15_000);
+    this.bytesSent = new Fading(local.timers, DELIVERY_MAX_MILLIS);
     this.pacer = new Pacer(link.medium(), local.timers);
     this.window = isStream() ? new StreamWindow(local.timers) : null;
     this.repeater = new Repeater(this, pacer, local.timers);
@@ -500,7 +507,8 @@ public final class Lane {
     if (!link.isLossless() || isStream()) return false;
     long waited =
         outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), OUTBOX_WAIT_MAX_MILLIS);
-    return ledger.wasSentWithin(DELIVERY_MAX_MILLIS + waited, hint);
+    long delivery = DELIVERY_MILLIS + (long) (DELIVERY_MILLIS_PER_BYTE * bytesSent.count());
+    return ledger.wasSentWithin(Math.min(delivery, DELIVERY_MAX_MILLIS) + waited, hint);
   }
 
   public boolean fitsWhole(Event event) {
@@ -746,6 +754,7 @@ public final class Lane {
     List<byte[]> parts = Fragments.split(frame, link.mtu());
     int airBytes = parts.stream().mapToInt(part -> part.length + FRAMING_BYTES).sum();
     framesSent++;
+    if (link.isLossless()) bytesSent.add(airBytes);
     channel.sent(airBytes);
     restraint.sent(airBytes);
     pacer.limitTo(link.bytesPerSecondMax() / 1_000.0);

@@ -164,6 +164,8 @@ public final class Courier {
       if (each.owed == 0) continue;
       each.owed--;
       each.sentAt = local.timers.now();
+      // A parcel can take minutes, and its events are on their way until it has ended.
+      if (each.owed == 0 && lane.link.isLossless()) each.hints.forEach(lane.ledger::aired);
       int index = each.sent++;
       lane.send(
           Priority.BULK,
