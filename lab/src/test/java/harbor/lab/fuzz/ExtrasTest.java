@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few seeds of each kind of venue that {@link FuzzTest} does not simulate. */
 class ExtrasTest {
@@ -41,7 +40,6 @@ class ExtrasTest {
   }
 
   @Test
-  @ExpectedToFail("When nobody talks, this floor carries more than its limit")
   void aFloorWithWalkersAndPocketsFallsQuiet() {
     Set<Extra> extras = EnumSet.of(Extra.CONNECTIONS, Extra.WALKERS, Extra.POCKETS);
     Scenario floor = Scenario.parse(Generator.scenario(923_820, extras));
