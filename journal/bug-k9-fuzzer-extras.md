@@ -1,18 +1,18 @@
 # K9. The fuzzer's extras were in no test, and four known seeds failed with them
 
 - **Status:** partly fixed
-- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`
-- **Cost:** one unsynced write to `keys/order` for each commit that stores an event
-- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take 40 minutes to reach everyone. A floor with walkers and pockets is sometimes a third noisier than it should be when nobody talks. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
+- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `BluetoothTest.soDoesAPhoneThatScansLittleAfterTenTimesAsLongUnlessTheOtherReliesOnIt`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes`
+- **Cost:** one unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s
+- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take half an hour to reach everyone. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 
 | Seed and extras | Then | Now |
 | --- | --- | --- |
-| 923820, `connections,walkers,pockets` | Too much traffic when idle | It passed by chance for a time, and now fails again: 1,168 bytes a second against 840. It fails on 4 of 12 other draws of its losses, which its test now tries too. It was not traced |
+| 923820, `connections,walkers,pockets` | Too much traffic when idle | Passes: see "A connection at the edge of its range". Its test also tries other draws of its losses, of which 4 in 12 had failed |
 | 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | Passes: a promotion no longer waits |
 | 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced |
-| 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees after 38 minutes |
+| 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees 28 minutes after the last step |
 
 **Cause.** In 923929 and 104 the node has just restarted, and is wiped or destroyed 16 s after the request. By reading, `Readiness` holds the request because events from before the start keep coming. The node could not tell a restart from an old disk, after which a cut would withdraw what its user had seen.
 In 62, 258 kB of text must reach 41 phones on a channel of 128 kbit/s with 27% loss, and each pocketed phone needs its own copy. Twenty copies would fill that channel for about the ten minutes that the fuzzer allows. In a small venue like it, with 12 phones on 32 kbit/s, over half of all that went over the connections was a second copy.
@@ -34,6 +34,14 @@ naming such events to the feeder on a full channel, answering requests through t
 The five phones between them hear both, and their queue grows to 50 s. Their connections time out, so do their dials, and they are cut off for four minutes. One of them holds a third of the talk.
 Catching up takes 534 to 691 s on eight seeds, of which four miss, so the test now runs up to 16. These were tried on those eight, and with each at least three still missed:
 following the time stamp past its wrap, taking no delay for the path's, pacing all answers, fewer insistent requests, three times the patience for greetings, and pausing all connections when one has timed out.
+
+**Long answers.** A jam at the peer's end shows in no delay at the sender, and a parcel counted as sent from when it was packed. So whole parcels went twice over one connection.
+An event now counts as on its way for up to a minute, according to what the connection has lately taken, and from the end of its parcel. With that and [Y93](bug-y93-summit-on-connections-ends-unfinished.md), the small venue passes its 16 seeds and 24 more, in 539 s on average instead of 610.
+Asking only the feeder while it is sending, answering live requests at the channel's rate, and sending no parcels on a full channel each gained nothing.
+Seed 62 is no quicker. Its channel is full throughout, and a copy for each of its 41 phones would take 15 minutes even without headers. To meet ten, the broadcasts would have to bring it to all who listen.
+
+**A connection at the edge of its range.** In 923820 two pocketed phones kept a connection at 15.25 m, where the radio reaches 15.32 m and so sends each frame about 50 times. Only listeners gave up such a connection.
+Now any phone does so after scanning for 400 s without sighting the other end, unless the mesh's beats come first over it. That floor then carries 430 bytes a second instead of 1,168.
 
 Left to try: let a jammed phone say so in its advertisement, which needs no connection, so that those around it leave it air.
 

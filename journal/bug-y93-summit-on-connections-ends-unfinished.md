@@ -1,18 +1,19 @@
 # Y93. In `summit-links` one phone is still catching up on the announcements when the scenario ends
 
-- **Status:** partly fixed
-- **Test:** `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`; expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews`
-- **Cost:** answers to requests share the rate with what peers want, and so come later
-- **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can still lack messages of its own rooms over seven minutes after hundreds have posted at once. It is still receiving them then. Joining the Wi-Fi avoids it.
+- **Status:** fixed
+- **Found by:** a run of `SummitRadiosIT`
+- **Test:** `SummitRadiosIT.connectionsAloneKeepThemToo`, `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`
+- **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later
 
-**How it showed.** On the usual seed at `52c2f07d`, one phone of 3,000 lacked some announcements at the end, 440 s after the keynote. It had shown 16 messages in the last 30 s. All other views were the same, and the waits for new talk held.
+**How it showed.** On the usual seed at `52c2f07d`, one phone of 3,000 lacked some announcements at the end, 440 s after the keynote. It was still receiving them. All other views were the same.
 
-**Cause.** Traced on that seed, in three steps.
-1. The phone's feeder held all the announcements by 220 s, but its rate (`SharedChannel`) stayed at 150 to 700 bytes a second until 320 s. A well in the same cell sent rooms that nobody wanted at 18,000 to 34,000. Every burst cuts all rates alike, and the step for fairness adds only about 10 bytes a second.
-2. From 415 to 455 s the feeder's rate was 1,000 to 2,600, and yet it sent the phone nothing. Answers to requests keep to the same rate, and can take all of it before `Scheduler` has a turn.
-3. So the phone shunned that feeder, whose queue was dropped. The next one's rate had just been cut to 120, and was still about 400 at 545 s.
+**Cause.** Its feeder held them all by 220 s, but could hardly send them. There were three reasons.
+1. Rooms that nobody wants did not yield. They aim at half the queue, but at a round trip of 2 s that cuts them only 2% a step more than the rest. Wells sent them at up to 34,000 bytes a second, beside feeders that had 150 to 700.
+2. The channel overflows about once a minute, which leaves a small rate at the minimum of 100. From there it grew by 8% a step, and so had not recovered by the next overflow.
+3. Answers to requests keep to the same rate, and could take all of it before `Scheduler` had a turn. The phone then shunned its silent feeder, and began again with another.
 
-It is not due to Y80 to Y83: with that session cut out as a small case, four seeds catch up at the same times without them.
+**Fix.** While a queue stands, unwanted rooms give up at least a tenth of their rate each second. A rate under 1,000 bytes a second grows by 25% a step if wanted events wait. Those take turns with answers.
+That seed now ends with the same views, and has caught up after 245 s.
+The scenario's own limit of 240 s is [another matter](bug-k3-scenarios-left-out-of-ci.md).
 
-**Fix.** Wanted events now take turns with answers, which removes the second step.
-Left to try: a larger step for fairness. With `FAIRNESS` at 8 as well, the small case caught up in 204 s on average over eight seeds, against 246 s before and 232 s with the turns alone. But it then fails three cases of `SharedChannelTest` and one of `FalseStandTest`.
+**Not kept.** A larger step for fairness holds a queue standing. Growing by 25% up to 1,000 bytes a second *for each peer* caught up sooner still, but made talk wait a second longer in `BasinTest`'s rush.

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few seeds of each kind of venue that {@link FuzzTest} does not simulate. */
@@ -47,6 +48,13 @@ class ExtrasTest {
     // It falls quiet on two in three draws of its losses.
     for (int seed = 1; seed <= 16; seed++)
       assertThat(Trial.findings(floor.withSeed(seed))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A copy for each phone fills the channel for longer")
+  void aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes() {
+    Campaign.run(62, 62, EnumSet.allOf(Extra.class), THREADS, this::note);
+    assertThat(failures).isEmpty();
   }
 
   private void note(Campaign.Failure failure) {
