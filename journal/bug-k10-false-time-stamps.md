@@ -1,7 +1,7 @@
 # K10. A stranger's false time stamps could slow all of a radio's connections to a crawl
 
 - **Status:** partly fixed
-- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`; expected to fail: `SharedChannelTest.norDoTheyIfTheyPauseForOneSecondInSix`
+- **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`, `norDoTheyIfTheyPauseForOneSecondInSix`
 - **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format
 - **Known issue:** A stranger who holds two of a node's connections, and feigns a queue for a few seconds at a time, can slow what the node sends on its other connections, in a model to a tenth of the channel or less. In most rhythms that ends after five minutes, and in a few only with the attack. He can also hide a true queue, so that the node overfills the channel. Nothing is lost.
 
@@ -24,5 +24,5 @@ Of 28 runs with a feigned queue of 2 s, in 14 rhythms on two media, the node the
 
 An honest peer in other air shows a node just what the honest peer beside two liars does, so only the duration tells them apart. With 10 s or two minutes in place of the five, honest peers in `BasinTest`'s rush got such a record.
 
-In the other two runs the rate had fallen to its floor within the five minutes, and stayed there, as it did before. The model then has a sample only every 2 s, which may be the cause.
+In the other two runs the rate had fallen to its floor within the five minutes, and stayed there, as it did before. The model then has a sample only every 2 s, which may be the cause. Since a low rate [recovers sooner](bug-y93-summit-on-connections-ends-unfinished.md), the one of them that is a test passes.
 A feigned queue of 400 ms can also be learnt as the path. The two liars then hide the true queue, and the model's sender overran the channel in 5 runs of 28. Nothing was tried against that.

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders that always have something to send share one first-in, first-out queue, which drops what
@@ -190,7 +189,6 @@ class SharedChannelTest {
   }
 
   @Test
-  @ExpectedToFail("The rate is at its floor before their record counts, and does not recover")
   void norDoTheyIfTheyPauseForOneSecondInSix() {
     assertThat(shareBesideLiars(1, 5)).isGreaterThan(0.5);
   }
