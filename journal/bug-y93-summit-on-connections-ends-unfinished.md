@@ -13,7 +13,7 @@
 3. Answers to requests keep to the same rate, and could take all of it before `Scheduler` had a turn. The phone then shunned its silent feeder, and began again with another.
 
 **Fix.** While a queue stands, unwanted rooms give up at least a tenth of their rate each second. A rate under 1,000 bytes a second grows by 25% a step if wanted events wait. Those take turns with answers.
-That seed now ends with the same views, and has caught up after 245 s.
+That seed now ends with the same views, and has caught up after 245 s. So does seed 2, after 298 s.
 The scenario's own limit of 240 s is [another matter](bug-k3-scenarios-left-out-of-ci.md).
 
 **Not kept.** A larger step for fairness holds a queue standing. Growing by 25% up to 1,000 bytes a second *for each peer* caught up sooner still, but made talk wait a second longer in `BasinTest`'s rush.
