@@ -85,6 +85,11 @@ final class Earshot {
     return latest;
   }
 
+  /** How many have been heard lately. */
+  int size() {
+    return (int) heardAtMillis.keySet().stream().filter(this::hears).count();
+  }
+
   boolean hearsAnyone() {
     return anyoneUntilMillis != Long.MIN_VALUE;
   }

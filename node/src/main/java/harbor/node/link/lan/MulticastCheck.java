@@ -14,16 +14,24 @@ final class MulticastCheck {
 
   private static final long CHECK_EVERY_MILLIS = 10_000;
 
+  /** On a full channel everyone repeats itself, so a crowd shares the checks of so many nodes. */
+  private static final int TALKERS_MAX = 2;
+
   private int sends;
   private long sentMillis;
-  private long dueMillis = Long.MIN_VALUE;
+  private long checkedMillis = Long.MIN_VALUE;
 
-  /** Call this in each tick in which a frame was multicast. Returns whether to ask now. */
-  boolean sent(long nowMillis) {
+  /**
+   * Call this in each tick in which a frame was multicast. Returns whether to ask now.
+   *
+   * @param talkers how many others have lately been heard
+   */
+  boolean sent(int talkers, long nowMillis) {
     if (nowMillis - sentMillis > PAUSE_MILLIS) sends = 0;
     sentMillis = nowMillis;
-    if (++sends < SENDS_PER_CHECK || nowMillis < dueMillis) return false;
-    dueMillis = nowMillis + CHECK_EVERY_MILLIS;
+    long everyMillis = CHECK_EVERY_MILLIS * Math.max(1, talkers / TALKERS_MAX);
+    if (++sends < SENDS_PER_CHECK || nowMillis - everyMillis < checkedMillis) return false;
+    checkedMillis = nowMillis;
     return true;
   }
 }

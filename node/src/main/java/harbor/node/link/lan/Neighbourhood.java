@@ -25,6 +25,10 @@ final class Neighbourhood {
   private final Random random;
   private final Cookies cookies;
   private final Earshot earshot = new Earshot();
+
+  /** Those whose frames were heard, and not just their beacons. */
+  private final Earshot talkers = new Earshot();
+
   private final AnnouncementLog log;
   private final Announcer announcer;
   private final Candidates candidates;
@@ -83,9 +87,9 @@ final class Neighbourhood {
 
   void tick(long nowMillis) {
     earshot.forgetOld(nowMillis);
+    talkers.forgetOld(nowMillis);
     if (sentFrame) announcer.frameWentBy(nowMillis);
-    if (sentFrame && multicastCheck.sent(nowMillis) && usesConfiguredAddresses())
-      seeker.askWhetherHeard(nowMillis);
+    if (sentFrame) checkOwnMulticast(nowMillis);
     sentFrame = false;
     if (heardMulticast && !earshot.hearsAnyone()) multicastStopped(nowMillis);
     heardMulticast = earshot.hearsAnyone();
@@ -100,9 +104,12 @@ final class Neighbourhood {
       ask(contact, nowMillis);
   }
 
-  /** Without any, nodes depend on announcements, which also show whose multicast is lost. */
-  private boolean usesConfiguredAddresses() {
-    return isConfiguredElsewhere || !seeker.configured().isEmpty();
+  private void checkOwnMulticast(long nowMillis) {
+    // With no configured address, nodes depend on announcements to show whose multicast is lost.
+    if (!isConfiguredElsewhere && seeker.configured().isEmpty()) return;
+    // Gateways are few and matter to all, so a crowd does not make their checks rarer.
+    int crowd = isConfiguredElsewhere ? 0 : talkers.size();
+    if (multicastCheck.sent(crowd, nowMillis)) seeker.askWhetherHeard(nowMillis);
   }
 
   void send(long peer, byte[] frame) {
@@ -139,6 +146,7 @@ final class Neighbourhood {
           multicastStopped(nowMillis);
         }
         if (packet.kind() == Kind.BEACON) return;
+        talkers.heard(from, nowMillis);
         announcer.frameWentBy(nowMillis);
         observer.heard(Link.EVERYONE, packet.body());
       }

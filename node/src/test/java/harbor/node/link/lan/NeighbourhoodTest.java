@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -183,19 +184,21 @@ class NeighbourhoodTest {
     assertThat(muted.peers).isNotEmpty();
   }
 
-  @Test
-  void whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40})
+  void whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers(int talkers) {
     hall.start(0);
-    hall.startCrowd(20, Hall.address(0));
+    hall.startCrowd(40, Hall.address(0));
     hall.pass(1_000);
     hall.peersEverMade = 0;
     long atRest = hall.bytesPerSecondOver(480);
 
     hall.bytesSent = 0;
-    talk(480, 0, 1);
+    talk(480, IntStream.range(0, talkers).toArray());
 
-    long frameBytesPerSecond = 2 * 38;
-    assertThat(hall.bytesSent / 480 - frameBytesPerSecond - atRest).isLessThan(30);
+    long frameBytesPerSecond = talkers * 38L;
+    assertThat(hall.bytesSent / 480 - frameBytesPerSecond - atRest)
+        .isLessThan(talkers == 2 ? 30 : 60);
     assertThat(hall.peersEverMade).isZero();
   }
 
