@@ -9,4 +9,4 @@
 
 **Cause.** Frames fill datagrams of 1,400 bytes, and the link never tried smaller ones. [N15](bug-n15-large-multicast-is-lost.md) turned from multicast to unicast, which was dropped as well.
 
-**Fix.** Peers find out whether their large datagrams arrive (`PathMtu`), and if not, send frames in fragments (`Fragmenter`). That works down to the 576 bytes that every IPv4 network must carry. A smaller fixed size would have cost every network, and only moved the limit. The reproduction passes in 23 s without multicast, in 33 s at a limit of 600 bytes, and in 69 s with multicast, which N15 must first give up.
+**Fix.** Peers find out whether their large datagrams arrive (`PathMtu`), and if not, send frames in fragments (`Fragmenter`). That works down to the 576 bytes that every IPv4 network must carry. A smaller fixed size would have cost every network, and only moved the limit. The reproduction passes in 23 s without multicast, in 33 s at a limit of 600 bytes, and in 69 to 85 s with multicast, which N15 must first give up.

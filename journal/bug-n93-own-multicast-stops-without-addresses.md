@@ -10,4 +10,4 @@
 
 **Cause.** The check of [N91](bug-n91-own-multicast-stops.md) runs only where addresses are configured.
 
-**Fix.** None yet. Running the check everywhere was tried, and passes this test. But it took discovery beside one talker to 30 bytes a second, where 25 are allowed, and in its first form it failed two cases of `OverloadTest` and one seed of `HallsTest`. The present form passes those two cases. The other gates have not been run with it.
+**Fix.** None yet. Running the check everywhere was tried, and passes this test. But it took discovery beside one talker to 30 bytes a second, where 25 are allowed, and in its first form it failed two cases of `OverloadTest` and one seed of `HallsTest`. The present form still takes too much air in one of those cases. The other gates have not been run with it.
