@@ -9,6 +9,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The store and the history over it, written in groups that take effect whole or not at all. */
 final class Archive implements History.Observer {
+  private static final String IMPORTED_NOTE = "imported.";
+
   final Store store;
   final VenueClock venueClock;
   final OrderClock orderClock;
@@ -116,6 +119,17 @@ final class Archive implements History.Observer {
   /** A phone only carries other rooms, and does not judge them just for their clocks. */
   boolean keepsClockOf(EventId room) {
     return isHost || opened.contains(room) || store.events().latestOf(room, self) != null;
+  }
+
+  /** A revocation puts people's posts into the venue's file, whether or not they have left. */
+  void noteImported(Event event) {
+    if (event instanceof RoomEvent signed && signed.kind().isPost())
+      store.putNote(IMPORTED_NOTE + event.id(), "yes");
+  }
+
+  /** Whether the post has no record of its delivery, and yet did not come from another node. */
+  boolean isOnlyImported(EventId id) {
+    return store.note(IMPORTED_NOTE + id) != null && store.own(id) == null;
   }
 
   /** Forgets the group. The history is derived, so it is simply made anew. */

@@ -27,6 +27,9 @@ final class ClockInquiry implements RoomTimePoll.Source {
   /** For so long after a room's clock is found to be lost, its catch-up may raise new doubts. */
   private static final long LOST_MILLIS = 600_000;
 
+  /** Talk that goes on coming late raises new doubts without end, and must not renew the wait. */
+  private static final long WAIT_MILLIS = 60_000;
+
   private final Archive archive;
   private final Device self;
   private final Clock clock;
@@ -73,14 +76,20 @@ final class ClockInquiry implements RoomTimePoll.Source {
     if (placed.room().equals(EventId.VENUE)) return false;
     Long ownTime = returnedOwn.get(placed.room().hint());
     if (ownTime != null && !archive.orderClock.isMarked(placed.room(), ownTime)) return true;
+    // An event that has only just been written sets the clock by itself.
     return startedRestored
+        && Math.abs(clock.wallMillis() - placed.event().clock()) > LateEvents.CLOCK_ERROR_MILLIS
         && archive.keepsClockOf(placed.room())
         && archive.store.own(placed.id()) == null;
   }
 
   private boolean isLost(EventId room) {
+    return wasLostWithin(LOST_MILLIS, room);
+  }
+
+  private boolean wasLostWithin(long millis, EventId room) {
     Long at = lostAt.get(room);
-    return at != null && clock.steadyMillis() - at < LOST_MILLIS;
+    return at != null && clock.steadyMillis() - at < millis;
   }
 
   private static @Nullable Neighbour from(Placed placed, Group group) {
@@ -90,7 +99,7 @@ final class ClockInquiry implements RoomTimePoll.Source {
 
   /** Whether the node has lost the room's clock, and is about to be told it. */
   boolean awaitsClockOf(EventId room) {
-    return isLost(room) && poll.isAsking(room);
+    return wasLostWithin(WAIT_MILLIS, room) && poll.isAsking(room);
   }
 
   boolean awaitsAnyClock() {

@@ -34,7 +34,10 @@ final class LateEvents {
   private final Map<EventId, Long> doubtedUpTo = new HashMap<>();
   private final Set<EventId> uncopied = new LinkedHashSet<>();
 
-  /** When an event last leapt ahead, or was doubtful. Its successors only seem to be on time. */
+  /**
+   * When an event last leapt ahead, or was late and doubtful. Its successors only seem to be on
+   * time.
+   */
   private final Map<EventId, Long> disturbedAt = new Latest<>(DISTURBED_ROOMS_MAX);
 
   LateEvents(Store store, Clock clock) {
@@ -55,8 +58,8 @@ final class LateEvents {
     boolean doubtful = pointsBeyond(placed, Math.max(roomTime, placed.time()), venueTime);
     if (!leaps && !doubtful) return false;
     boolean calm = now - disturbedAt.getOrDefault(room, Timers.LONG_AGO) > CLOCK_ERROR_MILLIS;
-    if (calm && !leaps && roomTime - placed.time() <= CLOCK_ERROR_MILLIS) return false;
-    disturbedAt.put(room, now);
+    if (leaps || roomTime - placed.time() > CLOCK_ERROR_MILLIS) disturbedAt.put(room, now);
+    else if (calm) return false;
     if (!doubtful || placed.time() <= doubtedUpTo(room)) return false;
     set(room, placed.time());
     return true;
@@ -69,6 +72,8 @@ final class LateEvents {
 
   /** A neighbour that holds the event has no doubts after the given time. */
   void vouchedFor(Placed placed, long afterTime) {
+    // The clock has been set by one who had the event on time, so it can judge the next ones.
+    if (afterTime < placed.time()) disturbedAt.remove(placed.room());
     long before = doubtedUpTo(placed.room());
     if (placed.time() >= before && afterTime < before) set(placed.room(), afterTime);
   }

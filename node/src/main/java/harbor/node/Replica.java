@@ -229,6 +229,16 @@ public final class Replica {
     chores.add(new Chore(() -> admit(event), whenDurable));
   }
 
+  /** As {@link #publish}, for a file that no other node need have read. */
+  public void importEvent(Event event, Consumer<@Nullable Refused> whenDurable) {
+    chores.add(
+        new Chore(
+            () -> {
+              if (admit(event) == Admission.STORED) archive.noteImported(event);
+            },
+            whenDurable));
+  }
+
   /** Publishes the enrolment of a key that was made for this store, and has signed nothing yet. */
   public void host(Enrolment enrolment, Consumer<@Nullable Refused> whenDurable) {
     publish(
@@ -410,7 +420,7 @@ public final class Replica {
     return Math.min(probeAt, Math.max(signingDueAt, sync.holdsSendsUntil()));
   }
 
-  private void admit(Event event) throws Refused {
+  private Admission admit(Event event) throws Refused {
     if (event instanceof Enrolment) archive.history().requireAllowanceFor(event);
     Admission admission = archive.add(new Arrival(event, null, false, false, 0));
     if (admission == Admission.OVERDRAWN) {
@@ -419,12 +429,14 @@ public final class Replica {
     if (admission == Admission.BAD_SIGNATURE || admission == Admission.UNKNOWN_DEVICE) {
       throw new Refused(Refused.Reason.MALFORMED, "not signed for this venue: " + admission);
     }
+    return admission;
   }
 
   private void storeAsOwn(Event event, OwnEvent own) throws Refused {
     archive.history().requireAllowanceFor(event);
     Admission admission = archive.add(new Arrival(event, null, false, false, 0));
-    if (admission != Admission.STORED || event instanceof Enrolment) return;
+    if (event instanceof Enrolment) return;
+    if (admission != Admission.STORED && !archive.isOnlyImported(event.id())) return;
     archive.store.putOwn(own);
     archive.group().deliveries.add(own);
   }

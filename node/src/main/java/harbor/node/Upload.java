@@ -53,7 +53,7 @@ public record Upload(
     if (archive.history().placed(event.id()) == null) whole.addAll(setUp);
     archive.history().requireAllowanceFor(whole);
     Admission admission = archive.add(new Arrival(event, null, false, true, 0));
-    if (admission == Admission.ALREADY_HELD) {
+    if (admission == Admission.ALREADY_HELD && !archive.isOnlyImported(event.id())) {
       OwnEvent own = archive.store.own(event.id());
       if (own != null) return own.delivery();
       // A copy that cannot be shown is no safety: nodes give no receipt for such a one either.
@@ -61,7 +61,7 @@ public record Upload(
       // It came from another node, so two have held it.
       return atHome ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
     }
-    if (admission != Admission.STORED) {
+    if (admission != Admission.STORED && admission != Admission.ALREADY_HELD) {
       throw new Refused(Refused.Reason.MALFORMED, "the event was not admitted: " + admission);
     }
     OwnEvent own = new OwnEvent(event.id(), transaction, Delivery.ONLY_ON_THIS_DEVICE);

@@ -14,6 +14,8 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Venue;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -87,8 +89,22 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!finds.hasAllOwn())
       for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
     for (OwnEvent own : finds.own()) records.put(own.id(), own);
-    handOver(finds.events(), records.values(), true);
+    handOver(finds.events(), records.values(), isOwnStore(finds));
     return finds.events().size();
+  }
+
+  /** A store has no keys. It is this node's if it lies in its folder, or has signed in its name. */
+  private boolean isOwnStore(Salvage.Finds finds) throws IOException {
+    if (file.toRealPath().startsWith(data.toRealPath())) return true;
+    DeviceId self = DataFolder.deviceOf(data).id();
+    Set<EventId> madeThere = new HashSet<>();
+    for (OwnEvent own : finds.own()) if (!own.isCarried()) madeThere.add(own.id());
+    return finds.events().stream()
+        .anyMatch(
+            each ->
+                each instanceof RoomEvent event
+                    && event.device().equals(self)
+                    && madeThere.contains(event.id()));
   }
 
   private void handOver(Path unpacked) throws IOException {

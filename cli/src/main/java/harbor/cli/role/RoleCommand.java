@@ -184,7 +184,8 @@ abstract class RoleCommand implements Callable<Integer> {
       CompletableFuture<?> end =
           CompletableFuture.anyOf(launch.stop(), node.stopped(), tenure.lost());
       List<Importer> importers = new ArrayList<>();
-      for (Path file : imports) importers.add(new Importer(file, device.venue(), node, end));
+      for (Path file : imports)
+        importers.add(new Importer(file, device.venue(), node, end, Replica::importEvent));
       for (Importer importer : importers) importer.start();
       Importer restorer =
           new Importer(data.resolve(DataFolder.RESTORED), device.venue(), node, end);

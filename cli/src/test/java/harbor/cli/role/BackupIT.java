@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupIT {
   @TempDir Path folder;
@@ -109,16 +111,18 @@ class BackupIT {
     assertHasNoDeliveryState(again, "old");
   }
 
-  @Test
-  void norIsOneFromTheBackupOfAnotherNode() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"saved.zip", "ana/store"})
+  void norIsOneFromTheBackupOfAnotherNode(String source) throws Exception {
     RunningNode ana = venue.start(SmallVenue.ANA + " --import v/venue.events");
     ana.join(venue.room);
     ana.say(venue.room, "old");
     venue.shell.runHarbor("backup ana saved.zip");
+    ana.kill();
     RunningNode tablet = venue.start("phone --data tablet --badge v/badges/u3.badge");
     tablet.url();
 
-    venue.shell.runHarbor("restore saved.zip tablet");
+    venue.shell.runHarbor("restore " + source + " tablet");
 
     assertHasNoDeliveryState(tablet, "old");
   }

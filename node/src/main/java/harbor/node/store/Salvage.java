@@ -66,6 +66,11 @@ public final class Salvage {
   /** Pages are numbered from 1. */
   private int lastOwnPage;
 
+  /**
+   * A confirmed commit has a damaged frame, so an old version of any page may pass for its last.
+   */
+  private boolean hasBrokenCommit;
+
   private Salvage() {}
 
   /**
@@ -93,7 +98,8 @@ public final class Salvage {
   /** Their numbers have no gaps, and the page with the last one is whole and ends its table. */
   private boolean hasAllOwn() throws IOException {
     Page last = pages.get(lastOwnPage);
-    if (own.isEmpty() || last == null || own.lastKey() != own.size()) return false;
+    if (hasBrokenCommit || own.isEmpty() || last == null || own.lastKey() != own.size())
+      return false;
     ByteBuffer leaf = last.read();
     if (leaf.get(0) != TABLE_LEAF) return false;
     List<ByteBuffer> cells = cellsOf(leaf, CELLS_AT);
@@ -145,6 +151,7 @@ public final class Salvage {
       Integer commit = commitNumberIn(written);
       if (commit != null && isNew(commit)) {
         newest = commit;
+        hasBrokenCommit |= !unended.isEmpty();
         written.addAll(0, unended);
         unended.clear();
       }
@@ -152,7 +159,9 @@ public final class Salvage {
       written.clear();
     }
     unended.addAll(written);
-    if (confirmed.isPresent() && isNew(confirmed.getAsInt())) takeCommit(unended);
+    if (!confirmed.isPresent() || !isNew(confirmed.getAsInt())) return;
+    hasBrokenCommit = true;
+    takeCommit(unended);
   }
 
   private boolean isNew(int commit) {

@@ -87,6 +87,35 @@ class SalvageTest {
   }
 
   @Test
+  void norIfASectorOfTheLogIsLost() throws IOException {
+    Path database = damaged.resolve("own.db");
+    try (Store store = Sqlite.open(original.resolve("own.db"), Sqlite.NO_QUOTA)) {
+      for (int i = 0; i < 3; i++) {
+        store.putOwn(OwnEvent.carried(stored.get(i).id()));
+        store.commit();
+      }
+      store.putNote("later", "yes");
+      store.commit();
+      for (String name : List.of("own.db", "own.db-wal", "own.db-witness"))
+        Files.copy(original.resolve(name), damaged.resolve(name));
+    }
+    assertThat(Salvage.of(database).hasAllOwn()).isTrue();
+
+    byte[] whole = Files.readAllBytes(Sqlite.logOf(database));
+    int losses = 0;
+    for (int at = 0; at < whole.length; at += 512) {
+      byte[] bytes = whole.clone();
+      Arrays.fill(bytes, at, Math.min(at + 512, bytes.length), (byte) 0);
+      Files.write(Sqlite.logOf(database), bytes);
+      Salvage.Finds finds = Salvage.of(database);
+      if (finds.own().size() == 3) continue;
+      losses++;
+      assertThat(finds.hasAllOwn()).as("with damage at %d", at).isFalse();
+    }
+    assertThat(losses).isPositive();
+  }
+
+  @Test
   void scatteredDamageCostsLittleAndInventsNothing() throws IOException {
     Random dice = new Random(1);
     for (Path each : List.of(file, Sqlite.logOf(file))) {

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CustodyTest {
   private final Conference venue = new Conference(7);
@@ -128,6 +130,23 @@ class CustodyTest {
 
     var told = host.replica().own(note.id());
     assertThat(told == null ? null : told.delivery()).isNotEqualTo(ONLY_ON_THIS_DEVICE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo(boolean isSalvaged) {
+    Peer host = venue.gateway("gateway");
+    venue.meet(ana, ben, host);
+    RoomEvent note = ana.post("Hello");
+    host.tell(each -> each.importEvent(note, refusal -> assertThat(refusal).isNull()));
+
+    Upload upload = new Upload(note, "t 1", List.of(), new CompletableFuture<>());
+    if (isSalvaged) host.tell(each -> each.restoreUnsent(note, refusal -> {}));
+    host.tell(each -> each.upload(upload));
+
+    assertThat(upload.outcome().join().delivery()).isEqualTo(ONLY_ON_THIS_DEVICE);
+    venue.meet(ben, host);
+    assertThat(host.deliveryOf(note)).isEqualTo(LEFT_THIS_DEVICE);
   }
 
   @Test

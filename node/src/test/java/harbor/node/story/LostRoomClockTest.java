@@ -116,6 +116,26 @@ class LostRoomClockTest {
   }
 
   @Test
+  void slowClocksThatGoOnTalkingDoNotKeepItCatchingUp() {
+    venue.air.hall(ana, ben, cyd);
+    venue.pass(60_000);
+    MemoryStore backup = ana.disk.copy();
+    ana.switchOff();
+    cyd.skewMillis = -ERROR;
+    int secondsCatchingUp = 0;
+    for (int second = -90; second < 180; second++) {
+      if (second == 0) restore(ana, backup);
+      cyd.post("Slow " + second);
+      venue.pass(500);
+      if (second >= 45 && ana.replica().status().catchingUp()) secondsCatchingUp++;
+      venue.pass(500);
+    }
+
+    assertThat(secondsCatchingUp).isZero();
+    assertThat(leadOfFirstMessage(ana)).isCloseTo(0, within(2_000L));
+  }
+
+  @Test
   void ifNobodyAnswersItSoonGoesByTheEvents() {
     venue.meet(ana, ben);
     List<Item> questions = new ArrayList<>();
