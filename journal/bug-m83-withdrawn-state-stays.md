@@ -10,3 +10,5 @@
 **Cause.** Matrix can replace state but not remove it, and nothing was sent for a slot that had become empty. A withdrawn join or invitation stayed in the same way.
 
 **Fix.** A stock client's sync then has a state event that says nothing: an empty name or topic, or `leave`. In the tester's script the SDK now has the empty topic, which clients show as none.
+
+**Review.** A tester found that this fix left the slot empty if the event came back before the next reading, since the SDK ignores an event in the timeline that it knows. Such an event is now given as state too: `stateThatComesBackIsGivenAsStateToo`.

@@ -10,3 +10,5 @@
 **Cause.** Only joined rooms were caught up by arrival numbers. Any other got just its end.
 
 **Fix.** A room that the user has left since the token, or while it was behind, is caught up in the same way, up to the departure. The tester's script passes.
+
+**Review.** A tester found that a user who was kicked and invited back still missed messages, with no restart. The room now stays behind until the invitation is answered: `whoeverIsPutOutAndInvitedBackIsGivenWhatCameBeforeOnJoining`.

@@ -10,4 +10,4 @@
 
 **Cause.** The SDK counts the first copy of a reaction that it is given, and ignores any later one with that id (`Relations.addEvent`). It applies a redaction only to a copy that is in a timeline (`Room.applyRedaction`). A reading empties the timeline, so the copy that counts is then out of reach. A gap does the same with any server, but Harbor makes one after each late message.
 
-**Fix.** None exists in the node. Redacting every reaction before a reading would lose them all, since the SDK remembers their ids. Giving them new ids at each reading would make `messages` differ from one reader to the next. Without readings, late messages would stay out of order, which is worse.
+**Fix.** None exists in the node that does not break another promise. Redacting every reaction before a reading would lose them all, since the SDK remembers their ids. Giving them new ids at each reading would make `messages` differ from one reader to the next. Without readings, late messages would stay out of order, which is worse.

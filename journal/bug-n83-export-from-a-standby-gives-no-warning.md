@@ -10,3 +10,5 @@
 **Cause.** The command read only a file that the server in charge writes in its own folder, and took a missing file for good news.
 
 **Fix.** Where no running node speaks for the folder, the command reads the store's own note of a recovery or a restore. For a shared database it also says that it cannot tell. The tester's script passes.
+
+**Review.** A tester read that `backup` had the same gap. It now gives the warning for a shared database too, which no test covers.

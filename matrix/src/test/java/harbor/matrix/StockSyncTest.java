@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is made up for a client that does not know the extensions, and that no other gets it. */
 class StockSyncTest {
@@ -217,14 +216,86 @@ class StockSyncTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-m86-sdk-ranks-edits-by-their-clocks.md")
-  void theLastEditHasTheLatestTimeInTheHistoryToo() {
+  void inTheHistoryTheBundledEditOutranksTheOthers() {
     String message = benSaysTheLastWord();
     String first = benEdits(message, 60_000);
-    String last = benEdits(message, 0);
+    benEdits(message, 0);
 
-    assertThat(ana.event(room, last).path("origin_server_ts").asLong())
+    assertThat(
+            ana.event(room, message)
+                .at("/unsigned/m.relations/m.replace/origin_server_ts")
+                .asLong())
         .isGreaterThan(ana.event(room, first).path("origin_server_ts").asLong());
+  }
+
+  @Test
+  void editsThatComeTogetherRankAmongThemselves() {
+    String message = benSaysTheLastWord();
+    for (long errorMillis : new long[] {60_000, 0, 30_000}) benEdits(message, errorMillis);
+
+    assertThat(
+            sync(0)
+                .path("events")
+                .valueStream()
+                .map(edit -> edit.path("origin_server_ts").asLong())
+                .toList())
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .isSorted();
+  }
+
+  @Test
+  void aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore() {
+    String message = benSaysTheLastWord();
+    benEdits(message, 10_000);
+    benEdits(message, 11_000);
+    sync(0);
+    assertThat(sync(PAST_THE_QUIET_MILLIS)).isEmpty();
+    phone.restart();
+    drain();
+
+    benEdits(message, 12_000);
+    assertThat(types(sync(0))).containsExactly("m.room.message");
+    assertReading(sync(40_000));
+  }
+
+  @Test
+  void stateThatComesBackIsGivenAsStateToo() {
+    Attendee mo = new Attendee(4, "Mo");
+    mo.hears(ben);
+    mo.does(room, new Action.Join());
+    ben.hears(mo);
+    PowerLevels levels = PowerLevels.USUAL.with(cy.user(), 50);
+    ben.does(room, new Action.SetPower(levels.with(mo.user(), 75)));
+    cy.hears(ben);
+    mo.hears(ben);
+    cy.does(room, new Action.Configure(Body.Setting.TOPIC, "Lunch"));
+    cy.tells(phone);
+    sync(0);
+    mo.does(room, new Action.Ban(cy.user()));
+    mo.tells(phone);
+    assertThat(topicsIn(drain())).containsExactly("");
+
+    ben.does(room, new Action.SetPower(levels));
+    ben.tells(phone);
+
+    assertThat(topicsIn(drain())).containsExactly("Lunch");
+  }
+
+  @Test
+  void whoeverIsPutOutAndInvitedBackIsGivenWhatCameBeforeOnJoining() {
+    List<String> said = IntStream.range(0, 60).mapToObj(i -> "m" + i).toList();
+    for (String text : said) ben.says(room, text);
+    ben.does(room, new Action.Kick(phone.user()));
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    assertThat(drain()).hasSize(1);
+
+    ana.post("/join/" + room, "");
+
+    List<String> heard = new ArrayList<>();
+    for (JsonNode sync : drain()) heard.addAll(bodies(joined(sync, room).at("/timeline/events")));
+    assertThat(heard).containsAll(said);
   }
 
   private String benEdits(String message, long clockErrorMillis) {

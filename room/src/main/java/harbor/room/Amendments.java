@@ -21,9 +21,15 @@ final class Amendments {
   /** An event with more than this many, accepted or not, has the outcome remembered. */
   private static final int FEW = 16;
 
-  /** Of the accepted ones: all edits, the last that is not redacted, and the first redaction. */
+  /**
+   * Of the accepted ones: all edits and their clocks, the last that is not redacted, and the first
+   * redaction.
+   */
   private record Outcome(
-      List<EventId> edits, @Nullable EventId edit, @Nullable EventId redaction) {}
+      List<EventId> edits,
+      List<Long> clocks,
+      @Nullable EventId edit,
+      @Nullable EventId redaction) {}
 
   private final EventStore store;
   private final EventId room;
@@ -54,14 +60,16 @@ final class Amendments {
 
   long rankedClockOf(Placed edit) {
     Outcome outcome = outcomeOf(requireNonNull(edit.target()));
+    List<Long> clocks = outcome.clocks();
+    int place = outcome.edits().indexOf(edit.id());
     long clock = edit.event().clock();
-    Placed winner = load(outcome.edit());
-    if (winner == null) return clock;
-    if (!winner.id().equals(edit.id()))
-      return Math.min(clock, Math.max(0, winner.event().clock() - 1));
-    for (EventId other : outcome.edits()) {
-      if (!other.equals(edit.id()))
-        clock = Math.max(clock, requireNonNull(load(other)).event().clock() + 1);
+    if (place < 0) return clock;
+    if (edit.id().equals(outcome.edit())) {
+      for (int i = 0; i < place; i++) clock = Math.max(clock, clocks.get(i) + 1);
+    } else {
+      // Any of these may come to decide, when later ones are redacted.
+      for (int i = place + 1; i < clocks.size(); i++)
+        clock = Math.min(clock, Math.max(0, clocks.get(i) - (i - place)));
     }
     return clock;
   }
@@ -70,6 +78,7 @@ final class Amendments {
     Outcome known = remembered.get(target);
     if (known != null) return known;
     List<EventId> edits = new ArrayList<>();
+    List<Long> clocks = new ArrayList<>();
     EventId edit = null;
     EventId redaction = null;
     int count = 0;
@@ -77,13 +86,16 @@ final class Amendments {
       count++;
       // One from another room is never accepted, and this room could not judge it.
       if (!each.room().equals(room) || !verdicts.apply(each).isAccepted()) continue;
-      if (each.kind() == Kind.EDIT) edits.add(each.id());
+      if (each.kind() == Kind.EDIT) {
+        edits.add(each.id());
+        clocks.add(each.event().clock());
+      }
       if (each.kind() == Kind.REDACTION && redaction == null) redaction = each.id();
     }
     for (int i = edits.size() - 1; i >= 0 && edit == null; i--) {
       if (outcomeOf(edits.get(i)).redaction() == null) edit = edits.get(i);
     }
-    Outcome outcome = new Outcome(List.copyOf(edits), edit, redaction);
+    Outcome outcome = new Outcome(List.copyOf(edits), clocks, edit, redaction);
     if (count > FEW) remembered.put(target, outcome);
     return outcome;
   }

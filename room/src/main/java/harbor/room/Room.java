@@ -54,8 +54,7 @@ public interface Room {
   List<EventId> editsOf(EventId message);
 
   /**
-   * An edit's clock, moved as far as it takes for the edit that decides how the message reads to
-   * have the latest of them all.
+   * An edit's clock, moved as far as it takes for a message's edits to rank as they are ordered.
    */
   long rankedClockOf(Placed edit);
 

@@ -1,5 +1,6 @@
 package harbor.cli.backup;
 
+import harbor.node.folder.DataFolder;
 import harbor.node.folder.LagFile;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -34,11 +35,15 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path file = Files.isDirectory(target) ? target.resolve(datedName()) : target;
     if (Files.exists(file)) throw new FileAlreadyExistsException(file.toString());
-    boolean wasBehind = LagFile.saysBehind(data);
+    LagFile.Lag lag = LagFile.read(data);
     int events = Backup.make(data, file);
     spec.commandLine().getOut().printf("Saved %d events and the keys in %s.%n", events, file);
-    if (wasBehind) {
+    if (lag == LagFile.Lag.BEHIND) {
       spec.commandLine().getErr().println("Warning: the node was still catching up.");
+    } else if (lag == LagFile.Lag.STOPPED && DataFolder.databaseUrl(data) != null) {
+      String doubt =
+          "this folder's server is not in charge, and cannot tell if events are missing.";
+      spec.commandLine().getErr().println("Warning: " + doubt);
     }
     return ExitCode.OK;
   }

@@ -181,7 +181,8 @@ final class RoomReader {
       ClientEvent winner = slot == null ? null : state.get(slot);
       if (winner != null && winner.id().equals(line.id()) && membership != Membership.INVITED) {
         won.add(slot);
-        state.remove(slot);
+        // A stock client ignores an event in the timeline that it knows, though it was withdrawn.
+        if (!query.isStock() || !returned.contains(line.id())) state.remove(slot);
         timeline.addFirst(winner);
       } else {
         (slot == null || won.contains(slot) ? timeline : superseded).addFirst(line);

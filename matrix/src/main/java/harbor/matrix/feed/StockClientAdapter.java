@@ -59,6 +59,9 @@ final class StockClientAdapter {
   /** How many of a room's arrivals are looked at when a gap is found. A user has many rooms. */
   private static final int LOOKED_AT_MAX = 64;
 
+  /** In the token of a client that has been told to read some room again. */
+  private static final String HAS_READ = ".q";
+
   private static final char BEHIND = 'r';
   private static final char SEARCHING = 'w';
 
@@ -124,7 +127,7 @@ final class StockClientAdapter {
     if (positions.isEmpty()) return numbers;
     for (EventId id : replica.history().roomsConcerning(query.user())) {
       Long number = positions.of(RoomTag.nameOf(id));
-      if (number != null && (isJoined(room(id)) || (tag == BEHIND && hasLeft(room(id)))))
+      if (number != null && (isJoined(room(id)) || (tag == BEHIND && mayReturn(room(id)))))
         numbers.put(id, arrivals.hasArrival(number) ? number : ArrivalOrder.START);
     }
     return numbers;
@@ -148,8 +151,9 @@ final class StockClientAdapter {
     for (RoomBatch news : batch.rooms()) {
       EventId id = news.id();
       if (news.membership() != Membership.JOINED) {
-        if (leftInAGap(news)) owed.merge(id, lastArrivalGiven(id), Math::min);
-        if (owed.containsKey(id)) newsOfOwed.put(id, news);
+        if (leftInAGap(news) || isInvitedBack(news))
+          owed.merge(id, lastArrivalGiven(id), Math::min);
+        if (owed.containsKey(id) && hasLeft(room(id))) newsOfOwed.put(id, news);
         else given.add(news);
         continue;
       }
@@ -180,7 +184,8 @@ final class StockClientAdapter {
     TimelineBudget budget = new TimelineBudget(turns);
     for (Map.Entry<EventId, Long> each : owed.entrySet()) {
       EventId id = each.getKey();
-      if (turns-- > 0 && !budget.isSpent())
+      // An invitation has no timeline, so what is owed there waits for the answer to it.
+      if (!isInvited(room(id)) && turns-- > 0 && !budget.isSpent())
         given.add(catchUp(room(id), each.getValue(), newsOfOwed.get(id), budget));
       else leaveBehind(id, each.getValue());
     }
@@ -200,7 +205,16 @@ final class StockClientAdapter {
     next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk()).onto(next);
     next = RoomPositions.onto(RoomPositions.onto(next, BEHIND, behind), SEARCHING, searching);
     if (!behind.isEmpty() || !searching.isEmpty()) next = GapStarts.onto(next, gapStarts);
-    return batch.withRooms(given).withSynthetics(next, synthetics);
+    return batch.withRooms(given).withSynthetics(withReadingsNoted(next), synthetics);
+  }
+
+  private boolean hasReadAgain() {
+    return query.since() != null && query.since().contains(HAS_READ);
+  }
+
+  private String withReadingsNoted(String next) {
+    boolean reads = synthetics.stream().anyMatch(SyntheticEvent.Reread.class::isInstance);
+    return (reads || hasReadAgain()) && !next.contains(HAS_READ) ? next + HAS_READ : next;
   }
 
   /** One user's two devices need not agree on the time. */
@@ -355,7 +369,7 @@ final class StockClientAdapter {
       else addReload(room);
     }
     String next = ReloadSchedule.mendedAt(nowMillis).onto(requireNonNull(query.since()));
-    return Batch.ofOnly(ends, waiting.status()).withSynthetics(next, synthetics);
+    return Batch.ofOnly(ends, waiting.status()).withSynthetics(withReadingsNoted(next), synthetics);
   }
 
   /** The token comes from the client, so it may name anything. */
@@ -540,7 +554,20 @@ final class StockClientAdapter {
     if (query.since() == null || news.limited()) return false;
     return !news.returned().isEmpty()
         || !news.withdrawn().keySet().stream().allMatch(this::isRedactable)
-        || comesLate(news);
+        || comesLate(news)
+        || (hasReadAgain() && news.timeline().stream().anyMatch(this::changesAnEdit));
+  }
+
+  /**
+   * After a reading, matrix-js-sdk applies such a change to the copy of the message that it had
+   * before. Only a new copy has the right text.
+   */
+  private boolean changesAnEdit(ClientEvent line) {
+    Placed placed = line.placed();
+    if (placed.kind() == Kind.REDACTION)
+      return placed(requireNonNull(placed.target())).kind() == Kind.EDIT;
+    return placed.kind() == Kind.EDIT
+        && room(placed.room()).editsOf(requireNonNull(placed.target())).size() > 1;
   }
 
   /** Whether the user has joined for the first time, on this disk and since the client's token. */
@@ -664,6 +691,22 @@ final class StockClientAdapter {
 
   private boolean isJoined(Room room) {
     return room.membership(query.user()) == Membership.JOINED;
+  }
+
+  /** Whether the user has been put out and invited again since the client's token. */
+  private boolean isInvitedBack(RoomBatch news) {
+    if (query.since() == null || news.membership() != Membership.INVITED) return false;
+    RoomView view = view(room(news.id()));
+    ClientEvent before = view.line(view.entry(ownMembership(news.id()).id())).previous();
+    return before != null && isNew(before.placed());
+  }
+
+  private boolean mayReturn(Room room) {
+    return hasLeft(room) || isInvited(room);
+  }
+
+  private boolean isInvited(Room room) {
+    return room.membership(query.user()) == Membership.INVITED;
   }
 
   private boolean hasLeft(Room room) {

@@ -67,7 +67,9 @@ public final class EventJson {
       unsigned.set("redacted_because", redaction);
     } else {
       if (entry.edit() != null) {
-        unsigned.withObjectProperty("m.relations").set("m.replace", bundled(entry.edit(), line));
+        // matrix-js-sdk ignores every edit whose time is before this copy's.
+        ObjectNode edit = bundled(entry.edit(), line).put("origin_server_ts", line.editMillis());
+        unsigned.withObjectProperty("m.relations").set("m.replace", edit);
       }
       if (line.answered() != null && !line.answered().isAccepted()) {
         unsigned.put("chat.harbor.reply_to_withdrawn", Ids.word(line.answered()));

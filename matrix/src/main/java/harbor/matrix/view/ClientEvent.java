@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param answered for a reply, the verdict on what it answers
  * @param previous for state, the event that it replaced
  * @param thread set if it is the root of a thread
+ * @param editMillis the {@linkplain harbor.room.Room#rankedClockOf ranked clock} of its edit, or 0
  * @param hidesRedactionReason it was redacted after the reader lost the right to read on
  */
 public record ClientEvent(
@@ -41,6 +42,7 @@ public record ClientEvent(
     @Nullable ClientEvent previous,
     MessageOptions.Type messageType,
     @Nullable ThreadSummary thread,
+    long editMillis,
     boolean hidesRedactionReason) {
   static final int ENVELOPE_BYTES = 400;
 

@@ -61,11 +61,7 @@ public final class LagFile implements AutoCloseable {
     file = data.resolve(NAME);
   }
 
-  /** As the node last said, even if it has stopped since. */
-  public static boolean saysBehind(Path data) throws IOException {
-    return read(data) == Lag.BEHIND;
-  }
-
+  /** A node that was behind when it stopped is still behind. */
   public static Lag read(Path data) throws IOException {
     Path file = data.resolve(NAME);
     if (!Files.exists(file)) return Lag.STOPPED;
