@@ -144,6 +144,30 @@ test("a browser that lost its shelf in a kill sends what it had accepted, and no
   assert.equal((await durable.all()).filter((each) => "deed" in each).length, 0);
 });
 
+test("a kill does not bring back the refusal of what was sent at a second try", async (t) => {
+  const [wait, node, durable] = [virtualTime(t), fakeNode(), memoryTable<Kept>("id")];
+  let refuses = true;
+  const request = (async (_, path, body) => {
+    if (refuses) throw new Refusal(403, "M_FORBIDDEN", "");
+    return node.take(path, body);
+  }) as Request;
+  const before = new Outbox(new Shelf(memoryStorage(), ""), request, { durable });
+  await post(before, "first");
+  await wait();
+  const [stale, refused] = [new Shelf(memoryStorage(), ""), before.entries.value[0]!];
+  assert.ok(refused.refusal);
+  stale.put(refused.id, refused);
+  refuses = false;
+  before.retry(refused.id);
+  await wait();
+
+  const after = new Outbox(stale, request, { durable });
+  await post(after, "second");
+  await wait();
+  assert.deepEqual(node.texts(), ["first", "second"]);
+  assert.ok(after.entries.value.every((entry) => !entry.refusal));
+});
+
 test("what the shelf takes and the disk does not is refused, and is not sent", async () => {
   const [shelf, durable] = [new Shelf(memoryStorage(), ""), memoryTable<Kept>("id")];
   durable.isFull = true;

@@ -55,11 +55,13 @@ export interface Outgoing {
   /** Until it is known to be on the disk. It is neither shown nor sent before. */
   tentative?: boolean;
   refusal?: Objection;
+  /** Set once the user has asked to try again. */
+  isRetried?: boolean;
   /** Set once the node has it. It is then only waiting to be seen in a sync. */
   eventId?: string;
 }
 
-/** A discarded entry leaves its id, since a killed browser may find it on the shelf again. */
+/** An entry that was refused leaves its id, since a killed browser may find it on the shelf again. */
 export type Kept = Outgoing | { id: string; discarded: true };
 
 /** On the shelf while a tab has a request under way for an entry. */
@@ -146,7 +148,7 @@ export class Outbox {
       const { deed, asideSince: before } = this.shelf.get<Outgoing>(id) ?? {};
       if (deed?.kind === "post") this.missingSince.delete(deed.replyTo ?? "");
       const asideSince = before === undefined ? undefined : Date.now();
-      this.amend(id, { refusal: undefined, isStopping: undefined, asideSince });
+      this.amend(id, { refusal: undefined, isStopping: undefined, isRetried: true, asideSince });
       this.reload();
     };
     if (this.options.signer) void this.options.signer.unbar(id).then(resume, resume);
@@ -170,10 +172,8 @@ export class Outbox {
 
   /** Only what was refused can be taken back: the node may have anything else already. */
   discard(id: string) {
-    if (this.shelf.get<Outgoing>(id)?.refusal) {
-      this.shelf.remove(id);
-      void this.inTurn(async () => (await this.keep({ id, discarded: true })) || this.forget(id));
-    }
+    const entry = this.shelf.get<Outgoing>(id);
+    if (entry?.refusal) this.remove(entry);
     this.reload();
   }
 
@@ -182,9 +182,10 @@ export class Outbox {
     const { signer } = this.options;
     // A hostile host could name an entry that was never signed, and so have it forgotten.
     const id = signer ? signer.nameOf(event.event_id) : event.unsigned.transaction_id;
-    if (!id || !this.entries.value.some((entry) => entry.id === id)) return;
-    this.taken.delete(id);
-    this.remove(id);
+    const entry = this.entries.value.find((each) => each.id === id);
+    if (!entry) return;
+    this.taken.delete(entry.id);
+    this.remove(entry);
     this.reload();
   }
 
@@ -262,7 +263,7 @@ export class Outbox {
         }
         const { event_id } = await this.try(entry);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
-        this.remove(entry.id);
+        this.remove(entry);
         failures = 0;
       } catch (failure) {
         const hasLeftQueue = await this.meet(failure, entry, queue);
@@ -356,11 +357,17 @@ export class Outbox {
     return true;
   }
 
-  /** If it comes back after a kill, it is sent again under its id, which makes no second event. */
-  private remove(id: string) {
+  /**
+   * If it comes back after a kill, it is sent again under its id, which makes no second event. One
+   * that was ever refused could come back with its refusal, and so must not come back at all.
+   */
+  private remove({ id, refusal, isRetried }: Outgoing) {
     for (const { key } of this.triesOf(id)) this.shelf.remove(key);
     this.shelf.remove(id);
-    void this.inTurn(() => this.forget(id));
+    const wasRefused = refusal || isRetried;
+    void this.inTurn(
+      async () => (wasRefused && (await this.keep({ id, discarded: true }))) || this.forget(id),
+    );
   }
 
   private inTurn<T>(write: () => Promise<T>): Promise<T> {
