@@ -55,13 +55,13 @@ async function jsonOf(response: Response, onProgress?: () => void) {
 
 /**
  * As `call`, but fails once the node has been silent for so long. On a thin line a large answer takes
- * minutes, and would take as long again at each try.
+ * minutes, and would take as long again at each try. An answer that `isShort` must be whole by then.
  */
 export async function callUnlessSilent<T>(
   millis: number,
   method: string,
   path: string,
-  options: CallOptions,
+  options: CallOptions & { isShort?: boolean },
 ): Promise<T> {
   const abort = new AbortController();
   options.signal?.addEventListener("abort", () => abort.abort());
@@ -69,6 +69,7 @@ export async function callUnlessSilent<T>(
   const uploadMillis = JSON.stringify(options.body ?? "").length / UPLOAD_BYTES_PER_MILLI;
   let timer = setTimeout(() => abort.abort(), millis + Math.floor(uploadMillis));
   const onProgress = () => {
+    if (options.isShort) return;
     clearTimeout(timer);
     timer = setTimeout(() => abort.abort(), millis);
     options.onProgress?.();

@@ -143,6 +143,47 @@ test("one that stalls halfway is given up", async (context) => {
   assert.equal(sync.value, "failed");
 });
 
+test("a host that trickles its answer to a sign-in keeps the page from no other", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  west.stream = (path, signal) => (path.endsWith("/challenge") ? trickle(signal) : undefined);
+  const { hosts } = openTab();
+  await Promise.all([hosts.request("GET", "/status"), pass(500)]);
+  east.power = "off";
+  await pass(8_000);
+  east.power = "on";
+  const request = outcomeOf(hosts.request("GET", "/status"));
+  await pass(30_000);
+
+  assert.notEqual(request.value, "awaited");
+});
+
+test("a host that trickles its fitness does not keep the page at an unfit one", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const { hosts } = openTab();
+  void hosts.request("GET", "/status");
+  east.fitness = 0;
+  west.stream = (path, signal) => (path.endsWith("/fitness") ? trickle(signal) : undefined);
+  await pass(10_000);
+  west.stream = () => undefined;
+  await pass(15_000);
+
+  assert.equal(hosts.current.value?.name, "West");
+});
+
+for (const seconds of [3, 4, 5, 6, 7, 8, 9]) {
+  test(`a gateway that loses power ${seconds} s into a large answer is left within 6 s`, async (context) => {
+    const { east, openTab, pass } = venue(context);
+    east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal, seconds) : undefined);
+    const { hosts } = openTab();
+    outcomeOf(hosts.request("GET", "/sync?timeout=25000"));
+    await pass(500);
+    east.delay = (_, signal) => new Promise((_, fail) => signal.addEventListener("abort", fail));
+    await pass(seconds * 1_000 - 500 + 6_000);
+
+    assert.equal(hosts.current.value?.name, "West");
+  });
+}
+
 test("two tabs that get different drafts of one message sign only one", async (context) => {
   const { east, openTab, pass } = venue(context);
   const [first, second] = [openTab(), openTab()];

@@ -46,14 +46,16 @@ interface Target {
   millis?: number;
   abort?: AbortController;
   onProgress?: () => void;
+  /** Whether all answers are short, so that one that trickles is given no more time. */
+  isShort?: boolean;
 }
 
 /** Requests that fail if nothing of the answer comes for `millis`. */
 export function requestWithin(target: Target): Request {
-  const { address = "", token, millis = PATIENCE_MILLIS, abort, onProgress } = target;
+  const { address = "", token, millis = PATIENCE_MILLIS, abort, onProgress, isShort } = target;
   return <T>(method: string, path: string, body?: unknown) => {
     const whole = address + (path.startsWith("/_matrix/") ? path : CLIENT + path);
-    const options = { token, body, signal: abort?.signal, onProgress };
+    const options = { token, body, signal: abort?.signal, onProgress, isShort };
     return callUnlessSilent<T>(millis, method, whole, options);
   };
 }

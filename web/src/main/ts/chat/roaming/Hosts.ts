@@ -142,8 +142,10 @@ export class Hosts {
   }
 
   private async watch() {
-    for (let probedAt = 0; !this.stopped;) {
-      await pause(PROBE_EVERY_MILLIS);
+    for (let probedAt = 0, isBusy = false; !this.stopped;) {
+      // A busy host may have failed since it was last heard, so it is asked again at once.
+      if (!isBusy) await pause(PROBE_EVERY_MILLIS);
+      isBusy = false;
       const connection = this.last;
       if (!connection || this.searching) continue;
       if (!this.options.isVisible() && since(probedAt) < HIDDEN_PROBE_EVERY_MILLIS) continue;
@@ -159,7 +161,7 @@ export class Hosts {
         if (this.tended !== connection) void this.tend(connection, info.fitness ?? WELL);
       } catch (failure) {
         // On a thin line a probe waits behind a large answer, which a search would throw away.
-        const isBusy = !(failure instanceof Refusal) && this.partsHeard > partsBefore;
+        isBusy = !(failure instanceof Refusal) && this.partsHeard > partsBefore;
         if (connection === this.last && !isBusy) this.search();
       }
     }
@@ -209,7 +211,7 @@ export class Hosts {
   }
 
   private async probe(address: string, token: string | undefined, millis: number) {
-    const info = await requestWithin({ address, token, millis })<HostInfo>("GET", `${HARBOR}/host`);
+    const info = await shortRequest({ address, token }, millis)<HostInfo>("GET", `${HARBOR}/host`);
     // The page's security policy allows only the hosts that its origin names.
     if (address === ORIGIN) this.options.shelf.put("hosts", info.hosts);
     return info;
@@ -296,11 +298,16 @@ export class Hosts {
   }
 }
 
-const joining = (host: { address: string; token?: string }) =>
-  requestWithin({ ...host, millis: JOIN_PATIENCE_MILLIS });
+type Host = { address: string; token?: string };
+
+/** The choice of a host waits for these, so no host may draw them out. */
+const shortRequest = (host: Host, millis: number) =>
+  requestWithin({ ...host, millis, isShort: true });
+
+const joining = (host: Host) => shortRequest(host, JOIN_PATIENCE_MILLIS);
 
 const fitnessAt = (address: string): Promise<number> =>
-  requestWithin({ address, millis: PROBE_PATIENCE_MILLIS })<{ fitness: number }>(
+  shortRequest({ address }, PROBE_PATIENCE_MILLIS)<{ fitness: number }>(
     "GET",
     `${HARBOR}/host/fitness`,
   ).then(
