@@ -90,7 +90,8 @@ final class Deliveries {
   }
 
   void takeIfHomeReceipt(Event event) {
-    if (underway.isEmpty() || !(event instanceof RoomEvent signed)) return;
+    // The home server's own events lack a second holder, which its own receipt does not prove.
+    if (atHome || underway.isEmpty() || !(event instanceof RoomEvent signed)) return;
     if (!(signed.body() instanceof Body.HomeReceipt receipt) || !isHome(signed.device())) return;
     for (long prefix : receipt.prefixes()) {
       EventId id = underway.get(prefix);

@@ -60,7 +60,7 @@ final class HomeReceipts {
     return issuedAt + Math.max(GAP_MILLIS, (long) Math.ceil((1 - ration) * MILLIS_PER_RECEIPT));
   }
 
-  /** Adds what is due to the group. */
+  /** Adds what is due to the group. Call it once all of the group's other events are added. */
   void write(boolean maySign) {
     boolean changed = false;
     for (Placed placed : archive.group().placed) {

@@ -320,7 +320,6 @@ public final class Replica {
         if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
       }
       receipts.forEach(deliveries::take);
-      if (homeReceipts != null) homeReceipts.write(!readiness.isHolding());
     }
     for (Write write : writes) {
       try {
@@ -331,6 +330,7 @@ public final class Replica {
         group.answers.add(() -> write.refuse(refusal));
       }
     }
+    if (canStore() && homeReceipts != null) homeReceipts.write(!readiness.isHolding());
     if (canStore()) recovery.write(archive, device.id());
     if (canStore()) homeCount.write(archive);
     deliveries.takeEarlyReceipts();

@@ -119,6 +119,28 @@ class CustodyTest {
     venue.within(10_000, () -> home.deliveryOf(second) == REACHED_HOME);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"upload", "import", "adoption"})
+  void theHomeServerSignsForAMessageHoweverItCameThere(String way) {
+    Peer home = venue.home();
+    venue.meet(ana, ben, home);
+    RoomEvent note = ana.post("Hello");
+    venue.meet(ana, ben);
+    assertThat(ana.deliveryOf(note)).isEqualTo(LEFT_THIS_DEVICE);
+
+    switch (way) {
+      case "upload" ->
+          home.tell(
+              each -> each.upload(new Upload(note, "t", List.of(), new CompletableFuture<>())));
+      case "import" -> home.publish(note);
+      default -> home.tell(each -> each.adopt(note, refusal -> assertThat(refusal).isNull()));
+    }
+    venue.meet(ben, home);
+    venue.meet(ana, ben);
+
+    assertThat(ana.deliveryOf(note)).isEqualTo(REACHED_HOME);
+  }
+
   @Test
   void aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost() {
     Peer host = venue.gateway("gateway");
