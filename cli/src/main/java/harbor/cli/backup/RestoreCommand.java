@@ -59,7 +59,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
     if (Files.isDirectory(file)) {
-      out.printf("Handed the %d events that could be read to the node.%n", salvage());
+      salvage(out);
       return ExitCode.OK;
     }
     boolean isNew = !Files.exists(data);
@@ -82,7 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** The node checks every signature, so nothing of the damaged store is taken on trust. */
-  private int salvage() throws IOException {
+  private void salvage(PrintWriter out) throws IOException {
     Salvage.Finds finds = Salvage.of(file.resolve(Path.of(DataFolder.DATABASE).getFileName()));
     Map<EventId, OwnEvent> records = new HashMap<>();
     // Any event whose record may have been lost may never have left.
@@ -90,7 +90,8 @@ public final class RestoreCommand implements Callable<Integer> {
       for (Event event : finds.events()) records.put(event.id(), OwnEvent.carried(event.id()));
     for (OwnEvent own : finds.own()) records.put(own.id(), own);
     handOver(finds.events(), records.values(), isOwnStore(finds));
-    return finds.events().size();
+    out.printf("Handed the %d events that could be read to the node.%n", finds.events().size());
+    StrandedMessages.print(finds.events(), records, out);
   }
 
   /** A store has no keys. It is this node's if it lies in its folder, or has signed in its name. */
