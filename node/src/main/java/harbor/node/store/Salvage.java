@@ -128,12 +128,15 @@ public final class Salvage {
 
   /**
    * Frames that no commit ends belong to messages that were refused, or to a commit whose end is
-   * damaged. They are taken if a newer commit follows them, or if the witness knows of one.
+   * damaged. So does a commit that lacks the page with its number, since a shorter one is written
+   * over the start of one that failed. They are taken if a newer commit follows them, or if the
+   * witness knows of one.
    */
   private void takeLog(RandomAccessFile log, OptionalInt confirmed) throws IOException {
     List<Page> written = new ArrayList<>();
     List<Page> unended = new ArrayList<>();
     long salt = 0;
+    boolean followsCommit = false;
     for (long at = WriteAheadLog.HEADER_BYTES + WriteAheadLog.FRAME_HEADER_BYTES;
         at < log.length();
         at += WriteAheadLog.FRAME_HEADER_BYTES + PAGE) {
@@ -144,11 +147,18 @@ public final class Salvage {
       if (frameSalt != salt) {
         unended.addAll(written);
         written.clear();
+        followsCommit = false;
       }
       salt = frameSalt;
       written.add(new Page(number, log, at));
       if (!commits) continue;
       Integer commit = commitNumberIn(written);
+      if (commit == null && followsCommit && confirmed.isPresent()) {
+        unended.addAll(written);
+        written.clear();
+        continue;
+      }
+      followsCommit |= commit != null;
       if (commit != null && isNew(commit)) {
         newest = commit;
         hasBrokenCommit |= !unended.isEmpty();

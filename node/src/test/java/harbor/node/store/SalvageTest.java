@@ -1,6 +1,7 @@
 package harbor.node.store;
 
 import static harbor.node.store.Failures.assertFails;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Event;
@@ -164,6 +165,27 @@ class SalvageTest {
     Files.delete(file);
 
     assertThat(Salvage.of(file).events()).isSubsetOf(stored).containsAll(stored.subList(60, 120));
+  }
+
+  /** Its frames were all written, their sync failed, and a shorter commit took the first place. */
+  @Test
+  void theEndOfARefusedCommitStaysOut() throws IOException {
+    Path database = original.resolve("harbor.db");
+    Path log = Sqlite.logOf(database);
+    try (Store store = Sqlite.open(database, Sqlite.NO_QUOTA)) {
+      store.putNote("shorter", "commit");
+      store.commit();
+      for (Path each : List.of(database, log, Sqlite.witnessOf(database)))
+        Files.write(damaged.resolve(each.getFileName()), Files.readAllBytes(each));
+      int confirmedBytes = (int) Files.size(log);
+      store.events().putPlaced(Samples.message(Samples.ANA, Samples.HALL, 1_000, "refused"));
+      store.commit();
+      byte[] bytes = Files.readAllBytes(log);
+      int rest = confirmedBytes + WriteAheadLog.FRAME_HEADER_BYTES + Sqlite.PAGE_BYTES;
+      Files.write(Sqlite.logOf(file), Arrays.copyOfRange(bytes, rest, bytes.length), APPEND);
+    }
+
+    assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(stored);
   }
 
   @Test
