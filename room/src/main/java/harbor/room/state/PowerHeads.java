@@ -2,6 +2,7 @@ package harbor.room.state;
 
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -25,6 +26,23 @@ final class PowerHeads {
     for (Placed head : headsAmong(contenders::contains, latestFirst, graph)) {
       if (!walk.stands(head)) heads.add(head.id());
     }
+    return heads;
+  }
+
+  /** The standing events of these users that no other of them follows. */
+  static List<EventId> by(
+      Predicate<UserId> users,
+      StateGraph graph,
+      Contenders contenders,
+      List<Placed> order,
+      Walk walk) {
+    List<Placed> latestFirst = new ArrayList<>(order);
+    Collections.reverse(latestFirst);
+    Predicate<Placed> counts =
+        each ->
+            contenders.contains(each) && walk.stands(each) && users.test(each.roomEvent().sender());
+    List<EventId> heads = new ArrayList<>();
+    for (Placed head : headsAmong(counts, latestFirst, graph)) heads.add(head.id());
     return heads;
   }
 

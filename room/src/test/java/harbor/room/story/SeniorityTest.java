@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeniorityTest extends Story {
   @Test
@@ -95,6 +96,54 @@ class SeniorityTest extends Story {
 
     assertThat(ban.citations().after()).hasSize(Citations.AFTER_MAX);
     assertThat(hall.membership(cy)).isEqualTo(Membership.BANNED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, 20})
+  void aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen(int count) throws Refused {
+    for (int demoted = 0; demoted < count; demoted++) {
+      Site site = hall.split();
+      List<RoomEvent> bans = concurrentBans(site, count);
+
+      site.act(admin, new Action.SetPower(site.room.levels().with(bans.get(demoted).sender(), 0)));
+
+      assertThat(bans).map(site::verdict).containsOnly(Verdict.ACCEPTED);
+    }
+  }
+
+  @Test
+  void norDoesARaisedRightThatCanNameThemAll() throws Refused {
+    assertARaisedRightKeepsBans(Citations.AFTER_MAX);
+  }
+
+  @Test
+  @ExpectedToFail("An event names only 16 others, and the rest count as concurrent with it")
+  void norOneThatCannot() throws Refused {
+    assertARaisedRightKeepsBans(Citations.AFTER_MAX + 4);
+  }
+
+  private void assertARaisedRightKeepsBans(int count) throws Refused {
+    List<RoomEvent> bans = concurrentBans(hall, count);
+
+    hall.act(admin, new Action.SetPower(hall.room.levels().requiring(Right.BAN, 100)));
+
+    assertThat(bans).map(hall::verdict).containsOnly(Verdict.ACCEPTED);
+  }
+
+  /** Each is by another moderator, who has seen none of the others. */
+  private List<RoomEvent> concurrentBans(Site site, int count) throws Refused {
+    List<Device> moderators = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      moderators.add(conference.attendee("Moderator " + i));
+      site.join(moderators.get(i));
+      site.setLevel(admin, moderators.get(i), 50);
+    }
+    List<RoomEvent> bans = new ArrayList<>();
+    for (Device each : moderators)
+      bans.add(site.split().act(each, new Action.Ban(conference.attendee("Spammer").user())));
+    bans.forEach(site::add);
+    assertThat(bans).map(site::verdict).containsOnly(Verdict.ACCEPTED);
+    return bans;
   }
 
   @Test
