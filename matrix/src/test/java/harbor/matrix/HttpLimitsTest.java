@@ -32,6 +32,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpLimitsTest {
   private static final int HUGE_BYTES = 32 << 20;
@@ -236,6 +238,17 @@ class HttpLimitsTest {
     try (InputStream in = new GZIPInputStream(asked.getInputStream())) {
       assertThat(in.readAllBytes().length).isEqualTo(HUGE_BYTES + "{'text':''}".length());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip;q=0", "br, gzip ; Q=0.000, identity"})
+  void butNotForOneThatRulesItOut(String accepted) throws Exception {
+    URL url = URI.create("http://localhost:" + serve(1, 60_000).getPort() + "/huge").toURL();
+    URLConnection asked = url.openConnection();
+    asked.setRequestProperty("Accept-Encoding", accepted);
+
+    assertThat(asked.getContentEncoding()).isNull();
+    assertThat(asked.getContentLength()).isGreaterThan(HUGE_BYTES);
   }
 
   @Test

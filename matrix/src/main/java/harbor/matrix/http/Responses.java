@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -28,6 +29,9 @@ final class Responses {
 
   /** Ten seconds of the thinnest line. No answer that is so large holds a token. */
   private static final int COMPRESSED_FROM_BYTES = 128 << 10;
+
+  /** A weight of 0 rules a coding out (RFC 9110, section 12.4.2). */
+  private static final Pattern GZIP = Pattern.compile("(?i)gzip(?!\\s*+;\\s*+q=0[.0]*+\\s*+(,|$))");
 
   private Responses() {}
 
@@ -92,7 +96,7 @@ final class Responses {
   }
 
   private static boolean takesGzip(HttpHeaders asked) {
-    return asked.get("Accept-Encoding", "").contains("gzip");
+    return GZIP.matcher(asked.get("Accept-Encoding", "")).find();
   }
 
   private static byte[] packed(byte[] body) {
