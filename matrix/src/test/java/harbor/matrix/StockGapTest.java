@@ -233,6 +233,19 @@ class StockGapTest {
   }
 
   @Test
+  void aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom() {
+    String message = ana.say(room, "said alone");
+    screen.syncUntilSilent();
+    ana.post("/rooms/" + room + "/leave", "");
+    screen.syncUntilSilent();
+    assertThat(screen.marks(message)).isTrue();
+    phone.restartWithAllDelivered();
+
+    assertThat(screen.sync().isMissingNode()).as("the room is not among the joined").isTrue();
+    assertThat(screen.marks(message)).isFalse();
+  }
+
+  @Test
   void everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince() {
     for (int i = 0; i < 2_100; i++) ben.says(room, "talk");
     ben.tells(phone);

@@ -53,6 +53,8 @@ final class StockScreen {
         events.addAll(0, client.history(room, "f", 1_000));
       }
     }
+    for (JsonNode event : sync.at("/rooms/leave").path(room).at("/timeline/events"))
+      marks.remove(event.path("redacts").asText());
     for (JsonNode event : events) {
       if (event.path("type").asText().equals("m.reaction"))
         marks.put(idOf(event), event.at("/content/m.relates_to/event_id").asText());

@@ -427,6 +427,23 @@ class StockSyncTest {
   }
 
   @Test
+  void aMarkIsTakenOffInARoomThatItsAuthorHasLeft() {
+    String message = ana.say(room, "anyone?");
+    sync(0);
+    JsonNode mark = sync(0).at("/events/0/event_id");
+    ana.post("/rooms/" + room + "/leave", "");
+    sync(0);
+    try (Phone neighbour = new Phone(18, "Di")) {
+      Cable.connect(phone.node(), neighbour.node());
+      app.pollUntil(sync -> sync.path("chat.harbor.delivery").has(message));
+    }
+
+    JsonNode rooms = ana.get("/sync?timeout=0&since=" + since).path("rooms");
+    assertThat(rooms.path("leave").path(room).at("/timeline/events/0/redacts")).isEqualTo(mark);
+    assertThat(rooms.path("join").has(room)).isFalse();
+  }
+
+  @Test
   void aMarkIsTakenOffEvenIfTheMessageLeftWhileTheClientWasAway() {
     ana.say(room, "anyone?");
     sync(0);

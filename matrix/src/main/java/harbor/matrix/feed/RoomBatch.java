@@ -43,6 +43,21 @@ public record RoomBatch(
       @Nullable Integer invitedCount,
       List<UserId> heroes) {}
 
+  static RoomBatch empty(EventId id, Membership membership) {
+    return new RoomBatch(
+        id,
+        membership,
+        List.of(),
+        false,
+        List.of(),
+        false,
+        null,
+        List.of(),
+        Map.of(),
+        List.of(),
+        null);
+  }
+
   /**
    * With only the last events of the timeline, and the state among the others moved to the state.
    */

@@ -197,6 +197,7 @@ final class StockClientAdapter {
         synthetics.add(new SyntheticEvent.Sent(placed));
       }
     }
+    unmarkInFormerRooms(batch, given);
     synthetics.removeIf(synthetic -> !isWanted(synthetic));
     for (RoomBatch news : given) rankEdits(news);
     noteMarks();
@@ -215,6 +216,36 @@ final class StockClientAdapter {
   private String withReadingsNoted(String next) {
     boolean reads = synthetics.stream().anyMatch(SyntheticEvent.Reread.class::isInstance);
     return (reads || hasReadAgain()) && !next.contains(HAS_READ) ? next + HAS_READ : next;
+  }
+
+  /** A client can still show a room that its user is out of, with the marks that it has there. */
+  private void unmarkInFormerRooms(Batch batch, List<RoomBatch> given) {
+    if (marked.isEmpty()) return;
+    Set<EventId> listed = new LinkedHashSet<>();
+    for (RoomBatch news : given) listed.add(news.id());
+    Map<EventId, Set<Placed>> messages = byRoom(batch.deliveries().keySet());
+    for (EventId id : listed) messages.putIfAbsent(id, new LinkedHashSet<>());
+    messages.forEach(
+        (id, sent) -> {
+          Membership membership = room(id).membership(query.user());
+          boolean isOut = membership != Membership.JOINED && membership != Membership.INVITED;
+          if (!isOut || !isMarked(id) || !query.filter().rooms().passesRoom(id)) return;
+          if (listed.contains(id)) sent.addAll(recentOwnMessages(room(id)));
+          else if (behind.containsKey(RoomTag.nameOf(id))) return;
+          else given.add(RoomBatch.empty(id, membership));
+          for (Placed message : sent)
+            if (!isUnsent(message)) synthetics.add(new SyntheticEvent.Sent(message));
+        });
+  }
+
+  private Map<EventId, Set<Placed>> byRoom(Set<EventId> ids) {
+    Map<EventId, Set<Placed>> messages = new TreeMap<>();
+    for (EventId id : ids) {
+      Placed placed = placed(id);
+      if (isOwnMessage(placed))
+        messages.computeIfAbsent(placed.room(), room -> new LinkedHashSet<>()).add(placed);
+    }
+    return messages;
   }
 
   /** One user's two devices need not agree on the time. */

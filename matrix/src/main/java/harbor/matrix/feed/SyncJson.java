@@ -39,7 +39,9 @@ public final class SyncJson {
               section.equals("invite") ? invitation(room, reader) : room(room, times, reader));
     }
     for (SyntheticEvent synthetic : batch.synthetics()) {
-      ObjectNode room = joined(json, Ids.room(synthetic.about().room()));
+      String id = Ids.room(synthetic.about().room());
+      ObjectNode room =
+          rooms.path("leave").path(id) instanceof ObjectNode left ? left : joined(json, id);
       SyntheticEventJson.add(synthetic, room, batch.next());
     }
     for (AccountData.Item item : batch.accountData()) add(item, json);

@@ -100,9 +100,11 @@ final class SyncNotifier implements Listener {
   /** The joined rooms that the batch speaks of, whose unread notifications go with it. */
   Set<EventId> roomsToCount(Batch batch) {
     Set<EventId> rooms = new HashSet<>();
-    for (RoomBatch room : batch.rooms())
-      if (room.membership() == Membership.JOINED) rooms.add(room.id());
     for (SyntheticEvent synthetic : batch.synthetics()) rooms.add(synthetic.about().room());
+    for (RoomBatch room : batch.rooms()) {
+      if (room.membership() == Membership.JOINED) rooms.add(room.id());
+      else rooms.remove(room.id());
+    }
     for (AccountData.Item item : batch.accountData())
       if (!item.room().equals(AccountData.GLOBAL)) rooms.add(Ids.parseRoom(item.room()));
     return rooms;
