@@ -1,9 +1,9 @@
 # P4. A guest who changed hosts had two messages reversed if any clock in the first hall was fast
 
 - **Status:** no fix exists
-- **Test:** `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`
+- **Test:** `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError`
 - **Cost:** format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s
-- **Known issue:** If someone speaks on both sides of a split, with a stock client or with two devices, the two messages can be reversed where a wrong clock has had nobody to ask since it went wrong, and has signed on one side of that split. One device that runs the app is not affected.
+- **Known issue:** If someone speaks on both sides of a split, with a stock client or with two devices, the two messages can be reversed where a wrong clock has had nobody to ask since it went wrong, and has signed on one side of that split. A clock that is over ten minutes slow also needs somebody to ask after a power cut that lasted longer than its error. One device that runs the app is not affected.
 
 The bug is fixed wherever the wrong clock has had somebody to ask: the home server, a gateway, a phone that knows the time, or two phones that agree. No fix exists for the rest, and the status is that of the rest. The proof is below.
 
@@ -34,6 +34,8 @@ The reproduction passed. When every phone asked for itself, *keynote* used 3.9 t
 X and "second" are the same bytes in both runs, so one run breaks a rule. If "first" is no reply, the same follows from the promise that an event comes after all that its author saw. A member who signs such an event on purpose is the same case.
 
 *A host whose own clock is wrong, and that has had nobody to ask.* Take one that first starts alone, or whose clock changed during a reboot. If it reads 11:00 when it is 10:00, its disk, its clocks and all that it hears are those of a right host that was started an hour later. The same two runs apply, with "first" as X. One neighbour that disagrees does not settle it either, since either clock may be the wrong one.
+
+*A slow clock after a long power cut.* A gateway knows that its clock is an hour slow, loses power at 10:00, and starts again with that clock at 11:00. In one run it is 12:00. In the other it is 11:00, and the clock has been set right. Its disk and its clocks are the same in both, so it is an hour wrong in one, until it has somebody to ask. It [takes the earlier time](bug-n20-corrected-clock-pushes-rooms-ahead.md).
 
 **Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md). A test now gives one node a clock that jumps at random, also during restarts and reboots, with and without a home server. At first it failed on 4 of 80 seeds, where a node that had rebooted signed before it was answered. With the hold above, 200 seeds passed, and twelve are kept. An answer that takes longer than the hold still leaves a node with nobody to ask. The proof holds, given that a confirmed event is never signed again and is shown without waiting for its time. Three wrong clocks that it does not cover still reversed messages: [N51](bug-n51-clock-set-right-after-a-reboot.md), [N52](bug-n52-slow-phone-stays-slow.md) and [N53](bug-n53-fast-phone-stops-asking.md).
 

@@ -199,6 +199,27 @@ class RoamingOrderTest {
     assertRoamsInOrder(gateway, home, gateway);
   }
 
+  @Test
+  @ExpectedToFail("A long stop reads the same as a short one in which the clock was set right")
+  void aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError() {
+    Peer gateway = cutOffGateway(-HOUR);
+    gateway.switchOff();
+    venue.pass(2 * HOUR);
+    gateway.reboot();
+
+    assertRoamsInOrder(home, gateway);
+  }
+
+  @Test
+  void itKeepsItThroughAShorterOne() {
+    Peer gateway = cutOffGateway(-HOUR);
+    gateway.switchOff();
+    venue.pass(HOUR / 2);
+    gateway.reboot();
+
+    assertRoamsInOrder(home, gateway);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {HOUR, -HOUR})
   void aClockThatIsSetWrongBetweenTwoRunsMovesNoOrder(long jumpMillis) {
