@@ -43,6 +43,11 @@ public final class Salvage {
   private static final int[] INTEGER_BYTES = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 
   private record Page(int number, RandomAccessFile file, long at) {
+    /** A page of the database file lies where its number says. */
+    boolean isFrame() {
+      return at != (number - 1L) * PAGE;
+    }
+
     /** What is cut off reads as zeros. */
     ByteBuffer read() throws IOException {
       byte[] bytes = new byte[PAGE];
@@ -54,6 +59,12 @@ public final class Salvage {
 
   /** By number, as of the commit that is being read. */
   private final Map<Integer, Page> pages = new HashMap<>();
+
+  /** For the pages of that commit, the version that each has replaced. */
+  private final Map<Page, Page> replaced = new HashMap<>();
+
+  /** Its frames that hold the rest of a long row. Their headers may give a wrong number. */
+  private final List<Page> overflows = new ArrayList<>();
 
   private final Map<EventId, Event> events = new LinkedHashMap<>();
 
@@ -187,7 +198,14 @@ public final class Salvage {
   }
 
   private void takeCommit(List<Page> written) throws IOException {
-    for (Page each : written) pages.put(each.number(), each);
+    replaced.clear();
+    overflows.clear();
+    for (Page each : written) {
+      Page old = pages.put(each.number(), each);
+      if (old != null) replaced.put(each, old);
+      // Such a page begins with the number of the next, and any other with its type.
+      if (each.isFrame() && each.read().get(0) == 0) overflows.add(each);
+    }
     for (Page each : written) {
       ByteBuffer page = each.read();
       if (page.get(0) == TABLE_LEAF) {
@@ -197,7 +215,7 @@ public final class Salvage {
         if (page.get(at + 1) != ID_TYPE) continue;
         try {
           takeRow(page, at);
-        } catch (Malformed | BufferUnderflowException | IllegalArgumentException e) {
+        } catch (BufferUnderflowException | IllegalArgumentException e) {
           // It is damaged, or no row of an event.
         }
       }
@@ -223,7 +241,7 @@ public final class Salvage {
     try {
       int size = length(varint(cell));
       long number = varint(cell);
-      OwnEvent record = ownIn(rowAt(cell, size));
+      OwnEvent record = ownIn(rowAt(cell, size, null, 0));
       if (record == null) return false;
       // A page may be an old version, and a delivery state only rises.
       own.merge(
@@ -256,24 +274,47 @@ public final class Salvage {
     }
     if (columnBytes.size() < 3 || columnBytes.get(1) > Long.BYTES) return;
     page.position(at);
-    ByteBuffer row = rowAt(page, size);
-    byte[] id = new byte[EventId.BYTES];
-    byte[] bytes = new byte[columnBytes.get(2)];
-    row.position(headerBytes);
-    row.get(id).get(new byte[columnBytes.get(1)]).get(bytes);
-    if (events.containsKey(EventId.fromBytes(id))) return;
-    Event event = Event.decode(bytes);
-    if (event.id().equals(EventId.fromBytes(id))) events.put(event.id(), event);
+    if (takeEvent(rowAt(page, size, null, 0), columnBytes)) return;
+    if (size <= LOCAL_MAX || size > Event.BYTES_MAX + PAGE) return;
+    for (Page standIn : overflows) {
+      for (int link = 0; link <= size / PAGE; link++) {
+        page.position(at);
+        if (takeEvent(rowAt(page, size, standIn, link), columnBytes)) return;
+      }
+    }
   }
 
-  private ByteBuffer rowAt(ByteBuffer page, int size) throws IOException {
+  /** Returns whether the row's event is now among the finds. */
+  private boolean takeEvent(ByteBuffer row, List<Integer> columnBytes) {
+    byte[] id = new byte[EventId.BYTES];
+    byte[] bytes = new byte[columnBytes.get(2)];
+    row.position(row.get(0));
+    row.get(id).get(new byte[columnBytes.get(1)]).get(bytes);
+    if (events.containsKey(EventId.fromBytes(id))) return true;
+    try {
+      Event event = Event.decode(bytes);
+      if (!event.id().equals(EventId.fromBytes(id))) return false;
+      events.put(event.id(), event);
+      return true;
+    } catch (Malformed | IllegalArgumentException damaged) {
+      return false;
+    }
+  }
+
+  /**
+   * @param standIn is read as the row's overflow page of index {@code standInLink}, and as no other
+   */
+  private ByteBuffer rowAt(ByteBuffer page, int size, @Nullable Page standIn, int standInLink)
+      throws IOException {
     int spread = LOCAL_MIN + (size - LOCAL_MIN) % (PAGE - Integer.BYTES);
     int local = size <= LOCAL_MAX ? size : spread <= LOCAL_MAX ? spread : LOCAL_MIN;
     byte[] row = new byte[size];
     page.get(row, 0, Math.min(local, page.remaining()));
     int next = local < size ? page.getInt() : 0;
-    for (int at = local; at < size; at += PAGE - Integer.BYTES) {
+    for (int at = local, link = 0; at < size; at += PAGE - Integer.BYTES, link++) {
       Page following = pages.get(next);
+      if (standIn != null && link == standInLink) following = standIn;
+      else if (standIn != null && standIn.equals(following)) following = replaced.get(standIn);
       if (following == null) break;
       ByteBuffer overflow = following.read();
       next = overflow.getInt();

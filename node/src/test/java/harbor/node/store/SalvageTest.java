@@ -161,6 +161,36 @@ class SalvageTest {
   }
 
   @Test
+  void aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames() throws IOException {
+    Path database = original.resolve("long.db");
+    List<Event> said = new ArrayList<>();
+    byte[] log;
+    Sqlite.open(database, Sqlite.NO_QUOTA).close();
+    try (Store store = Sqlite.open(database, Sqlite.NO_QUOTA)) {
+      for (String text : List.of("x".repeat(8_000), "y".repeat(6_000), "short")) {
+        Placed placed = Samples.message(Samples.ANA, Samples.HALL, 2L * said.size(), text);
+        store.events().putPlaced(placed);
+        store.commit();
+        said.add(placed.event());
+      }
+      Files.write(file, Files.readAllBytes(database));
+      Files.write(Sqlite.witnessOf(file), Files.readAllBytes(Sqlite.witnessOf(database)));
+      log = Files.readAllBytes(Sqlite.logOf(database));
+    }
+
+    int frameBytes = WriteAheadLog.FRAME_HEADER_BYTES + Sqlite.PAGE_BYTES;
+    for (int at = WriteAheadLog.HEADER_BYTES; at < log.length; at += frameBytes) {
+      for (int flipped : new int[] {1, 2, 3, 0x40}) {
+        byte[] hit = log.clone();
+        hit[at + Integer.BYTES - 1] ^= (byte) flipped;
+        Files.write(Sqlite.logOf(file), hit);
+
+        assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(said);
+      }
+    }
+  }
+
+  @Test
   void aLogWithoutItsFileGivesWhatItHolds() throws IOException {
     Files.delete(file);
 
