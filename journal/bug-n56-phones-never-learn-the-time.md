@@ -3,10 +3,12 @@
 - **Status:** fixed
 - **Found by:** a developer, while checking the proof in P4
 - **Test:** `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew`
-- **Cost:** about 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour
+- **Cost:** about 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out
 
 **How it showed.** A phone that was an hour fast spent two minutes among twenty silent phones with right clocks, and then joined a room. Its join put that room an hour ahead at a gateway that was cut off, and a guest's messages there and at the home server were reversed. The same happened to a phone that had spent seven minutes with one friend, and then 20 s beside a gateway.
 
 **Cause.** Only a confirmed phone answers a question about the time, so where no phone had met a gateway or heard live talk, none ever did. And a phone that had asked in vain waited for up to ten minutes before it asked again, whoever came.
 
 **Fix.** An unconfirmed phone that is asked, and hears no gateway, [polls its neighbours](bug-p4-order-across-hosts.md). One answer that agrees with its own clock confirms it, as a live event does, and so do two that agree with each other. It then answers, and all who overhear that know the time. A phone starts its questions anew when it hears a new neighbour.
+
+**Review.** A tester found that this fix let two phones with the same fast clock confirm each other, and a third with a right one. None then asked the gateway that they met, and a guest's messages were reversed. Now a phone that only neighbours have confirmed polls any gateway that it hears, and a confirmed gateway's sealed answer overrules them (`RoamingOrderTest.aGatewayOverrulesPhonesThatShareAFastClock`).

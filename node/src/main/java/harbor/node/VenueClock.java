@@ -18,7 +18,8 @@ import java.util.Map;
  * gateway. A gateway that it has not told goes by any two users whose sealed answers agree, so that
  * no one clock decides. A phone takes any neighbour's word, which anyone in range can forge, and so
  * never goes beyond its wall clock for it. If that word is later, it polls as a gateway does. So
- * does a phone that is asked for the time before anybody has confirmed its own.
+ * does a phone that is asked for the time before anybody has confirmed its own. Phones may share an
+ * error, so a confirmed gateway's sealed answer overrules whatever they have agreed on.
  */
 final class VenueClock implements TimeExchange.Source {
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
@@ -39,7 +40,8 @@ final class VenueClock implements TimeExchange.Source {
   private enum Basis {
     NOTHING,
     NEIGHBOURS,
-    HOME
+    HOME,
+    GATEWAY
   }
 
   /** The bounds of another's time, less {@link #elapsedMillis}. */
@@ -235,6 +237,11 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   @Override
+  public boolean needsGatewaysVote() {
+    return basis == Basis.NEIGHBOURS && role != Role.GATEWAY && role != Role.HOME;
+  }
+
+  @Override
   public void wasAsked() {
     // Phones vote with their wall clocks, and one with the same error would undo a correction.
     wasAsked = correction == 0;
@@ -263,7 +270,7 @@ final class VenueClock implements TimeExchange.Source {
     boolean yields = weight == Weight.GATEWAY && correction == 0 && chosen < now;
     if (decides || yields || chosen == wall) correctTo(chosen, wall);
     if (!decides) return;
-    basis = Basis.NEIGHBOURS;
+    basis = weight == Weight.CONFIRMED_GATEWAY ? Basis.GATEWAY : Basis.NEIGHBOURS;
     seemsSlow = false;
   }
 
@@ -278,8 +285,8 @@ final class VenueClock implements TimeExchange.Source {
     if (basis == Basis.HOME) return;
     long wall = now - correction;
     if (isRecent(now - event.clock())) {
-      if (role != Role.GATEWAY) basis = Basis.NEIGHBOURS;
-    } else if (basis == Basis.NEIGHBOURS && isRecent(wall - event.clock())) {
+      if (role != Role.GATEWAY && !agreesWithOthers()) basis = Basis.NEIGHBOURS;
+    } else if (agreesWithOthers() && isRecent(wall - event.clock())) {
       askAgain();
     }
   }

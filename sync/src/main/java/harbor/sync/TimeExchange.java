@@ -62,6 +62,11 @@ public final class TimeExchange {
 
     boolean needsVotes();
 
+    /** Whether this phone's time is confirmed only by phones, or by words that nobody sealed. */
+    default boolean needsGatewaysVote() {
+      return false;
+    }
+
     boolean hasVoteOf(UserId user);
 
     /** As {@link #told}, for an answer that this user has sealed. */
@@ -123,6 +128,7 @@ public final class TimeExchange {
       if (!lane.isStream()) poll.heard(from);
     } else if (source.isConfirmed()) {
       tries = 0;
+      if (!startedPrepared && outlook.isGateway(from.device)) poll.heardGateway(from);
     } else {
       if (!lane.isStream()) poll.heard(from);
       // Those who could not answer say nothing of a newcomer.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * its guests and the phones around it depend on the result, so the answers are sealed. A home
  * server that may have another clock than before asks its gateways in the same way. So does a phone
  * whose clock seems slow, since no unsealed answer may put it forward, and an unconfirmed phone
- * that is asked for the time.
+ * that is asked for the time. A confirmed phone asks until one confirmed gateway has answered.
  */
 final class TimePoll {
   private static final String PURPOSE = "time";
@@ -57,12 +57,21 @@ final class TimePoll {
 
   /** For every frame that is heard from a neighbour. */
   void heard(Neighbour from) {
-    long gap = GAP_MILLIS_MIN << Math.max(0, Math.min(unanswered - QUICK_TRIES, 16));
-    if (source.needsVotes()
-        && local.timers.since(askedAt) >= Math.min(gap, GAP_MILLIS_MAX)
-        && !from.lane.isCongested()) ask(from);
+    if (source.needsVotes() && isDue(from.lane)) ask(from);
     lastLane = from.lane;
     if (source.needsVotes() && source.hasRebooted() && !retry.isSet()) retry.after(GAP_MILLIS_MIN);
+  }
+
+  /** For every frame that a confirmed phone hears from a gateway. */
+  void heardGateway(Neighbour gateway) {
+    if (source.needsGatewaysVote()
+        && local.timers.since(askedAt) >= 2L * gateway.lane.roundTripMillis()
+        && isDue(gateway.lane)) askAnew(gateway);
+  }
+
+  private boolean isDue(Lane lane) {
+    long gap = GAP_MILLIS_MIN << Math.max(0, Math.min(unanswered - QUICK_TRIES, 16));
+    return local.timers.since(askedAt) >= Math.min(gap, GAP_MILLIS_MAX) && !lane.isCongested();
   }
 
   /** A quiet hall may send no frame that would prompt another question in time. */
@@ -77,7 +86,10 @@ final class TimePoll {
 
   /** Returns whether there was anything to ask. */
   boolean ask(Neighbour from) {
-    if (source.hasVoteOf(from.device.user())) return false;
+    return !source.hasVoteOf(from.device.user()) && askAnew(from);
+  }
+
+  private boolean askAnew(Neighbour from) {
     List<Enrolment> enrolments = local.trustedEnrolments(from.device);
     if (enrolments.isEmpty()) return false;
     askedAt = local.timers.now();
@@ -106,16 +118,18 @@ final class TimePoll {
 
   void heard(Item.Vote vote) {
     Question question = questions.get(vote.nonce());
-    if (question == null || !source.needsVotes()) return;
+    if (question == null) return;
     Enrolment whom = question.whom();
-    long roundTrip = local.timers.since(question.askedAt());
-    if (roundTrip > ROUND_TRIP_MILLIS_MAX || !isSealedBy(whom, vote)) return;
-    questions.remove(vote.nonce());
-    unanswered = 0;
     Weight weight =
         whom.badge().role() != Role.GATEWAY
             ? Weight.PHONE
             : vote.confirmed() ? Weight.CONFIRMED_GATEWAY : Weight.GATEWAY;
+    boolean overrules = weight == Weight.CONFIRMED_GATEWAY && source.needsGatewaysVote();
+    if (!source.needsVotes() && !overrules) return;
+    long roundTrip = local.timers.since(question.askedAt());
+    if (roundTrip > ROUND_TRIP_MILLIS_MAX || !isSealedBy(whom, vote)) return;
+    questions.remove(vote.nonce());
+    unanswered = 0;
     source.voted(whom.device().user(), vote.millis(), roundTrip, weight);
   }
 

@@ -139,6 +139,21 @@ class RoamingOrderTest {
     assertCarriedJoinLeavesTheOrder(fast, gateway);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aGatewayOverrulesPhonesThatShareAFastClock(int speaker) {
+    Peer gateway = cutOffGateway(0);
+    List<Peer> phones = new ArrayList<>();
+    for (long skew : List.of(HOUR, HOUR, HOUR, 0L))
+      phones.add(new Peer(venue, venue.enrol("phone" + phones.size(), Role.ATTENDEE), skew));
+    Set<Peer> hall = venue.air.hall(phones.toArray(Peer[]::new));
+    venue.pass(120_000);
+    hall.add(gateway);
+    venue.pass(45_000);
+
+    assertCarriedJoinLeavesTheOrder(phones.get(speaker), gateway);
+  }
+
   private void assertCarriedJoinLeavesTheOrder(Peer phone, Peer gateway) {
     gateway.publish(phone.device.enrolment());
     gateway.publish(phone.act(new Action.Join()));
