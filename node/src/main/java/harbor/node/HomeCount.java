@@ -2,35 +2,51 @@ package harbor.node;
 
 import harbor.node.store.Store;
 import harbor.sync.Sync;
+import harbor.sync.reconcile.Tally;
 
 /**
- * How many events the home server held, when it told a node that had lost its store. What others
- * say of gaps is soon forgotten, since anyone may lie. This word came over TLS, so it stands, also
- * across restarts, until the node holds as many events of that time or all that the home server now
- * has.
+ * What the home server held, when it told a node that had lost its store. What others say of gaps
+ * is soon forgotten, since anyone may lie. This word came over TLS, so it stands, also across
+ * restarts, until the node has finished a stocktake with the home server, or a hash proves that it
+ * holds those very events. Holding as many proves nothing.
  */
 final class HomeCount {
   private static final String NOTE = "recovering.home";
 
   /**
-   * @param atMillis the venue time. Later talk makes up for nothing
+   * @param atMillis the venue time
    */
-  private record Count(long events, long atMillis) {
-    static final Count NONE = new Count(0, 0);
+  private record Count(Tally tally, long atMillis) {
+    static final Count NONE = new Count(Tally.NONE, 0);
+
+    static Count parse(String note) {
+      String[] values = note.split(" ", -1);
+      long events = Long.parseLong(values[0]);
+      Tally tally =
+          values.length > 2
+              ? new Tally(events, true, Integer.parseInt(values[2]), Long.parseLong(values[3]))
+              : new Tally(events, false, 0, 0);
+      return new Count(tally, Long.parseLong(values[1]));
+    }
+
+    String note() {
+      String proof = tally.isWhole() ? " " + tally.salt() + " " + tally.hash() : "";
+      return tally.events() + " " + atMillis + proof;
+    }
   }
 
   private final Sync sync;
-  private Count count = Count.NONE;
+  private Count count;
   private Count noted;
-  private long eventsHeard;
+  private Tally heard = Tally.NONE;
+
+  /** A hash may take a pass over all events, so it is tried only when something has changed. */
+  private int triedAtHeldCount = -1;
 
   HomeCount(Store store, Sync sync) {
     this.sync = sync;
     String note = store.note(NOTE);
-    if (note != null) {
-      String[] values = note.split(" ", -1);
-      count = new Count(Long.parseLong(values[0]), Long.parseLong(values[1]));
-    }
+    count = note == null ? Count.NONE : Count.parse(note);
     noted = count;
   }
 
@@ -38,29 +54,34 @@ final class HomeCount {
    * @param hasLostEvents whether the node's store is known to have been empty or old
    */
   void review(boolean hasLostEvents, VenueClock venueClock) {
-    long events = sync.homeCount();
-    if (hasLostEvents && events > eventsHeard) {
-      eventsHeard = events;
+    Tally tally = sync.homeTally();
+    if (hasLostEvents && tally.saysMoreThan(heard)) {
+      heard = tally;
       // A home server that has lost events too takes back nothing until the two are level.
-      if (events > count.events()) count = new Count(events, venueClock.nowMillis());
+      if (tally.saysMoreThan(count.tally())) count = new Count(tally, venueClock.nowMillis());
+      triedAtHeldCount = -1;
     }
-    if (count.events() > 0 && (sync.isLevelWithHome() || missingCount() == 0)) count = Count.NONE;
+    if (isUnmet() && (sync.isLevelWithHome() || holdsAll())) count = Count.NONE;
+  }
+
+  private boolean holdsAll() {
+    if (triedAtHeldCount == sync.heldCount()) return false;
+    triedAtHeldCount = sync.heldCount();
+    return sync.holds(count.tally(), count.atMillis());
   }
 
   int missingCount() {
-    if (count.events() == 0) return 0;
-    long missing = count.events() - sync.heldCountUpTo(count.atMillis());
-    return (int) Math.max(0, Math.min(missing, Integer.MAX_VALUE));
+    return sync.missingCount(count.tally(), count.atMillis());
   }
 
   boolean isUnmet() {
-    return count.events() > 0;
+    return count.tally().events() > 0;
   }
 
   void write(Archive archive) {
     Count written = count;
     if (written.equals(noted)) return;
-    archive.store.putNote(NOTE, isUnmet() ? written.events() + " " + written.atMillis() : null);
+    archive.store.putNote(NOTE, isUnmet() ? written.note() : null);
     archive.group().answers.add(() -> noted = written);
   }
 }

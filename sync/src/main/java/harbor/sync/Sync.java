@@ -15,7 +15,6 @@ import harbor.sync.custody.Reminder;
 import harbor.sync.fetch.Listener;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
@@ -25,6 +24,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import harbor.sync.reconcile.Reconciler;
+import harbor.sync.reconcile.Tally;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import harbor.sync.tour.Guide;
@@ -599,10 +599,10 @@ public final class Sync {
     return gatherer.reconciler.isLevelOn(Link.Medium.INTERNET);
   }
 
-  /** The most events that the home server has counted since the start. Zero on that server. */
-  public long homeCount() {
+  /** The most events that the home server has counted since the start. None on that server. */
+  public Tally homeTally() {
     boolean isHome = local.device.enrolment().badge().role() == Role.HOME;
-    return isHome ? 0 : gatherer.reconciler.streamCount();
+    return isHome ? Tally.NONE : gatherer.reconciler.streamTally();
   }
 
   /** Whether it has met someone, and that proof is still being gathered. */
@@ -641,10 +641,13 @@ public final class Sync {
     return local.held.size();
   }
 
-  /** By their authors' wall clocks. */
-  public int heldCountUpTo(long millis) {
-    long clock = Math.max(0, Math.min(millis, Event.CLOCK_MAX));
-    return local.held.count(new Range(0, Range.positionOf(clock, -1)));
+  /** See {@link Tally#isHeld}. */
+  public boolean holds(Tally tally, long atMillis) {
+    return tally.isHeld(local.held, atMillis);
+  }
+
+  public int missingCount(Tally tally, long atMillis) {
+    return tally.missingCount(local.held, atMillis);
   }
 
   /** The hub first, since it must have the event to repair it; later anyone, as it may be lying. */

@@ -179,6 +179,40 @@ class RecoveryTest {
   }
 
   @Test
+  void evenIfOneEventIsByAFastClockAndTheGatewayRestartsAndTalkGoesOn() {
+    Peer gateway = venue.gateway("gateway");
+    ben.publish(new Peer(venue, venue.organiser, 36_000_000).post("From the future"));
+    cutOffAmidItsCatchUp(gateway, new MemoryStore());
+    gateway.restart();
+    ben.post("Later");
+
+    venue.air.hall(gateway, ben);
+
+    venue.within(600_000, () -> !gateway.replica().status().catchingUp());
+    assertThat(gateway.held()).containsAll(ben.held());
+  }
+
+  @Test
+  void earlierTalkThatTheHomeServerNeverSawMakesUpForNothing() {
+    Peer gateway = venue.gateway("gateway");
+    Peer stranger = venue.bystander("stranger");
+    List.of(venue.organiser.enrolment(), venue.creation).forEach(stranger::publish);
+    venue.pass(20_000);
+    stranger.act(new Action.Join());
+    for (int i = 0; i < 400; i++) stranger.post("Elsewhere");
+    Peer home = cutOffAmidItsCatchUp(gateway, new MemoryStore());
+
+    venue.air.hall(gateway, stranger);
+    venue.pass(1_200_000);
+
+    assertThat(gateway.held()).containsAll(stranger.held());
+    assertThat(gateway.replica().status().catchingUp()).isTrue();
+    home.restart();
+    venue.within(300_000, () -> !gateway.replica().status().catchingUp());
+    assertThat(gateway.held()).containsAll(ben.held());
+  }
+
+  @Test
   void aBanWaitsForTheHomeServerBesideANewPhoneAsLongAsItDoesAlone() {
     Peer moderator = new Peer(venue, venue.organiser);
     cutOffAmidItsCatchUp(moderator, new MemoryStore());

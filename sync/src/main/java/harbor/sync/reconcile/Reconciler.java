@@ -127,8 +127,8 @@ public final class Reconciler {
     return shortfall.size();
   }
 
-  public long streamCount() {
-    return shortfall.streamCount();
+  public Tally streamTally() {
+    return shortfall.streamTally();
   }
 
   public boolean isLevelOn(Link.Medium medium) {

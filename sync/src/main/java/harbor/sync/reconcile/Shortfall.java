@@ -45,7 +45,7 @@ final class Shortfall {
   private final Local local;
   private final Map<Integer, Naming> namings = new Latest<>(256);
   private final Map<Word, Count> counts = new Latest<>(32);
-  private long streamCount;
+  private Tally streamTally = Tally.NONE;
 
   Shortfall(Local local) {
     this.local = local;
@@ -81,7 +81,10 @@ final class Shortfall {
   }
 
   void counted(Item.Summary summary, Neighbour speaker) {
-    if (speaker.lane.isStream()) streamCount = Math.max(streamCount, total(summary));
+    if (speaker.lane.isStream()) {
+      Tally tally = Tally.of(summary);
+      if (tally.saysMoreThan(streamTally)) streamTally = tally;
+    }
     Count count = new Count(summary, local.timers.now());
     note(new Word(speaker, false), count);
     // A speaker's word on a part must not make the node forget how much it lacks of the whole.
@@ -92,8 +95,8 @@ final class Shortfall {
   }
 
   /** The most events that anyone has counted on a stream, however long ago. */
-  long streamCount() {
-    return streamCount;
+  Tally streamTally() {
+    return streamTally;
   }
 
   private void note(Word word, Count count) {
