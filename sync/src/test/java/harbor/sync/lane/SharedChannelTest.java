@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders that always have something to send share one first-in, first-out queue, which drops what
@@ -193,6 +194,30 @@ class SharedChannelTest {
     assertThat(shareBesideLiars(1, 5)).isGreaterThan(0.5);
   }
 
+  /** The short queue that they feign is learnt as the path, and then stands for no queue at all. */
+  @Test
+  @ExpectedToFail("journal/bug-k10-false-time-stamps.md")
+  void twoPeersInThreeThatHideTheQueueDoNotMakeItOverflow() {
+    for (Link.Medium medium : List.of(Link.Medium.BLUETOOTH, Link.Medium.WIFI)) {
+      for (int lieSeconds : new int[] {2, 3, 5, 8, 25})
+        new SharedChannelTest().keepsTheQueueShortBesideLiars(medium, lieSeconds);
+    }
+  }
+
+  private void keepsTheQueueShortBesideLiars(Link.Medium medium, int lieSeconds) {
+    Sender sender = new Sender(medium);
+    sender.feignedMillis = 400;
+    run(60);
+    for (int seconds = 0; seconds < 1_200; seconds += 1 + lieSeconds) {
+      sender.liars = 0;
+      run(1);
+      sender.liars = 2;
+      run(lieSeconds);
+      if (seconds > 600)
+        assertThat(longestQueueMillis).as("%s %d", medium, lieSeconds).isLessThan(DROP_MILLIS / 2);
+    }
+  }
+
   /** On average over ten minutes, while they lie. */
   private double shareBesideLiars(int pauseSeconds, int lieSeconds) {
     int turns = 600 / (pauseSeconds + lieSeconds);
@@ -248,6 +273,7 @@ class SharedChannelTest {
   private final class Sender {
     final SharedChannel channel;
     int liars;
+    long feignedMillis = DROP_MILLIS;
     boolean deaf;
 
     /** It has nothing to send, but hears its peers. */
@@ -314,7 +340,7 @@ class SharedChannelTest {
     void learn(long queueMillis) {
       turn = (turn + 1) % PEERS;
       long delayMillis = hidesQueue && turn == 0 ? 0 : delayOf(queueMillis);
-      if (!deaf) channel.measured(peers.get(turn), turn < liars ? DROP_MILLIS : delayMillis);
+      if (!deaf) channel.measured(peers.get(turn), turn < liars ? feignedMillis : delayMillis);
     }
   }
 }
