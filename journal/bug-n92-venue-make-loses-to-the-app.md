@@ -4,7 +4,7 @@
 - **Found by:** a tester of the operator's tools
 - **Test:** `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `aTopicThatWasOverruledPrevailsOnceANodeIsNamed`; `soItDoesWithNoNodeAtHand`, expected to fail
 - **Cost:** `venue make` copies each store that it reads. A repeated setting takes an enrolment too, and the room's history lists that change twice
-- **Known issue:** If no server runs from the venue's folder, `venue make` cannot replace a topic or name that was set in the app after a change of levels. It says so. Run it again with `--history` and a gateway's data folder, or set the topic in the app.
+- **Known issue:** If no server is running from the venue's folder, `venue make` cannot replace a topic or name that was set in the app after a change of levels. It says so. Run it again with `--history` and a gateway's data folder, or set the topic in the app.
 
 **How it showed.** An organiser promoted a moderator and set the topic in the app. She then changed the topic in the venue file. `venue make` succeeded, and the room kept the app's topic.
 
@@ -13,3 +13,5 @@
 **Fix.** `venue make` tries its events on a copy of the history of each server that was started in the folder, or of the one named by `--history`. A setting that loses there is signed again, citing that node's levels (`OverruledSettings`), unless the app's change came after the file's. So a plain rerun reverts nothing.
 
 **What is left.** Levels are cited by their hash, which the folder can learn only from a node. New levels of its own would not help, since the creator's come first among concurrent ones.
+
+**Review.** A tester found that a stopped server's history silenced the note, though it lacked the app's change, and that a damaged one made the command fail. Only a server that is running and up to date now counts, and damage is only noted: `aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone`, `aDamagedHistoryInTheFolderIsOnlyNoted`.

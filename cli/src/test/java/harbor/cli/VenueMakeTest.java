@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -429,6 +430,27 @@ class VenueMakeTest {
     venue(0, "make", conf.toString(), csv.toString(), "--history=" + data);
 
     assertThat(topicAt(data)).isEqualTo("Soup");
+  }
+
+  @Test
+  void aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone() throws Exception {
+    make(0);
+    setTopicInTheApp(fest.resolve("setup/home/data"), false, 0);
+    replace(conf, "Who is eating where", "Soup");
+
+    assertThat(make(0)).contains("--history");
+  }
+
+  @Test
+  void aDamagedHistoryInTheFolderIsOnlyNoted() throws Exception {
+    make(0);
+    Path data = fest.resolve("setup/home/data");
+    setTopicInTheApp(data, false, 0);
+    byte[] database = Files.readAllBytes(data.resolve(DataFolder.DATABASE));
+    Arrays.fill(database, database.length / 2, database.length, (byte) 0);
+    Files.write(data.resolve(DataFolder.DATABASE), database);
+
+    assertThat(make(0)).contains("cannot be read");
   }
 
   @Test

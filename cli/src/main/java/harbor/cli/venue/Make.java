@@ -27,6 +27,10 @@ final class Make extends Chore {
   @Parameters(index = "2", paramLabel = "CSV", description = "Like examples/attendees.csv.")
   Path csv;
 
+  // Lets the file's topic replace one from the app where no server runs from the venue's folder. It
+  // is off because only the organiser knows where a node's data is. Give it when the command's
+  // note asks for it. There is no figure for the gain. See
+  // journal/bug-n92-venue-make-loses-to-the-app.md.
   @Option(
       names = "--history",
       paramLabel = "DATA",

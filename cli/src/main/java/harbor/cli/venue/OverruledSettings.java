@@ -3,6 +3,8 @@ package harbor.cli.venue;
 import static java.util.Objects.requireNonNull;
 
 import harbor.node.folder.DataFolder;
+import harbor.node.folder.LagFile;
+import harbor.node.store.StorageException;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -41,8 +43,9 @@ record OverruledSettings(VenueFolder venue, Set<Event> earlier, Consumer<String>
     for (Path each : dataFoldersIn(folder.resolve("setup"))) {
       try {
         repeatFor(each);
-        checked = true;
-      } catch (IOException e) {
+        // One that is stopped or out of touch may lack the app's changes.
+        checked |= LagFile.read(each) == LagFile.Lag.LEVEL;
+      } catch (IOException | StorageException e) {
         notes.accept("The history in " + each + " cannot be read: " + e.getMessage());
       }
     }
