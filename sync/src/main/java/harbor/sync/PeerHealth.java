@@ -60,8 +60,10 @@ final class PeerHealth {
   void heard(Item item) {
     pings = 0;
     check.cancel();
-    if (item instanceof Item.Storage storage)
+    if (item instanceof Item.Storage storage) {
+      if (!storage.works() || peerFailedAt != Timers.LONG_AGO) lane.notePeerDropped();
       peerFailedAt = storage.works() ? Timers.LONG_AGO : local.timers.now();
+    }
     review();
   }
 

@@ -53,6 +53,19 @@ class LosslessConnectionTest {
   }
 
   @Test
+  void butNotIfThePeerHadNoRoomForIt() {
+    hear(new Item.Storage(false));
+    ask(events, Item.Manner.PLAIN);
+    rig.pass(20_000);
+    assertThat(connection.tap.sent(Item.Slice.class)).hasSameSizeAs(events);
+
+    hear(new Item.Storage(true));
+    ask(events, Item.Manner.PLAIN);
+    rig.pass(20_000);
+    assertThat(connection.tap.sent(Item.Slice.class).size()).isGreaterThan(events.size());
+  }
+
+  @Test
   void aParcelThatWaitedLongForTheRadioIsNotSentAgain() {
     Item want = new Item.Want(null, hintsOf(events), List.of(), true, Item.Manner.PLAIN);
     connection.stalled = true;

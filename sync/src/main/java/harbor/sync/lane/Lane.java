@@ -142,6 +142,7 @@ public final class Lane {
   private long congestedAt = Timers.LONG_AGO;
   private long busyAt = Timers.LONG_AGO;
   private long gaveCatchUpAt = Timers.LONG_AGO;
+  private long peerDroppedAt = Timers.LONG_AGO;
   private int framesSent;
   private boolean othersAreSlow;
   private boolean startedFarBehind;
@@ -508,7 +509,14 @@ public final class Lane {
     long waited =
         outbox.bytes() <= room ? 0 : Math.min(local.timers.since(emptyAt), OUTBOX_WAIT_MAX_MILLIS);
     long delivery = DELIVERY_MILLIS + (long) (DELIVERY_MILLIS_PER_BYTE * bytesSent.count());
-    return ledger.wasSentWithin(Math.min(delivery, DELIVERY_MAX_MILLIS) + waited, hint);
+    long most = Math.max(DELIVERY_MILLIS, local.timers.since(peerDroppedAt));
+    delivery = Math.min(delivery, Math.min(most, DELIVERY_MAX_MILLIS));
+    return ledger.wasSentWithin(delivery + waited, hint);
+  }
+
+  /** Until now the peer has had no room, so it may lack an event that did reach it. */
+  public void notePeerDropped() {
+    peerDroppedAt = local.timers.now();
   }
 
   public boolean fitsWhole(Event event) {
