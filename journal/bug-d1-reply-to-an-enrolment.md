@@ -1,6 +1,7 @@
 # D1. One reply stopped the node on every Android phone in the room
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `MessageNoticesTest.tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment`, `ReadersTest`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # D2. A pocketed phone falls asleep before it shows a notification
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `PocketNoticeTest`
 - **Cost:** the processor stays awake for 2.6 s for each batch of notifications, where it was 0.6 s
 

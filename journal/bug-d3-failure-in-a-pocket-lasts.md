@@ -1,6 +1,7 @@
 # D3. In a pocket, a node or a radio that fails once stays off
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `PocketRestartTest`, `PocketRecoveryTest`
 - **Cost:** the processor stays awake for up to three tries after a failure, about 50 s in all
 

@@ -1,6 +1,7 @@
 # D4. On a real phone the node's clock leaps just after its start
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SleptBeforeStartTest`
 - **Cost:** none measured
 

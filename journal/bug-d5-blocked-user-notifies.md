@@ -1,6 +1,7 @@
 # D5. A blocked user's words still pop up on the phone
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `MessageNoticesTest.tellsOfNothingThatABlockedUserSays`
 - **Cost:** none measured
 

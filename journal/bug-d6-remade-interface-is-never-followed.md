@@ -1,6 +1,7 @@
 # D6. After its Wi-Fi interface is made anew, a node never follows the network again
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `LocalNetworkIT.aNodeListensAgainAfterItsInterfaceIsMadeAnewWhileItSleeps`
 - **Cost:** multicast that arrives in the instant of a change of interfaces is lost, and repaired like any loss
 

@@ -1,6 +1,7 @@
 # H1. A ban just after a move withdrew messages that its dialog promised to keep
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen`, `BrowserKeyTest.aHostThatLacksWhatTheUserHasSeenNeitherCutsNorRefusesForGood`
 - **Cost:** the client API gains `chat.harbor.seen`; at a host that lacks those messages the moderator must wait, or choose to withdraw them
 

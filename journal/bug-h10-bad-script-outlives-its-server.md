@@ -1,6 +1,7 @@
 # H10. A script from a stolen server stayed in the browser after the server was gone
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `worker.test.ts`, `SiteTest.aServiceWorkerFromAnyAddressIsRenewedWithTheTrueOne`
 - **Cost:** under HTTPS the app opens 2 s later when its host is silent
 

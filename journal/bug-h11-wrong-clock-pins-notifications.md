@@ -1,6 +1,7 @@
 # H11. A clock that was ahead pinned the choice of notifications
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `session.test.ts`: "a choice of notifications is later than the last"
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # H2 (R2, N3). A change of levels undid the changes that its author had not seen, so `venue make` lifted bans
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `ConcurrentLevelsTest`, `ModerationTest.aChangeOfLevelsThatArrivesLateIsAddedToThoseThatAClientHas`, and `Promises.isNotUndoneByOtherChanges` in `ConvergenceTest`
 - **Cost:** a change of protocol and format: a `SET_POWER` carries a second table (12 bytes, and 2 to 5 for each listed user), and after concurrent changes another event names a few more ids. Old events decode as before
 

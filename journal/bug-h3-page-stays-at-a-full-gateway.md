@@ -1,6 +1,7 @@
 # H3. Readers stayed at a gateway whose disk was full
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …"
 - **Cost:** the client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s
 

@@ -1,6 +1,7 @@
 # H4. A page stayed at a gateway that was cut off, beside one that was not
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `MovingIT.aPageLeavesAGatewayThatIsCutOffForOneThatIsNot`, `HostApiTest`, `roaming.test.ts`: "a page that only reads leaves a gateway that is …"
 - **Cost:** the client API gains `fitness`; a hidden page probes every 30 s, and a page at an offline host asks each other host every 15 to 30 s
 

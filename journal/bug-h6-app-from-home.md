@@ -1,6 +1,7 @@
 # H6. An app that was first opened from home could not call the other gateways
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `worker.test.ts`: "each start has the worker fetched anew"
 - **Cost:** the service worker is installed anew at each start, and a page under HTTPS calls each host once on reaching a gateway
 

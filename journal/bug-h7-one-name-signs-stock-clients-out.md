@@ -1,6 +1,7 @@
 # H7. Under one name for the gateways, a stock client's password and token fail half the time
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `StockPasswordIT.theSettingsShowAnAddressThatLeadsToOneHostOnly`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # H8. A stranger's TLS handshakes on the HTTPS port froze the home server's links
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HttpsTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesConnections`, `StrangersQueueTest`
 - **Cost:** HTTPS no longer allows P-521 or finite-field groups
 

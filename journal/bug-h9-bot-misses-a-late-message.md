@@ -1,6 +1,7 @@
 # H9. A bot misses a late message for good across a restart
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `StockGapTest.aBotHearsEveryLateMessageAfterARestartHoweverManyAndHoweverFarBack`, `StockGapTest.aBotHearsWhatReachedANewDiskBeforeItsOwnJoinDid`, and with the real clients `StockClientStoriesIT.isGivenWhatCameLateInARestartThoughItIsFarBackAndAnOwnMessageIsMarked`
 - **Cost:** a new store schema with one more column and index, so each commit writes at least one more page. A stock client that was long away is given all that it missed, not just the end, and after a lost disk whole rooms again
 

@@ -1,6 +1,7 @@
 # K1 (R5, R6). A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract`
 - **Cost:** a hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together
 

@@ -1,6 +1,7 @@
 # K10. A stranger's false time stamps could slow all of a radio's connections to a crawl
 
 - **Status:** partly fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`, `norDoTheyIfTheyPauseForOneSecondInSix`; expected to fail: `twoPeersInThreeThatHideTheQueueDoNotMakeItOverflow`
 - **Cost:** at most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format
 - **Known issue:** A stranger who holds two of a node's connections, and feigns a queue for a few seconds at a time, can slow what the node sends on its other connections, in a model to a tenth of the channel or less. In most rhythms that ends after five minutes, and in a few only with the attack. He can also hide a true queue, so that the node overfills the channel. Nothing is lost.

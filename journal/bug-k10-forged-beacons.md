@@ -1,6 +1,7 @@
 # K10. A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard`
 - **Cost:** up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format
 

@@ -1,6 +1,7 @@
 # K10. The documents admitted faults that the code did not mend
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** those of the entries below
 - **Cost:** see the entries below
 

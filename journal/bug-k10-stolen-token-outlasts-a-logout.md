@@ -1,6 +1,7 @@
 # K10. A hosted device's stolen token outlasted a logout
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse`
 - **Cost:** signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field
 

@@ -1,6 +1,7 @@
 # K11. Some simulated tests passed on their own seed and failed on others
 
 - **Status:** partly fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `WalkingTest.soItDoesOnOtherSeeds`, `HallsTest.soItIsOnOtherSeeds`, `StrangerTest.theLastEventsAreSmearedWhateverTheSeed`, `SpeakerTest.aHubThatHasBeenAwayIsClearAsSoonAsItIsBack`; expected to fail: `WalkingTest.soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway`
 - **Cost:** in a crowd of up to 45, a room that is served from a doorway elects a hub of its own; no change of format
 - **Known issue:** Where two rooms' only relay stands in the doorway and walks off, and the next does so half a minute later, over a tenth of the messages can take more than 10 s. It happened on 1 of 100 seeds. Nothing is lost.

@@ -1,6 +1,7 @@
 # K12. The model's promise that an accepted act is a member's had been widened to pass a story
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `Promises.isByAMember` in `ConvergenceTest`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # K12. Several tests had been loosened, and one of them hid that a narrow channel misses the 10 s promise
 
 - **Status:** partly fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `CrowdTest`, `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, `FuzzTest.whatOnceFailed`; expected to fail: `BasinTest.nineInTenOfEveryRoomsMessagesComeInTimeWhateverTheSeed`
 - **Cost:** none measured
 - **Known issue:** Where 24 phones with only Bluetooth connections share 170 kbit/s and the venue says eight messages a second, some rooms get a little under 90% of their messages within 10 s. Nothing is lost. More phones on Wi-Fi help.

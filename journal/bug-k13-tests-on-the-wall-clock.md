@@ -1,6 +1,7 @@
 # K13. Some tests depended on the wall clock or on chance, and could fail a sound build
 
 - **Status:** partly fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then
 - **Cost:** none measured
 - **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 300 by a run of losses. It, `FailoverIT` and `SummitIT` measure promises about real time, and can fail on an overloaded machine. This concerns only those who build Harbor: read the failure before running it again.

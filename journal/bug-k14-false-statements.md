@@ -1,6 +1,7 @@
 # K14. The documents made statements that were false or out of date
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** none; the documents were read against the code and this journal
 - **Cost:** none measured
 

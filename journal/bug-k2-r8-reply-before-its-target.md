@@ -1,6 +1,7 @@
 # K2 (R8). Any member could put a reply before the message that it answers
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest`
 - **Cost:** a change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change
 

@@ -1,6 +1,7 @@
 # K20. Where frames are lost in runs, traffic exceeds three times the message bytes
 
 - **Status:** open
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight`
 - **Cost:** none, since nothing was changed
 - **Known issue:** If a tenth of Bluetooth broadcasts are lost in runs of four or more, and not singly, a hall of 100 phones sends 3.3 to 10 times the message bytes. It also exceeds 3 times on some runs at 20% loss, and always at 30%. Nothing is lost, and 90% still arrive within 10 s.

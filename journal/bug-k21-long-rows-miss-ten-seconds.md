@@ -1,6 +1,7 @@
 # K21. Across six or more Bluetooth cells in a row, talk misses its 10 s
 
 - **Status:** partly fixed
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** `HarshLinksTest.talkCrossesEightCellsInTime`; expected to fail: `talkCrossesTenCellsInTime`, for which no fix exists
 - **Cost:** along such a row, each short event is broadcast twice at every hop; no change of format
 - **Known issue:** At a round trip of 2 s, messages that cross ten Bluetooth hops or more take longer than 10 s. From six hops on, over a tenth may do so if the messages need several frames, the talk is over four a second, the broadcasts are slow, a crowd on the way is over 45, or the row ends at a gateway. Nothing is lost. Wi-Fi or a gateway along the way shortens the path.

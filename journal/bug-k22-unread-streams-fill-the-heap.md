@@ -1,6 +1,7 @@
 # K22. Streams that were not read could fill the home server's heap
 
 - **Status:** fixed
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** `HomeListenerTest.shortFramesThatAPeerDoesNotReadTakeNoMoreMemoryThanLongOnes`, `HomeListenerTest.peersThatDoNotReadAreBoundedInSumAndOneThatReadsIsKept`
 - **Cost:** one more copy of each TLS record that is sent; while the bound is reached, an honest stream that has most unsent is closed too, and is dialled again
 

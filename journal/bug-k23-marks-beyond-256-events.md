@@ -1,6 +1,7 @@
 # K23. A stock client's marks were wrong beyond its user's last 256 events
 
 - **Status:** fixed
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** `StockGapTest.everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince`, `StockGapTest.aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft`
 - **Cost:** after a gap, a client that may hold a mark in a room where its user has over 256 events takes one more sync for each 1,000 events there, and gets a redaction for each of the user's messages
 

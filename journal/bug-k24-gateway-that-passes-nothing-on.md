@@ -1,6 +1,7 @@
 # K24. Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on
 
 - **Status:** partly fixed
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour`
 - **Cost:** in a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format
 - **Known issue:** On Wi-Fi without multicast, phones talk only through their gateways. A hostile gateway that has a badge can keep messages from phones that only read, and from all phones if it gives receipts or passes some messages on. So can a stranger at its address who passes on a message now and then, or has a true node answer for him. Phones that have no Bluetooth path then miss talk for as long as that lasts. The messages stay on their senders' phones. Switch that machine off, or switch Bluetooth on.

@@ -1,6 +1,7 @@
 # K25. A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen
 
 - **Status:** no fix exists
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit`
 - **Cost:** none
 - **Known issue:** If someone invites a guest to a closed room, and is banned from the venue by an organiser whose node has not yet received that invitation, the guest's join and messages there are withdrawn on every node. No rule can tell that from an invitation that was backdated after the ban. Invite the guest again.

@@ -1,6 +1,7 @@
 # K26. A restored host forks a guest's chain that takes over 150 s to come back
 
 - **Status:** no fix exists
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked`
 - **Cost:** none
 - **Known issue:** A gateway or home server that was restored from an old copy waits for its guests' later messages for 150 s at most. If a guest with a stock client writes after that, and before they are back, the device's chain forks. Nothing is lost and the final order is right, but for a while the new message can be shown without earlier ones. Let a restored host catch up before guests use it.

@@ -1,6 +1,7 @@
 # K27. Now and then a new phone takes over 20 s to post
 
 - **Status:** partly fixed
+- **Found by:** a review of the faults that the documents admitted
 - **Test:** `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`; expected to fail: `everyNewcomerHasPostedWithinTwentySeconds`
 - **Cost:** for its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours
 - **Known issue:** On one Bluetooth link that loses a tenth of its frames, about one new phone in 5,000 needs a second or two more than the promised 20 s until its first message reaches its neighbour. Nothing is lost, and there is nothing to do but wait.

@@ -1,6 +1,7 @@
 # K4 (Y8). A phone in a pocket that had no connections did not catch up, and did not pass events on
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise`
 - **Cost:** a new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent
 

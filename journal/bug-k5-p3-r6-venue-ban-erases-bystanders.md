@@ -1,6 +1,7 @@
 # K5 (P3, R6). A ban from the venue erased other people's messages
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest`
 - **Cost:** a ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree
 

@@ -1,6 +1,7 @@
 # K6. A node that had lost its disk could refuse all writes for as long as it was alone
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks`
 - **Cost:** a device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen
 

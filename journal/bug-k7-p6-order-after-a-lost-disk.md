@@ -1,6 +1,7 @@
 # K7 (P6). After an old or empty disk, a node put its new messages before its earlier ones
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed`
 - **Cost:** a new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute
 

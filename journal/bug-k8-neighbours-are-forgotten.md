@@ -1,6 +1,7 @@
 # K8. Without multicast, a phone that steps out while the gateway is down never finds its neighbours again
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`)
 - **Cost:** protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address
 

@@ -1,6 +1,7 @@
 # M1. A stranger killed the home server with 42 MiB of empty headers
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest`
 - **Cost:** a request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time
 

@@ -1,6 +1,7 @@
 # M10. A late mention is never unread, and reading a late message makes old ones unread
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `NotificationsTest.aLateMentionIsUnreadUntilAReceiptIsMadeAfterIt`
 - **Cost:** a receipt has one more field, `chat.harbor.arrival`
 

@@ -1,6 +1,7 @@
 # M11. Whoever was kicked from a private room still read later edits
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `FormerMemberTest`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M12. Read receipts fill a user's account data, and then blocking fails
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `AccountTest.readMarkersMakeRoomForOneAnotherAndTakeNoneFromSettings`
 - **Cost:** a user's account data may be 96 KiB, where it was 32
 

@@ -1,6 +1,7 @@
 # M13. A long poll outlived a revocation or a logout
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HostingTest.aLongPollGivesNothingAfterItsSessionHasEnded`
 - **Cost:** one more hash for each sync
 

@@ -1,6 +1,7 @@
 # M14 (R10). A venue ban of an invited user is in no sync
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SyncTest.aVenueBanOfSomeoneWhoIsOnlyInvitedComesInASync`
 - **Cost:** none measured
 

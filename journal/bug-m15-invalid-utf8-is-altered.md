@@ -1,6 +1,7 @@
 # M15. Invalid UTF-8 is confirmed and altered
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `TextEncodingTest`
 - **Cost:** a body or a path that is not UTF-8 now gets 400
 

@@ -1,6 +1,7 @@
 # M16. A sync with `full_state` has no `prev_batch`
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SyncTest.aSyncWithTheFullStateSaysWhereTheHistoryOfAQuietRoomGoesOn`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M20. A few guests' waiting requests filled a host's heap with parsed JSON
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `InFlightLimitTest`
 - **Cost:** a guest with over 1 MiB of large requests under way is told to retry, and so are all when together they pass 1/128 of the heap
 

@@ -1,6 +1,7 @@
 # M3. One sync with lawful push rules froze a host for 85 s
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted`
 - **Cost:** a sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync
 

@@ -1,6 +1,7 @@
 # M4. Messages of combining marks made every search freeze the node
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M40. After a restart, a stock client in hundreds of rooms could never sync again
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `StockGapTest.aClientInHundredsOfRoomsCatchesUpWithATokenThatFitsInARequest`
 - **Cost:** a client catches up in 64 rooms at a time
 

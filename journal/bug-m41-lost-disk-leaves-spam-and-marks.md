@@ -1,6 +1,7 @@
 # M41. After a lost disk, a stock client kept spam or a false mark, or missed a message
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `StockGapTest.aBotIsToldOfAWithdrawnMessageThatReachesANewDiskAfterItsBan`, `aMarkComesOffAMessageThatANeighbourGivesBackToANewDisk`, `aCatchUpMissesNothingOnANewDiskThatHasTheSameEventsInAnotherOrder`
 - **Cost:** a client that has followed a lost disk costs one more query for each of its rooms in a sync, until it logs in again
 

@@ -1,6 +1,7 @@
 # M42. A delivered message stayed marked "only on this device" in a busy room
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `StockGapTest.aMarkComesOffInAGapHoweverMuchOthersHaveSaidSince`, `StockFaultsTest`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M43. A stranger's forged signatures took the node's time outside their link's share
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ForgedSignaturesTest`
 - **Cost:** a link brings about 250 events for each commit at most, so a large catch-up takes more commits; its speed was not measured
 

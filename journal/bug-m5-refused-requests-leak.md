@@ -1,6 +1,7 @@
 # M5. Refused requests filled a host's memory
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `RequestCostTest.aRefusedRequestForAnUnknownRoomLeavesNothingBehind`, `RequestCostTest.creationsThatAreNeverStoredAreForgotten`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M50. One long message in each of many rooms made a sync of tens of megabytes
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `SyncSizeTest`
 - **Cost:** once the timelines of a sync have 2 MiB, a room whose last event is more than its share has an empty limited timeline, and a stock client catches up in more syncs
 

@@ -1,6 +1,7 @@
 # M51. A stranger at the same address could keep a user from signing in with a password
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns`
 - **Cost:** a password can be guessed at the full rate of requests, as a token always could
 

@@ -1,6 +1,7 @@
 # M52. A made-up number in a sync token cost a query for each room of the venue, for each room of the user
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `QueryPlanTest.arrivalNumbersAreReadOnceHoweverManyAreLookedFor`, `StoreContract.arrivalNumbersComeAndGoWithTheirEventsWhileTheStoreIsOpen`
 - **Cost:** 8 to 10 bytes of memory for each event, and one pass over an index, on a node that serves a stock client
 

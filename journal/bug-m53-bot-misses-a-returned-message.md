@@ -1,6 +1,7 @@
 # M53. A bot never heard a message that was rejected as it came, and accepted during a gap
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `StockGapTest.aBotHearsAMessageWhoseBanLosesToADemotionInAGap`, `StockGapTest.aBotHearsAMessageThatWasRejectedAsItCameAndIsAcceptedInAGap`
 - **Cost:** after a gap with a power event, the room is resolved again for each page of the search; a stock client's token has up to four more numbers; a bot may be given a message twice after an overdraft, or after four gaps within one catch-up
 

@@ -1,6 +1,7 @@
 # M54 (K10). One badge could make each forged event cost 500 signature checks
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `SharedTagTest`
 - **Cost:** a new rule, so nodes must be upgraded together: a badge with five different keys under one device tag is overdrawn
 

@@ -1,6 +1,7 @@
 # M55. A stranger's TLS key updates filled a host's heap and held its network thread
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `HttpsTest.aClientIsServedButCannotUpdateItsKeysOrShakeHandsWithoutEnd`, `HomeListenerTest.aPeerThatKeepsUpdatingItsKeysIsDropped`, `TlsRecordLimitTest`
 - **Cost:** HTTPS is TLS 1.2 only, so a new connection takes one more round trip unless it resumes a session
 

@@ -1,6 +1,7 @@
 # M56. A stranger's handshakes on the home server's port for nodes ran on the thread of all its links
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `HomeListenerTest.aHandshakeIsNotWorkedOutOnTheThreadThatServesAllLinks`, `HomeListenerTest.aCostlyKeyExchangeIsRefused`
 - **Cost:** one more thread while handshakes go on; P-521 is refused on that port too
 

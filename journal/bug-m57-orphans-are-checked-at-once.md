@@ -1,6 +1,7 @@
 # M57. Thousands of forged events could wait for one enrolment, and were then all checked in one turn
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `OrphansTest`
 - **Cost:** none measured
 

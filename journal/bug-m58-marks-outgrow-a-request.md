@@ -1,6 +1,7 @@
 # M58. Unsent messages in hundreds of rooms made a stock client's token too long for a request
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `StockGapTest.aClientWithUnsentMessagesInHundredsOfRoomsKeepsAShortTokenAndLosesItsMarksInTheEnd`, `StockGapTest.theLongestTokenFitsInARequestBesideTheLargestFilter`
 - **Cost:** a request's line may be 12 KiB, not 8; a client that is due to read over 128 rooms again reads all of its rooms
 

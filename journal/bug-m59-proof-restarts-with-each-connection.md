@@ -1,6 +1,7 @@
 # M59. Over connections that kept breaking, the proof of an overdraft could still fail for ever
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `HeldUpTalkTest.soItDoesThoughNoStreamLastsLong`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M6. One search's answer could be 157 MB, and killed a phone
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SearchTest.resultsAndTheirContextsShareOnePageAndNoneIsLost`
 - **Cost:** a page of long results has fewer of them
 

@@ -1,6 +1,7 @@
 # M60. A sync read all of a user's rooms in one turn, if their messages met no push rule
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `RequestCostTest.soDoRoomsWhoseMessagesAreReadAndMeetNoRule`
 - **Cost:** a first sync of many busy rooms takes a few more turns of the node
 

@@ -1,6 +1,7 @@
 # M61. A node that was once refused the multicast group never listened to it on that network
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `LocalNetworkIT.aNodeListensOnceTheSystemLetsItJoinTheGroup`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # M7. Behind one NAT the home server turned away a quarter of the venue, and one stranger could lock out all of it
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HttpLimitsTest.aWholeVenueFitsBehindOneAddressAndSilentConnectionsDoNotShutItOut`, `HostingTest.aStrangerAtTheSameAddressCannotUseUpAnyonesSignIns`
 - **Cost:** a stranger can keep one more thread busy with signature checks
 

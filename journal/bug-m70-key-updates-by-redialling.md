@@ -1,6 +1,7 @@
 # M70. One badge could hold the home server's network thread by redialling with key updates
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `HomeListenerTest.aBadgeThatKeepsRediallingWithRecordsThatCarryNoDataIsTurnedAway`
 - **Cost:** a badge that sends over 128 KB of such records gets no new stream until it has waited a second for each further kilobyte
 

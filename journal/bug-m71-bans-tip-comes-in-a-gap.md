@@ -1,6 +1,7 @@
 # M71. A bot never heard the messages that a ban's tips brought back during a gap
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `StockGapTest.aBotHearsTheMessagesThatABansTipsBringBackInAGap`
 - **Cost:** each page of a stock client's catch-up looks up the tips of the room's bans, and of the venue's; after such a gap a bot may be given twice those of the subject's messages that the ban does not name
 

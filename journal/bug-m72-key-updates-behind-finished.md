@@ -1,6 +1,7 @@
 # M72. Key updates in a handshake's last record were neither charged for nor refused
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `HomeListenerTest.keyUpdatesInAHandshakesLastRecordAreNotWorkedOut`
 - **Cost:** a large frame that comes close behind a handshake is read only when that is over
 

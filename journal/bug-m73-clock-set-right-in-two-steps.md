@@ -1,6 +1,7 @@
 # M73. A clock that was set right in two steps after a reboot stayed wrong for the order
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RoamingOrderTest.soItDoesIfItIsSetRightInTwoSteps`
 - **Cost:** none measured
 

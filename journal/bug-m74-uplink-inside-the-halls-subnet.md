@@ -1,6 +1,7 @@
 # M74. `--lan` did not keep out an uplink whose subnet lay inside the hall's
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ScopeTest.anAddressOfTheHallsSubnetIsNotLocalIfANarrowerRouteLeadsToTheUplink`
 - **Cost:** with `--lan`, a route is looked up for addresses on the hall's own subnet too
 

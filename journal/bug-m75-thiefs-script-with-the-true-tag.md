@@ -1,6 +1,7 @@
 # M75. A thief's script that bore the true ETag outlived its server
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag`
 - **Cost:** under HTTPS each opening of the app fetches it once in the background, about 85 KB; other pages and the QR reader are fetched whole each time
 

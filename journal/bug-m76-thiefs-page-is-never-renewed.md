@@ -1,6 +1,7 @@
 # M76. A thief's page that the browser was told to keep is never renewed
 
 - **Status:** no fix exists
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** expected to fail: `BrowserStorageIT.aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne`
 - **Cost:** none
 - **Known issue:** Whoever has posed as a host, with its stolen HTTPS key or over plain HTTP, can leave a page in a browser's cache that goes on opening at that address after the true host is back. Have those who opened the app meanwhile clear the browser's cache and site data, or move the venue to a new address, and revoke their devices.

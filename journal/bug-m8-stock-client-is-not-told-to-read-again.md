@@ -1,6 +1,7 @@
 # M8. A stock client is not told to read again, so banned spam stays and late messages are lost
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `StockGapTest.aVenueBanTakesSpamOutOfASmallRoomOnABusyNode`, `aJoinSignedAfterAWipeHidesNoMessage`, `aMarkFromBeforeAWipeHidesNoMessage`, `aReadingOfOneRoomHoldsBackNoNewsOfAnother`, `aBotIsToldOfAnOldMessageThatWasWithdrawnInAGap`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway`
 - **Cost:** one more sync when a user comes back to a room; after a gap that held a sanction, one more for each 1,000 events of the room
 

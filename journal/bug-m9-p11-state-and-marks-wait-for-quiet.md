@@ -1,6 +1,7 @@
 # M9, P11. After a gap, a busy room's state and marks never reach a stock client
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `StockGapTest.aBusyRoomsStateAndMarksComeInTheSyncAfterTheReading`, and with the real clients `StockClientStoriesIT.losesTheSpamAndLearnsTheNameOfABusyRoomAfterItsNodeWasAway`
 - **Cost:** none beyond that of H9
 

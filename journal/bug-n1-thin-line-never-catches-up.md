@@ -1,6 +1,7 @@
 # N1. On a thin internet line, a gateway that was behind never caught up
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UnevenLinksTest.aGatewayCatchesUpOverASlowLine`
 - **Cost:** a stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000
 

@@ -1,6 +1,7 @@
 # N10. One gateway's failing line took the home server out of its balancer
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HealthTest.aHomeServerThatIsStillCatchingUpAfterAMinuteIsReadyForItsBalancer`
 - **Cost:** on the home server, an alarm for catching up must now use the status page or the metrics, and not `/health/ready`
 

@@ -1,6 +1,7 @@
 # N11. A half-copied `venue.events` kept a gateway from starting again
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `RolesIT.aHalfCopiedFileOfEventsDoesNotKeepANodeThatHasRoomsFromStarting`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # N12. No home server came back if the database's clock was set back
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `LeaseTest.aLeaseDoesNotOutlastTheSettingBackOfTheDatabasesClock`
 - **Cost:** setting that clock back under a running holder may now cause one needless takeover
 

@@ -1,6 +1,7 @@
 # N13. An export showed a topic that had been deleted
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `ExportTest.aDeletedTopicIsLeftOut`
 - **Cost:** none measured
 

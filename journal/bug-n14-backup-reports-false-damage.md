@@ -1,6 +1,7 @@
 # N14. A backup of a sound, busy node could say that its database was damaged
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SnapshotTest.aCopyThatTheWriterOvertakesIsNotTakenForDamage`
 - **Cost:** a backup reads the log, of 16 MB or so, a second time
 

@@ -1,6 +1,7 @@
 # N15. Where small multicast passes and large does not, nodes hardly catch up, although unicast works
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `NeighbourhoodTest.whereOnlySmallMulticastPassesPhonesTurnToUnicast`
 - **Cost:** protocol: a beacon may carry a size; one for each 4,000 bytes of large frames, or in 10 s if there are fewer
 

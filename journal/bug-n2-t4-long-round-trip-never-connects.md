@@ -1,6 +1,7 @@
 # N2 (T4). At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine`
 - **Cost:** up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once
 

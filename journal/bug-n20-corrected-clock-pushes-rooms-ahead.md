@@ -1,6 +1,7 @@
 # N20. A slow host whose clock was corrected put its rooms ahead by its whole error
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RoamingOrderTest.aSlowGatewayThatIsToldTheTimeAfterARestartDoesNotAddItToARoomsLead`, `aSlowClockThatIsSetRightWhileTheNodeIsOffPutsNoRoomAhead`, `theOldLeadDoesNotComeBackIfTheStoreMissesTheCorrection`, `aCorrectionIsNotAddedToAClockThatWasSetRightDuringAReboot`
 - **Cost:** `keys/order` is synced once a minute while a node's clock is corrected, or has a lead that nobody has confirmed
 

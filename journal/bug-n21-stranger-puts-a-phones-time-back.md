@@ -1,6 +1,7 @@
 # N21. A false answer about the time could stay with a phone, and undo a gateway's correction
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RoamingOrderTest.aPhoneThatAStrangerHasPutBehindComesRightOnceOthersTalk`, `aMemberCannotMakeAGatewayForgetTheHomeServersCorrection`, `twoPhonesThatWereToldTheSameLieDoNotConfirmEachOther`, `aStrangerCannotMoveAGatewaysTimeNorPutAPhonesAhead`, `norCanHeAnswerAGatewaysPollInTheNamesOfOthers`
 - **Cost:** a node whose clock was corrected by a neighbour asks again when it hears a like clock, after 10 s at first and in the end every ten minutes
 

@@ -1,6 +1,7 @@
 # N22 (P23). A recovering node refused someone who had already spoken again, after a freeze or a restart
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `RecoveryTest.aWipedPhoneThatHasSpokenAgainIsNotRefusedAfterAFreeze`, `norAfterARestart`, `theGuestOfAWipedHostWhoHasSpokenIsNotRefusedAfterAFreeze`
 - **Cost:** one more note in the store while a node recovers
 

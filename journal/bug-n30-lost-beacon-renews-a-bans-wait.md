@@ -1,6 +1,7 @@
 # N30. A lost beacon began a wiped moderator's minute of waiting anew
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `RecoveryTest.aNeighbourThatSeemsGoneForAMomentDoesNotRenewTheWait`, `RecoveryTest.laterCatchUpRenewsTheWaitForAnEventOnlyIfItsHolderIsStillThere`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # N4. A standby could take over and then never write
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # N5. One failed first start left a lone gateway catching up for ever
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `DataFolderTest.aNewKeyHasNotRunUntilANodeSaysSoHoweverOftenItsFolderIsOpened`, `BoundedWaitTest.aWipedNodeThatNobodyEverJoinsBansAfterAMinute`
 - **Cost:** none measured
 

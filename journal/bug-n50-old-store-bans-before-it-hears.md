@@ -1,6 +1,7 @@
 # N50. A node that knew its store to be old signed a ban before anything had come back
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RecoveryTest.evenIfTheBanIsAskedForBeforeAnyOfItHasComeBack`, `aNodeThatHasNeverMetAnyoneBansAtOnceAfterARestart`
 - **Cost:** a node that finds its store old refuses bans for its first minute alone, after each start until it has caught up
 

@@ -1,6 +1,7 @@
 # N51. A clock that a reboot had set back stayed wrong for the order after it was set right
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RoamingOrderTest.aClockThatARebootHasSetBackCountsOnceItIsSetRight`
 - **Cost:** one more record in `keys/order` after such a reboot
 

@@ -1,6 +1,7 @@
 # N52. A phone with a slow clock stayed slow beside a gateway that knew the time
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RoamingOrderTest.aSlowPhoneBesideAGatewayFollowsWhatItsOwnerSaidElsewhere`
 - **Cost:** about 40 bytes for each user that such a phone polls; any node now answers a phone's poll
 

@@ -1,6 +1,7 @@
 # N54. A data folder that was put back without being copied passed for a plain restart
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen`
 - **Cost:** after any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most
 

@@ -1,6 +1,7 @@
 # N55. Strangers who pose as listeners keep phones that depend on connections apart
 
 - **Status:** partly fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges`
 - **Cost:** one question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format
 - **Known issue:** Someone with several Bluetooth radios can take all the connections of phones that hear no broadcasts, and relay nothing. A stranger is found out within minutes, but not one who has a badge, who has a true phone answer for him, or who passes on a message now and then. Those phones then miss talk for as long as he stays. Nothing is lost, and they catch up within a minute of his leaving. Use the Wi-Fi, or move out of his range.

@@ -1,6 +1,7 @@
 # N6. A restarted gateway refused its hosted guests for two minutes, or for as long as the internet came and went
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BoundedWaitTest.aLineThatComesAndGoesDoesNotRenewTheWaitOfARestartedGatewaysGuests`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # N7. `venue revoke --history` trusted a node that was behind, and withdrew honest messages for good
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `VenueCommandTest.aRevocationGoesOnlyByANodeThatIsUpToDate`, `VenueCommandTest.norByOneThatHasAGapInWhatTheBadgeWrote`, `DiskTest.aFullNodeIsNotTakenToHoldWhatItsNeighboursDo`
 - **Cost:** a revocation by a stopped or lone server needs `--force`; a running node rewrites one byte every 10 s
 

@@ -1,6 +1,7 @@
 # N8. A gateway that is asked at its second address is never reached
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `NeighbourhoodTest.aGatewayThatIsAskedAtItsSecondAddressAndAnswersFromItsFirstIsAPeer`
 - **Cost:** none measured
 

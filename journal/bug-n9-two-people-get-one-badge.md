@@ -1,6 +1,7 @@
 # N9. `venue make` gave one person another's badge
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `VenueMakeTest.whoeverLosesABadgeDoesNotGetThatOfSomeoneWhoSharedTheirEmail`, `VenueMakeTest.anotherNameUnderAnEmailKeepsTheBadgeOnlyIfItIsACorrection`
 - **Cost:** a name that is changed by more than its case, accents or punctuation gets a new badge
 

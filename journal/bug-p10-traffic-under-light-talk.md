@@ -1,6 +1,7 @@
 # P10. At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes
 
 - **Status:** open
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds`
 - **Cost:** none measured
 - **Known issue:** below about 1.2 messages a second in a hall of 100 on Wi-Fi, traffic is over three times the message bytes, though only about 600 bytes a second in all, or fewer. No design can hold that ratio below about one message in 80 s. Nobody need do anything.

@@ -1,6 +1,7 @@
 # P2. A kick or a demotion dropped what its target had said earlier across a split
 
 - **Status:** no fix exists
+- **Found by:** the outside review that made the list of bugs
 - **Test:** expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText`
 - **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user
 - **Known issue:** a kick from a public room no longer withdraws any talk, but a kick from a closed room, or a demotion that takes the right to post (as in the announcements), withdraws what its target wrote earlier and the moderator had not received. No rule can tell that from a backdated message. The author's app says why, and keeps the text, so it can be said again.

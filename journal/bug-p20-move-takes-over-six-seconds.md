@@ -1,6 +1,7 @@
 # P20. A page could take 6.5 s to leave a dead host, and 6 s is promised
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `roaming.test.ts`: "a gateway that loses power … is left within 6 s"
 - **Cost:** a visible page probes its host every 2 s, and not every 3 s
 

@@ -1,6 +1,7 @@
 # P21. The home server said "reached home" of a browser's event that it could not show
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `CustodyTest.anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # P22. A host that was restored from a backup forgot that its clock was wrong
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `RoamingOrderTest.aGatewayThatIsRestoredFromABackupKeepsItsCorrection`, `RecoveryTest.aRestoredHostThatIsAloneHasANewGuestWaitAsItsOwnUserDoes`
 - **Cost:** one more note in the store; at a restored host that is alone, a new guest waits for the same minute as the others
 

@@ -1,6 +1,7 @@
 # P24. After a restart, a stock client marked only the last of the unsent messages that it had read again
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `StockGapTest.everyUnsentMessageThatIsReadAfterARestartIsMarked`
 - **Cost:** none measured
 

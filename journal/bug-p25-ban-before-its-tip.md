@@ -1,6 +1,7 @@
 # P25. A ban that came before the last message that it kept withdrew the earlier ones until then
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `PlacingTest.norDoesItMeanwhileWithdrawTheTalkThatLeadsToItsTip`, `aNodeThatIsBehindShowsAtEachStepJustWhatTheBanKeeps`, and `Promises.bansHideNothingMeanwhile` in `ConvergenceTest`
 - **Cost:** that of [R81](bug-r81-ban-is-inexact-until-its-tips-come.md)
 

@@ -1,6 +1,7 @@
 # P26. A host with an old store forked its guests' chains while their events were still coming back
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `HostedTest.itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack`, `butNotBeyondTheBound`
 - **Cost:** after an old store, a guest's first message in a room can be refused for 150 s instead of 60
 

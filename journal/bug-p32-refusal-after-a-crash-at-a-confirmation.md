@@ -1,6 +1,7 @@
 # P32. A recovering node that crashed just as it confirmed a message refused its user again
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `RecoveryTest.norAfterACrashJustAsItsMessageIsConfirmed`
 - **Cost:** none measured
 

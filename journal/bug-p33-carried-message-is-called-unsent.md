@@ -1,6 +1,7 @@
 # P33. A message that a browser has carried to another host was called unsent there
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `CustodyTest.aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost`
 - **Cost:** none measured
 

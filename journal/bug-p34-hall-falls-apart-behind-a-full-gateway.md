@@ -1,6 +1,7 @@
 # P34. On guest Wi-Fi, a hall whose only gateway is full can fall into islands for minutes
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull`; `HostileItemsTest.aTrueClaimStandsThoughThePeerAsksForItsOwnEvents`
 - **Cost:** none
 

@@ -1,6 +1,7 @@
 # P5 (Y7). A gateway or home server with a full disk is still relied on, so phones that could reach each other do not
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `FailingNeighbourTest`
 - **Cost:** protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s
 

@@ -1,6 +1,7 @@
 # P7. After a restart, a stock client lacks a message for as long as one of its own is unsent
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md)
 - **Cost:** none beyond that of H9
 

@@ -1,6 +1,7 @@
 # P8. A host said "left this device" or "reached home" of an event that no other node could show
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft`
 - **Cost:** a restore into a running node writes a second file, `restored-unsent.events`
 

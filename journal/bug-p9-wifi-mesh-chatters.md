@@ -1,6 +1,7 @@
 # P9. On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise
 
 - **Status:** partly fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`
 - **Cost:** protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join
 - **Known issue:** with no multicast and no gateway, 100 phones on a channel of 1 Mbit/s have not been shown to get 90% of two messages a second within 1 s: two runs on a busy machine gave 82 and 87%. Put a gateway in the hall.

@@ -1,6 +1,7 @@
 # R1 (M2). An invitation to something that is no room stopped nodes, and broke the invitee's sync for good
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # R20. An overdraft still undoes those of its own badge's deletions and bans that nobody retains
 
 - **Status:** no fix exists
+- **Found by:** a developer, while working on other bugs
 - **Test:** `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion`, `RetentionTest.threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail)
 - **Cost:** none measured
 - **Known issue:** a hostile moderator who has not been removed can undo her own deletions and bans by signing more than her badge may, and so can one whom an attendee banned along with two more flooders; revoke her badge with a history, which brings them back.

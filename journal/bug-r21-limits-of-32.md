@@ -1,6 +1,7 @@
 # R21. Whoever was removed or demoted 33 times lost what they had said before the first
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `LimitsTest.talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem`, `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt`
 - **Cost:** none measured
 

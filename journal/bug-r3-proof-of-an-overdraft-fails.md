@@ -1,6 +1,7 @@
 # R3. The proof of an overdraft could fail for ever, so that two nodes differed for good
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint`
 - **Cost:** every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints
 

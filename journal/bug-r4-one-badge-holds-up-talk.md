@@ -1,6 +1,7 @@
 # R4. One badge could hold up everybody's talk on Bluetooth for 20 minutes
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest`
 - **Cost:** a change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances
 

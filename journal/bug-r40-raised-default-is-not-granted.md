@@ -1,6 +1,7 @@
 # R40. A user whose entry was removed while the default level was raised elsewhere could not use the new default
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault` and the five cases after it; `HonestAuthor.hasLevelFor` in every random history
 - **Cost:** a change of protocol; such a user's events name two more ids
 

@@ -1,6 +1,7 @@
 # R60. A kicked inviter and the moderator who kicked him could erase his guest's talk by both overdrawing
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RetentionTest.aKickStillKeepsAnInvitationOnceItsAuthorAndItsSubjectHaveBothOverdrawn`
 - **Cost:** a kick or a demotion of someone who has invited, deleted or moderated has more tips, of 20 bytes each, as a ban has
 

@@ -1,6 +1,7 @@
 # R61. A change of levels that built on an overruled one could undo somebody else's demotion
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ConcurrentLevelsTest.aChangeThatBuildsOnAnOverruledOneUnmutesNobody`
 - **Cost:** none measured
 

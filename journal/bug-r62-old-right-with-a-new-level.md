@@ -1,6 +1,7 @@
 # R62. A user could pair a new level with a right as it was before a raise
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ConcurrentLevelsTest.aNewModeratorCannotNameTheLevelsFromBeforeARightWasRaised`
 - **Cost:** none measured
 

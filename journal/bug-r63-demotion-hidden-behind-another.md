@@ -1,6 +1,7 @@
 # R63. A demoted admin could use his old level by hiding the demotion behind one of his own
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ConcurrentLevelsTest.aDemotedAdminCannotHideHisDemotionBehindOneOfHisOwn`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # R64. Two hostile badges could make every node read a large room again, thousands of times
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RetentionTest.messagesThatAnAccompliceRetainsOneByOneDoNotEachResetTheRoom` and the two cases after it; `OverdraftTest` checks that readers hear of every verdict that changes
 - **Cost:** about 40 bytes of memory for each event that is judged without an overdrawn badge's event
 

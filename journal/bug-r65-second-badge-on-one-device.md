@@ -1,6 +1,7 @@
 # R65. Two nodes could differ on a venue's setting if its device was enrolled with two badges
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `AnnouncementsTest.aSettingCountsOnceItsDeviceIsAlsoEnrolledWithAnOrganisersBadge`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # R66. A restore into a node dropped the events of an overdrawn badge that others rely on
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ImporterTest.aGuestsTalkIsRestoredThoughHerInvitersFloodComesBeforeHerInvitation`
 - **Cost:** an import offers each event of an overdrawn badge twice
 

@@ -1,6 +1,7 @@
 # R67. An upgrade withdrew what someone did while an older Harbor had wrongly undone their demotion
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ConcurrentLevelsTest.whatAModeratorDidWhileAnOlderHarborHadUndoneHisDemotionStays`, `itStaysWhenACreatorWhoHasSeenNothingAddsAnAdmin`, `aNewDemotionBindsHimWhateverIsSignedInTheOlderForm`
 - **Cost:** every new change of levels holds two tables (12 bytes more, and 2 to 5 for each listed user); a demotion that an older Harbor undid stays undone, as it was shown, until someone repeats it
 

@@ -1,6 +1,7 @@
 # R68. What many hostile badges retained for one another could fill a phone's heap
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `RetentionTest.aRetainedEventThatACutKeepsTakesUnder80BytesOfMemory`, `anIdThatIsRetainedAndNeverSentTakesNoMore`
 - **Cost:** none measured; the bounds of `CostFuzzTest` are unchanged
 

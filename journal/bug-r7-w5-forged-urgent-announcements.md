@@ -1,6 +1,7 @@
 # R7 (W5). A room's moderator, or a revoked organiser's badge, could forge urgent announcements and the address on door signs
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `AnnouncementsTest.inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue`, `ModerationTest.aSessionsModeratorCannotTurnItIntoTheAnnouncements`, `ModerationTest.anOrganisersRoomStaysOfficialOnlyIfTheRevocationKeepsIt`
 - **Cost:** a change of protocol: in an organiser's room, an attendee can no longer give five settings or make a pin urgent, whatever their level
 

@@ -1,6 +1,7 @@
 # R70. An admin who had lowered a right could erase other people's messages by overdrawing
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `RetentionTest.anAdminWhoLoweredTheRightToPostCannotEraseWhatWasThenSaid`
 - **Cost:** 20 bytes more in a post that names levels in `after`; schema 9, which changes no table and lists the citations again
 

@@ -1,6 +1,7 @@
 # R71. Two hostile badges, of which one overdraws, can make a room's talk wait for the proof of that overdraft
 
 - **Status:** open
+- **Found by:** a developer, while working on other bugs
 - **Test:** `AllowanceTest.talkDoesNotWaitForAnOverdraftThatAnAccompliceHasUsedToGoFar` (expected to fail)
 - **Cost:** none measured
 - **Known issue:** if one of two colluding badges with modified clients overdraws, the other can make later messages in a room show on a phone only once it has the proof of the overdraft, which can be 16 MB; nothing is lost, Wi-Fi is quick, and other rooms do not wait.

@@ -1,6 +1,7 @@
 # R72. A raised right that had been struck still had honest users refused
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `ConcurrentLevelsTest.aRaiseThatIsStruckDoesNotBindWhoeverWasPromotedOnTopOfIt`
 - **Cost:** a change of protocol
 

@@ -1,6 +1,7 @@
 # R80. One badge could lead a room's time far and then overdraw, and talk waited for the proof of that
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar`
 - **Cost:** 20 bytes more in a post that names time credits; no change of the rules
 

@@ -1,6 +1,7 @@
 # R84. A hostile admin could put levels in force that nobody could use
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`, `ConvergenceTest.aDefaultThatIsInForceCanBeUsed`
 - **Cost:** a change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts
 

@@ -1,6 +1,7 @@
 # R85. Talk that came just after a ban, or in a burst, waited for the whole of a backlog
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce`
 - **Cost:** such talk ends its parcel early, which takes a few more spare shares
 

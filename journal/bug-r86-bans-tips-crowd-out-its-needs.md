@@ -1,6 +1,7 @@
 # R86. A browser's ban could wait at its next host, since its tips had crowded out its subject's join
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor`
 - **Cost:** none
 

@@ -1,6 +1,7 @@
 # R87. An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels
 
 - **Status:** no fix exists
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail)
 - **Cost:** none
 - **Known issue:** If a store was written by a build of schema 6 to 8, and two people changed a room's levels unseen by each other, only one change holds after the upgrade. Rarely, a ban or a message that rested on the other is withdrawn, on every node alike. Upgrade between events, or check each room's levels afterwards.

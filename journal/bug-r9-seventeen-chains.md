@@ -1,6 +1,7 @@
 # R9. With 17 devices in a room, a kick or a ban withdrew all that its subject had said
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `LimitsTest.aRemovalKeepsWhatTheModeratorHadSeenOfAHundredDevices`, `LimitsTest.aThousandForksCostTheModeratorLittleAndHideNeitherTheJoinNorAnotherDevice`
 - **Cost:** banning a subject with over 125 chains takes a 32nd of what an attendee may still sign, where it took a 120th
 

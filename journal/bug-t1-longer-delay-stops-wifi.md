@@ -1,6 +1,7 @@
 # T1. When the delay of connections rose and stayed, messages took up to half an hour on an empty channel
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile`
 - **Cost:** a real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less
 

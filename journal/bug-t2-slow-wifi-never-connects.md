@@ -1,6 +1,7 @@
 # T2. On guest Wi-Fi with a long round trip, some phones never connect to their gateway
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown`
 - **Cost:** protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four
 

@@ -1,6 +1,7 @@
 # T20. Under heavy talk, a phone that had heard a listing of events that it lacked did not say that it was catching up
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `FedPhoneTest.inAFloodAListingOfWhatItLacksIsStillAGap`
 - **Cost:** such a phone may say that it is catching up for events of rooms that it has not joined
 

@@ -1,6 +1,7 @@
 # T3. Twenty busy seconds cut a side room off for fifteen minutes
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder`
 - **Cost:** more connections while broadcasts are swamped
 

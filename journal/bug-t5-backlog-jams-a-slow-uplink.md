@@ -1,6 +1,7 @@
 # T5. When the internet returned at 100 kbit/s, new talk waited for minutes behind the backlog
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UnevenLinksTest.newTalkDoesNotWaitBehindTheBacklogOfAThinLine`
 - **Cost:** catch-up on a stream starts with 8,000 bytes and doubles each round trip, where it started at 4 Mbit/s; four pings for each window
 

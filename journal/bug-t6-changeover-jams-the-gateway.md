@@ -1,6 +1,7 @@
 # T6. In `changeover`, announcements took 30 to 50 s to cross the gateway
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `AcceptanceTest.theChangeoverKeepsItsPromisesForTheFloorAsAWhole`
 - **Cost:** pockets get other rooms' joins later
 

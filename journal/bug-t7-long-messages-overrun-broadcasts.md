@@ -1,6 +1,7 @@
 # T7. Long messages overran Android's broadcasts while connections stayed idle
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BusyVenueTest.longMessagesInThePhonesOwnRoomTakeTheConnections`
 - **Cost:** a copy for each phone while such talk lasts
 

@@ -1,6 +1,7 @@
 # W10. Signing out left every other tab signed in
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BrowserStorageIT.signingOutInOneTabSignsOutTheOtherAndAnotherBadgeSaysWhomItReplaces`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W11. After signing out and in, the browser could not bring back its own messages
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `MovingIT.sheBringsAlongWhatSheReactedToAndWhatSheWroteBeforeSheSignedOut`
 - **Cost:** none measured
 

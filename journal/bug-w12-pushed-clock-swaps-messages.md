@@ -1,6 +1,7 @@
 # W12. Any badge could make another attendee's messages swap
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `roaming.test.ts`: "a draft that would come before her last message is not signed", "messages keep their order, and show once, though no host could reach the first one's time"
 - **Cost:** a message waits while its host can reach neither her last one nor its time; under such an attack, a message may be replaced by a copy, and leave "Message deleted" behind
 

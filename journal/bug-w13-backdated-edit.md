@@ -1,6 +1,7 @@
 # W13. A backdated edit was hidden from the app, but shown by the node and the export
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `session.test.ts`: "an edit counts even if a false clock puts it before its message"
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W14. A browser that blocks site data got a blank page
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BrowserStorageIT.aBrowserThatBlocksSiteDataWorksAndSaysThatItKeepsNothing`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W2. A message that the app called stored was lost if the browser was killed within a minute
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BrowserStorageIT.aKillThatLosesLocalStorageLosesNeitherTheKeyNorAMessage`, `outbox.test.ts`
 - **Cost:** one more synchronous disk write before the composer clears, and one read before the app opens
 

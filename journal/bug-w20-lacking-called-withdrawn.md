@@ -1,6 +1,7 @@
 # W20. After a move, a message that the new host only lacked was shown as withdrawn
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `session.test.ts`: "a message that the next node only lacks is not called withdrawn"
 - **Cost:** none measured
 

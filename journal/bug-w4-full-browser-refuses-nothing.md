@@ -1,6 +1,7 @@
 # W4. A browser that was out of storage refused nothing, lost the message, and stopped receiving
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BrowserStorageIT.onAFullDiskTheTextStaysInTheComposerAndReadingGoesOn`, `roaming.test.ts`
 - **Cost:** none measured
 

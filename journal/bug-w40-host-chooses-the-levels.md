@@ -1,6 +1,7 @@
 # W40. A hostile host could turn any promotion or demotion into a grant of power to anyone
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `intents.test.ts`: "levels that the host made up change nobody…", `BrowserKeyTest.aDraftOfNewLevelsListsThoseThatItReplaces`, `DraftsIT`
 - **Cost:** a change of levels that a browser signs holds two tables instead of one; if another change arrives between the reading and the draft, the page leaves that host and the admin must try again
 

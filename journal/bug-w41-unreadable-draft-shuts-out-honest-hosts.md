@@ -1,6 +1,7 @@
 # W41. One draft from a hostile host could keep a browser from ever joining an honest one
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `roaming.test.ts`: "a signed event that honest hosts cannot read…", "a need that is too large for honest hosts…"
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W42. A hostile host's time could silence a browser in a room, or cost all its later messages their order
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `roaming.test.ts`: "a time beyond what an event can hold is not signed", "messages keep their order, and show once…"
 - **Cost:** none measured
 

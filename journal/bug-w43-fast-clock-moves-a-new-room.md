@@ -1,6 +1,7 @@
 # W43. A room that a browser made at a host with a fast clock took its order from that clock
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `roaming.test.ts`: "a room that is made at a host with a fast clock…"
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W44. A message that its writer had stopped and taken back could still be sent
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `outbox.test.ts`: "an entry is not given up while a try is under way…", "…while another tab's try is under way"; `roaming.test.ts`: "what is stopped in one tab is signed in no other…"
 - **Cost:** "Stop trying" takes effect only when the tries that are under way have been refused, or a minute after the tab that made one was closed
 

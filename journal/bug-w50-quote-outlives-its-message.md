@@ -1,6 +1,7 @@
 # W50. A quote went on showing a withdrawn message that the page had not loaded
 
 - **Status:** fixed
+- **Found by:** the independent check of the promises
 - **Test:** `ModerationIT.aQuoteOfAMessageThatIsNotLoadedGoesWhenThatIsWithdrawn`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W51. A private window gave no warning, an old key file was called lost, and an adapter that was switched off and on did not scan again
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `MovingIT.aReplyToWhatTheNextGatewayLacksGoesAfterTheHealWithNoTap`, `VaultTest.aKeyFileOfTheFirstEventFormatIsCalledTooOldAndNotLost`, `BluezIT.theRadioKeepsToTheVectorsAndReachesAnOldPhoneOverGatt`
 - **Cost:** the warning about private windows is shown in every window, while a message is held up
 

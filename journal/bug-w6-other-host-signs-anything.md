@@ -1,6 +1,7 @@
 # W6. Whatever answered at a listed host's address could have the browser sign anything
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `MovingIT.aDraftOfSomethingElseIsNotSigned`, `whatAHostSpoiltIsSentAgainInItsPlaceAndShownOnce`, `intents.test.ts`, `roaming.test.ts`: "a message that its host spoilt…", "a message that its host called safe…", `BrowserKeyTest.aCutNamesWhatTheModeratorHasSeenThoughTheHostHoldsMore`, `DraftsIT`
 - **Cost:** the app reads the event format, so a change to that format must be made in the app too; each event in the client API gains `chat.harbor.previous`, 67 bytes; a page that moves uploads each of its events once more; a message that is sent again leaves "Message deleted" wherever the first copy shows
 

@@ -1,6 +1,7 @@
 # W60. A reply that was begun in one hall and sent in the next lost its quote, though the halls met again
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `MovingIT.aReplyThatIsBegunInOneHallAndSentInTheNextKeepsItsQuote`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W61. A browser's join was not given a deleted text that it needed, and stranded all that the user wrote afterwards
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `BrowserKeyTest.aJoinBringsAlongADeletedTextThatItNeeds`
 - **Cost:** anyone who may join a public room can be given a deleted text of it that has not reached the home server, as a member already could
 

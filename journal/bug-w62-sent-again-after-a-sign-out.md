@@ -1,6 +1,7 @@
 # W62. A message that was sent again after a sign-out was shown twice
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `MovingIT.whatIsSentAgainAfterASignOutIsShownOnce`
 - **Cost:** none measured
 

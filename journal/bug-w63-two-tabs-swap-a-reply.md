@@ -1,6 +1,7 @@
 # W63. With two tabs, a reply could come after a message that was typed later
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `roaming.test.ts`: "a reply that one tab puts aside keeps its place…"
 - **Cost:** each reply makes one more write to the browser's storage
 

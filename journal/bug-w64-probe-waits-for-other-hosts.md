@@ -1,6 +1,7 @@
 # W64. With the internet down, a page could still take over 6 s to leave a dead host
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `roaming.test.ts`: "so is one that loses power while the page asks a silent one how fit it is"
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W65. A hostile host at which the user chose "Send again" could have a message deleted and its copy rejected
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `roaming.test.ts`: "a host that is asked for a copy cannot draft it before the time of the first"
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W7. One failed request left a silent gap in the open room
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UrgentIT.aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp`
 - **Cost:** none measured
 

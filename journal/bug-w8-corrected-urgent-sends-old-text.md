@@ -1,6 +1,7 @@
 # W8. A corrected urgent announcement went out with its old text, and an act that had "failed" was done later
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UrgentIT.aCorrectedAnnouncementGoesOutCorrectedAndASignedActIsNotSaidToHaveFailed`, `roaming.test.ts`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # W9. A deleted urgent announcement stayed on the screen
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UrgentIT.aGapInTheHistoryIsToldOfAndFilledAndKeepsNoDeletedBannerUp`
 - **Cost:** one request for each banner, pin and quote on show after a limited sync
 

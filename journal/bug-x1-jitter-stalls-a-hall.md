@@ -1,6 +1,7 @@
 # X1. After some jitter or one early pong, or in a row of slow radios, a Bluetooth hall showed no new message for as long as the talk went on
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `UnevenLinksTest.aRowOfSlowRadiosKeepsUpWithLongMessages`, `EarlyPongTest`, `PacerTest.jitterIsNotTakenForAQueue`, `SlowLaneTest.catchUpHasAShareHoweverMuchTalkWaits`
 - **Cost:** on a lane that is full, talk gives up to one frame in five to catch-up and one in eight to comparisons
 

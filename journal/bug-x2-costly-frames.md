@@ -1,6 +1,7 @@
 # X2. A third of a second of multicast from a stranger froze every node for many minutes
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `FrameCostTest`, `LinkQueueTest`
 - **Cost:** none measured; a datagram is dropped once its link has spent 3 s on other frames
 

@@ -1,6 +1,7 @@
 # X3. A stranger killed a gateway or a phone by asking for events and leaving
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `QueueLimitTest`
 - **Cost:** when the queues of all peers together pass a quarter of the heap, those with most waiting must ask again for some of it
 

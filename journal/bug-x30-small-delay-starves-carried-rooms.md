@@ -1,6 +1,7 @@
 # X30. A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor`
 - **Cost:** on a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds
 

@@ -1,6 +1,7 @@
 # X31. Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # X32. Phones that were short of processor time all became hubs, and kept each other too busy to recover
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames`
 - **Cost:** for 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send
 

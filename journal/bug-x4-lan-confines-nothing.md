@@ -1,6 +1,7 @@
 # X4. `--lan` confines nothing, so whoever can route a packet to a node reads every room
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `GatewaySocketsTest.aGatewayIsDeafToWhoeverAsksOnAnInterfaceThatItWasNotToldToUse`, `ScopeTest`
 - **Cost:** availability: phones with public addresses on another subnet than their gateway's are refused until it is given `--lan-allow`
 

@@ -1,6 +1,7 @@
 # X5. One false count every 100 s silenced a restarted gateway's hosted guests for ten minutes
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BoundedWaitTest.norDoAStrangersFalseCounts`
 - **Cost:** none measured
 

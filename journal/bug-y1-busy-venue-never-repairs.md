@@ -1,6 +1,7 @@
 # Y1. While the venue was busy, a missed message was never repaired
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn`
 - **Cost:** three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room
 

@@ -1,6 +1,7 @@
 # Y2. When the talk eased, the withheld backlog jammed the floor
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd`
 - **Cost:** in a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more
 

@@ -1,6 +1,7 @@
 # Y20. At the end of a row of Android phones, messages were minutes late under heavy talk
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `ExtrasTest.messagesAreShownWhileTheTalkGoesOn`
 - **Cost:** none measured
 

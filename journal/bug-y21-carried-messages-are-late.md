@@ -1,6 +1,7 @@
 # Y21. Under heavy talk, what a phone had carried for others was slow to leave it
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `BusyVenueTest.aPhoneThatIsNoMemberHandsOverWhatItHasCarried`, `FedPhoneTest.whatAFormerChildSaidIsNamedToTheNextFeeder`
 - **Cost:** four bytes for each event of a child's room, when a phone enters another basin
 

@@ -1,6 +1,7 @@
 # Y3. On guest Wi-Fi the internet's return started a storm of requests
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # Y4. The keynote collapsed on Android's radio with half the phones in pockets
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SchedulerTest.talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds`, `SchedulerTest.lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot`, `CrowdedConnectionTest.requestsAreRepeatedOnlyOnceTheirAnswersHaveStopped`
 - **Cost:** after a rush in a crowd, pockets get it at a share of the air, which takes about four minutes with 190 phones
 

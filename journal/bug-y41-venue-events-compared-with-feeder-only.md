@@ -1,6 +1,7 @@
 # Y41. Under heavy talk, revocations, new rooms and overdrafts were not compared with every neighbour
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `RoomRoundsTest.aPeerThatIsNoChildIsGivenTheRevocationsAndNewRoomsThatItLacks`, `RoomRoundsTest.aPeerThatHasMissedAnOverdraftIsToldOfItsProof`
 - **Cost:** a node of an earlier version leaves the markers out of its sketch, and is told of them again in each round
 

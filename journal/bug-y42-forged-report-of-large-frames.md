@@ -1,6 +1,7 @@
 # Y42. Six forged beacons turned a hall from multicast to unicast for five minutes
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `NeighbourhoodTest.forgedReportsOfLargeFramesAreForgottenWithinTwoMinutes`
 - **Cost:** a network that really drops large multicast is tried again every minute, not every five; large frames are then lost, and repaired later, until one more report has come, which takes 10 s at most
 

@@ -1,6 +1,7 @@
 # Y43. One forged claim that a peer cannot store was believed for good
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `HostileItemsTest.aForgedClaimThatAPeerCannotStoreLapses`
 - **Cost:** a peer that truly cannot store is relied on again, until its next repeat, if four or five repeats in a row are lost
 

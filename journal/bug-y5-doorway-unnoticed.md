@@ -1,6 +1,7 @@
 # Y5. Two rooms that touch through two silent people stay apart for ten minutes
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `SparseTalkTest.twoRoomsThatTouchThroughTwoSilentPhonesJoinUp`
 - **Cost:** format: two spare bits of the Bluetooth presence, whose version is now 3; a few more beacons where partitions touch
 

@@ -1,6 +1,7 @@
 # Y50. A small crowd fell ever further behind in the rooms that it only carried, on an idle channel
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `BusyVenueTest.aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries`
 - **Cost:** below 96 radios, those rooms take up to a quarter of the channel, where they took a twentieth
 

@@ -1,6 +1,7 @@
 # Y51. When forty phones walked back into a crowded hall, the talk stalled for minutes
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `CrowdedConnectionTest`
 - **Cost:** in a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s
 

@@ -1,6 +1,7 @@
 # Y52. Twenty busy seconds sent talk the long way round for 15 minutes
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # Y53. In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`
 - **Cost:** after heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s
 

@@ -1,6 +1,7 @@
 # Y6. A second gateway in a hall doubled the Bluetooth traffic
 
 - **Status:** fixed
+- **Found by:** the outside review that made the list of bugs
 - **Test:** `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # Y60. The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance
 
 - **Status:** partly fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; expected to fail: `HarshLinksTest.aPhoneThatLeavesItsHubAsTheTalkEndsSoonGetsTheLastMessage`
 - **Cost:** in a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format
 - **Known issue:** On a floor of 300 phones of which a third stroll about, with Bluetooth broadcasts alone, a phone that walks out of its hub's range just as the talk ends can take a minute to get the last messages. Traffic is 1.8 to 2.8 times the message bytes, and may seldom exceed 3. Nothing is lost.

@@ -1,6 +1,7 @@
 # Y61. A stranger who probed a node once a second hid it from every search
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # Y62. A phone went on asking a neighbour that was out of range for a message that its own hub held
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `LostSourceTest`
 - **Cost:** while those who named an event are silent, every second request goes to a node that may not hold it
 

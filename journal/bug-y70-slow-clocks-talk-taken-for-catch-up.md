@@ -1,6 +1,7 @@
 # Y70. In a dense crowd, all that a phone with a slow clock said travelled as catch-up
 
 - **Status:** fixed
+- **Found by:** a developer, while working on other bugs
 - **Test:** `CrowdedConnectionTest.talkIsNotOldBecauseItsAuthorsWallClockIsSlow`, `CrowdedConnectionTest.norIsItInARoomWhoseOrderClockIsAhead`
 - **Cost:** none measured
 

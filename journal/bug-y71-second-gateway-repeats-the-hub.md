@@ -1,6 +1,7 @@
 # Y71. A hall's second gateway broadcast what the first was broadcasting anyway
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts`, on four seeds
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # Y72. The last few events of a long catch-up came seconds late, and held up all the others
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest`, `LeftoverTest`
 - **Cost:** for 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel
 

@@ -1,6 +1,7 @@
 # Y73. In a crowd under ten, a phone that missed the end of the talk did not ask for it
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds`
 - **Cost:** none measured
 

@@ -1,6 +1,7 @@
 # Y74. A phone left its feeder in the middle of a slow backlog, and caught up a minute later
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds
 - **Cost:** after a backlog, talk takes the long way round for up to 20 s more
 

@@ -1,6 +1,7 @@
 # Y75. A phone with peers in two places overran the channel in the fuller one
 
 - **Status:** partly fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed`
 - **Cost:** while liars feign a queue, a node that was sending little speeds up only slowly
 - **Known issue:** After a rush that fills a hall's Bluetooth connections for a minute, the last phones catch up in 65 to 95 s as a rule, and in one run of 64 took 105 s. In about one run of twelve, a tenth of the other rooms' messages wait 10 to 15 s meanwhile. Nothing is lost.

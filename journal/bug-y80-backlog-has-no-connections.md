@@ -1,6 +1,7 @@
 # Y80. A hall of listeners had no connections that led to its backlog
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `CarriedRoomsTest.phonesThatListenToSlowBroadcastsFindConnectionsThatBringTheBacklog`, `CrowdedFeedTest.aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile`
 - **Cost:** while a long backlog lasts, and for a minute more, a listener and a gateway keep four connections instead of one and none
 

@@ -1,6 +1,7 @@
 # Y81. A trickle of wanted catch-up halved the air of the rooms that a crowd only carries
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `CrowdedFeedTest.oneWantedEventHoldsUpTheRestOnlyBriefly`, `CrowdedFeedTest.aChildGetsItsWholeShare`
 - **Cost:** those rooms now take the whole share of the air that they were meant to have
 

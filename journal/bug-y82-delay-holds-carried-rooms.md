@@ -1,6 +1,7 @@
 # Y82. In a crowd, a longer path or jitter stopped the rooms that it only carries
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `CrowdedFeedTest.aSlightlyLongerPathDoesNotHoldTheBacklogForGood`, `CrowdedFeedTest.aMuchLongerPathDoesNotHoldTheBacklogForGood`
 - **Cost:** a true queue that is short, and steady for 30 s, now lets those rooms have their share on trial
 

@@ -1,6 +1,7 @@
 # Y83. A pocketed phone sent digests to a feeder that compared only by room
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes`
 - **Cost:** a false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer
 

@@ -1,6 +1,7 @@
 # Y84. The lab's attacker could not send a frame as long as an honest one
 
 - **Status:** fixed
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** `TransmitterTest`
 - **Cost:** none
 

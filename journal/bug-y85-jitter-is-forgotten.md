@@ -1,6 +1,7 @@
 # Y85. Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts
 
 - **Status:** open
+- **Found by:** the project's fuzzer, run by a developer
 - **Test:** expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain`
 - **Cost:** none
 - **Known issue:** When a Bluetooth hall's delay grows or varies by a second or more under heavy talk, phones can need over three minutes after the talk to get the rooms that they have not joined. Nothing is lost, and a room comes first once its user joins it.

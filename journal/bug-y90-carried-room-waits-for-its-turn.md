@@ -1,6 +1,7 @@
 # Y90. Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes
 
 - **Status:** partly fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix`
 - **Cost:** in a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one
 - **Known issue:** Under heavy talk, a phone among more than 24 can lack a message or two of a room that it has not joined for minutes. If its user joins that room, they come within about 20 s. Nothing is lost.

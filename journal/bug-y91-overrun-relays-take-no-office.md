@@ -1,6 +1,7 @@
 # Y91. Phones that drop a frame now and then take no office, even where nobody else can relay
 
 - **Status:** partly fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay`
 - **Cost:** a node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up
 - **Known issue:** If the phones that join two places by broadcasts each hear five others or more, and are all so busy that each keeps dropping frames for seconds on end, messages can take minutes to get across, for as long as that lasts. Nothing is lost.

@@ -1,6 +1,7 @@
 # Y92. After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel
 
 - **Status:** fixed
+- **Found by:** a reviewer, while attacking fixes that others had written
 - **Test:** `BusyVenueTest.soDoesOneThatHasLostItsGateway`
 - **Cost:** such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog
 

@@ -1,6 +1,7 @@
 # Y99. A phone with no neighbour waited ten seconds for a dial that had hung
 
 - **Status:** fixed
+- **Found by:** the project's own tests, run by a developer
 - **Test:** `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave`
 - **Cost:** on a radio whose dials take over 7 s, a lone phone's first dial is wasted
 

@@ -23,14 +23,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](bug-h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](bug-k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemButForOneView`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
+| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemToo`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
 | [K4 (Y8)](bug-k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](bug-k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
 | [K7 (P6)](bug-k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](bug-k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
-| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`; expected to fail: `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet` | One unsynced write to `keys/order` for each commit that stores an event |
-| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | **partly fixed** | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`; expected to fail: `SharedChannelTest.norDoTheyIfTheyPauseEveryFewSeconds` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s; no change of format |
+| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `BluetoothTest.soDoesAPhoneThatScansLittleAfterTenTimesAsLongUnlessTheOtherReliesOnIt`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
+| [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | **partly fixed** | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`, `norDoTheyIfTheyPauseForOneSecondInSix`; expected to fail: `twoPeersInThreeThatHideTheQueueDoNotMakeItOverflow` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format |
 | [K10](bug-k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](bug-k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
 | [K10](bug-k10-stolen-token-outlasts-a-logout.md) | A hosted device's stolen token outlasted a logout | fixed | `HostingTest.aLogoutEndsThePasswordThatItsTokenDrewAndTheSessionsOfThatPassword`, `HostingTest.aStockClientsTokenDrawsNoPasswordAndItsLogoutEndsNothingElse` | Signing out of an app whose key the host keeps also signs out the stock clients whose password it drew; the notes of sessions and passwords gain a field |
@@ -41,13 +41,13 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K13](bug-k13-tests-on-the-wall-clock.md) | Some tests depended on the wall clock or on chance, and could fail a sound build | **partly fixed** | `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then | None measured |
 | [K14](bug-k14-false-statements.md) | The documents made statements that were false or out of date | fixed | none; the documents were read against the code and this journal | None measured |
 | [K20](bug-k20-runs-of-losses-cost-air.md) | Where frames are lost in runs, traffic exceeds three times the message bytes | **open** | expected to fail: `HarshLinksTest.aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight` | None, since nothing was changed |
-| [K21](bug-k21-long-rows-miss-ten-seconds.md) | Across six or more Bluetooth cells in a row, talk misses its 10 s | **open** | expected to fail: `HarshLinksTest.talkCrossesEightCellsInTime` | None, since nothing was changed |
+| [K21](bug-k21-long-rows-miss-ten-seconds.md) | Across six or more Bluetooth cells in a row, talk misses its 10 s | **partly fixed** | `HarshLinksTest.talkCrossesEightCellsInTime`; expected to fail: `talkCrossesTenCellsInTime`, for which no fix exists | Along such a row, each short event is broadcast twice at every hop; no change of format |
 | [K22](bug-k22-unread-streams-fill-the-heap.md) | Streams that were not read could fill the home server's heap | fixed | `HomeListenerTest.shortFramesThatAPeerDoesNotReadTakeNoMoreMemoryThanLongOnes`, `HomeListenerTest.peersThatDoNotReadAreBoundedInSumAndOneThatReadsIsKept` | One more copy of each TLS record that is sent; while the bound is reached, an honest stream that has most unsent is closed too, and is dialled again |
 | [K23](bug-k23-marks-beyond-256-events.md) | A stock client's marks were wrong beyond its user's last 256 events | fixed | `StockGapTest.everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince`, `StockGapTest.aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft` | After a gap, a client that may hold a mark in a room where its user has over 256 events takes one more sync for each 1,000 events there, and gets a redaction for each of the user's messages |
-| [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **open** | expected to fail: `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents` | None |
+| [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **partly fixed** | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour` | In a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format |
 | [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | **no fix exists** | expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit` | None |
 | [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
-| [K27](bug-k27-new-phone-posts-late.md) | About one new phone in 500 takes over 20 s to post | **open** | expected to fail: `NewcomerTest.everyNewcomerHasPostedWithinTwentySeconds` | None |
+| [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`; expected to fail: `everyNewcomerHasPostedWithinTwentySeconds` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
@@ -87,6 +87,17 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M74](bug-m74-uplink-inside-the-halls-subnet.md) | `--lan` did not keep out an uplink whose subnet lay inside the hall's | fixed | `ScopeTest.anAddressOfTheHallsSubnetIsNotLocalIfANarrowerRouteLeadsToTheUplink` | With `--lan`, a route is looked up for addresses on the hall's own subnet too |
 | [M75](bug-m75-thiefs-script-with-the-true-tag.md) | A thief's script that bore the true ETag outlived its server | fixed | `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag` | Under HTTPS each opening of the app fetches it once in the background, about 85 KB; other pages and the QR reader are fetched whole each time |
 | [M76](bug-m76-thiefs-page-is-never-renewed.md) | A thief's page that the browser was told to keep is never renewed | **no fix exists** | expected to fail: `BrowserStorageIT.aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne` | None |
+| [M80](bug-m80-reading-empties-threads.md) | One late message emptied every thread in matrix-js-sdk, and a restart made it throw | fixed | `StockSyncTest.aReadingsTokensCanBeConvertedForThreads` | A forward reading from a token takes one more request, for an empty last page; a backward page from an expired sync token starts at the room's end, where it was refused |
+| [M82](bug-m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
+| [M83](bug-m83-withdrawn-state-stays.md) | A topic that a ban had withdrawn stayed in stock clients | fixed | `StockSyncTest.withdrawnStateThatNothingReplacesIsEmptied` | None measured |
+| [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | fixed | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
+| [M85](bug-m85-search-misses-other-alphabets.md) | Search missed words by their case or accents in several languages | fixed | `SearchTest.doesSoInOtherLanguages` | None measured |
+| [M86](bug-m86-sdk-ranks-edits-by-their-clocks.md) | matrix-js-sdk showed an older edit if that came from a device with a fast clock | fixed | `StockSyncTest.theLastEditHasTheLatestTimeWhateverItsClockSaid`, `inTheHistoryTheBundledEditOutranksTheOthers`, `editsThatComeTogetherRankAmongThemselves` | An edit's time can differ from its sender's clock in a stock client's sync, and in the copy that is bundled with its message; an edited message takes one more look-up |
+| [M87](bug-m87-bot-misses-messages-across-an-upgrade.md) | A bot missed late messages for good across an upgrade from schema 5 | fixed | `StockSyncTest.aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack`, `OldHistoryContract.itsPlacedEventsGetArrivalNumbers` | The upgrade from schema 5 rewrites every event's row, and so needs free space for a copy of them; each stock client is then given its rooms whole once, so a bot hears old messages again |
+| [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) | After a late message, a deleted reaction stays in matrix-js-sdk | **no fix exists** | expected to fail: `SdkLimitsIT.aReactionCanBeDeletedAfterAReading` | None, since nothing was changed |
+| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore` | A stock client that has read any room again also reads a room again when a message there is edited twice, or an edit is deleted; the new text shows up to 30 s late |
+| [M90](bug-m90-gzip-against-a-clients-wish.md) | A client that ruled gzip out was sent gzip | fixed | `HttpLimitsTest.butNotForOneThatRulesItOut` | None measured |
+| [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | fixed | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom` | A sync lists such a room under `leave` once more |
 | [N1](bug-n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](bug-n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](bug-n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
@@ -110,9 +121,30 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N52](bug-n52-slow-phone-stays-slow.md) | A phone with a slow clock stayed slow beside a gateway that knew the time | fixed | `RoamingOrderTest.aSlowPhoneBesideAGatewayFollowsWhatItsOwnerSaidElsewhere` | About 40 bytes for each user that such a phone polls; any node now answers a phone's poll |
 | [N53](bug-n53-fast-phone-stops-asking.md) | A fast phone that had signed anything did not ask other phones for the time | fixed | `RoamingOrderTest.aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones`, and seed 5 of `CatchUpTest.catchUpDoesNotHoldUpLiveTalkWhicheverFramesAreLost` | A phone whose time nobody has confirmed asks three times, and then ever less, down to once in ten minutes; among four nodes or fewer on a slow radio, one more copy of an event that was lost twice |
 | [N54](bug-n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
-| [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **open** | expected to fail: `HostileNeighboursTest.norDoSix` | None |
+| [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **partly fixed** | `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges` | One question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format |
+| [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | fixed | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out |
+| [N57](bug-n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | none: the lab's phones have prepared stores, and so never ask for the time | None, since nothing was changed |
+| [N70](bug-n70-salvage-leaves-out-intact-messages.md) | A salvage left out confirmed messages that the damage had not hit | fixed | `SalvageTest.aPageThatMisdescribesItselfLosesNoRow`, `aConfirmedCommitOutlivesTheEndOfTheLog`, `aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames` and `aLogWithoutItsFileGivesWhatItHolds` | A salvage searches every byte of every page, and not only the rows that a page lists |
+| [N71](bug-n71-backup-of-a-damaged-store.md) | `backup` and `restore` accepted a damaged store | fixed | `BackupTest.aStoreWithADamagedRowIsNotBackedUp` | Both read every event once more. An earlier backup with such damage is now refused: unzip it, and give `restore` its `store` folder to get the events |
+| [N72](bug-n72-damaged-name-in-a-backup.md) | A backup with a damaged name in its directory was restored without that key | fixed | `BackupTest.damageToTheDirectoryOfABackupIsReportedOrHarmless` | `restore` inflates the file twice |
+| [N73](bug-n73-failed-backup-leaves-a-draft.md) | A backup that filled the disk left its draft there for good | fixed | `DataFolderTest.aWriteThatFailsLeavesNoDraftBehind` | None |
+| [N74](bug-n74-finding-damage-changed-the-files.md) | A node that found damage rewrote its database and deleted its log | fixed | `DamagedFileContract.damageThatIsFoundAfterAKillChangesNoFile`, on the desktop and on Android | After a kill, the checkpoint delays the first write and not the start |
+| [N75](bug-n75-damaged-index-under-a-running-node.md) | A flipped bit in an index silently hid messages from a running node | **partly fixed** | `DamagedIndexContract`, on the desktop and on Android, and `DamagedIndexTest.aNodeThatIsAwakeFindsItUnaskedAndStops`. What remains: `DamagedIndexTest.whatHasArrivedIsNeverServedWithAGap`, expected to fail | 8 bytes of memory for each event of a room whose history has been read, and one pass over an index at its first page (15 ms for 20,000 events); a check of 200 rows, at most once a second (about 1 ms on a desktop; not measured on a phone) |
+| [N80](bug-n80-full-postgres-claims-room.md) | A home server whose PostgreSQL disk was full said that it had room, and a revocation by it withdrew honest messages | fixed | `PostgresStoreTest.aNoteThatFitsIsNotTakenForRoomForEvents` | While its database is full, a home server tries to make and drop a small table once a second |
+| [N81](bug-n81-long-migration-loses-its-lease.md) | A large PostgreSQL store could not be upgraded from schema 5 | fixed | `SavedStoresTest.inPostgresALongMigrationKeepsItsLease` | None measured |
+| [N82](bug-n82-waiting-events-starve-claims.md) | Sixteen waiting events from one browser kept other guests' messages marked as unsent | fixed | `ReceiptsTest.laterEventsThatWaitForEverDoNotKeepAnEarlierOneFromBeingClaimed` | None measured |
+| [N83](bug-n83-export-from-a-standby-gives-no-warning.md) | An export from a standby's folder did not say that the home server was behind | fixed | `ExportTest.soDoesAStoreThatHasYetToGetItsHistoryBack` | An export from PostgreSQL always has a warning unless that folder's server is running and in charge |
+| [N90](bug-n90-large-datagrams-are-dropped.md) | On Wi-Fi that drops large packets, a long message and its sender's later ones never arrive | fixed | `NeighbourhoodTest.largeFramesReachAPeerOverAPathThatDropsLargeDatagrams`, `lossIsNotTakenForALimitAndALimitThatHasGoneIsForgotten` | Protocol: two new kinds of packet, which older nodes ignore, so both ends need the fix. 40 bytes in 10 s for each peer that is sent large frames, and one padded datagram if the largest was lost. The lab does not count these, since its MTU is known. Behind a limit, a frame is lost with any of its two or three fragments |
+| [N91](bug-n91-own-multicast-stops.md) | When one node's multicast stops being forwarded, its messages wait for minutes although unicast works | fixed | `NeighbourhoodTest.aNodeWhoseMulticastStopsBeingForwardedGetsAPeerOnceItTalks`, `whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers` | An ask and its answer, 124 bytes, every 10 s for each gateway that keeps multicasting, and about every 5 s for all such phones together, in a venue whose gateways' addresses are configured |
+| [N92](bug-n92-venue-make-loses-to-the-app.md) | `venue make` fails to change a topic that was set in the app after a promotion | **partly fixed** | `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `aTopicThatWasOverruledPrevailsOnceANodeIsNamed`; `soItDoesWithNoNodeAtHand`, expected to fail | `venue make` copies each store that it reads. A repeated setting takes an enrolment too, and the room's history lists that change twice |
+| [N93](bug-n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | **open** | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, expected to fail | None |
+| [N100](bug-n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
+| [N101](bug-n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
+| [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | fixed | `SalvageTest.theEndOfARefusedCommitStaysOut` | None measured |
+| [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | **partly fixed** | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`; expected to fail: `SeniorityTest.norOneThatCannot` | None measured |
+| [N104](bug-n104-misnumbered-frame-loses-a-long-message.md) | A salvage lost an intact long message if a frame of the log had a damaged page number | fixed | `SalvageTest.aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames` | A salvage reads each frame once more |
 | [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
-| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **partly fixed** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
+| [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
 | [P8](bug-p8-restored-message-loses-its-mark.md) | A host said "left this device" or "reached home" of an event that no other node could show | fixed | `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft` | A restore into a running node writes a second file, `restored-unsent.events` |
@@ -124,11 +156,18 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P24](bug-p24-marks-dropped-after-a-reading.md) | After a restart, a stock client marked only the last of the unsent messages that it had read again | fixed | `StockGapTest.everyUnsentMessageThatIsReadAfterARestartIsMarked` | None measured |
 | [P25](bug-p25-ban-before-its-tip.md) | A ban that came before the last message that it kept withdrew the earlier ones until then | fixed | `PlacingTest.norDoesItMeanwhileWithdrawTheTalkThatLeadsToItsTip`, `aNodeThatIsBehindShowsAtEachStepJustWhatTheBanKeeps`, and `Promises.bansHideNothingMeanwhile` in `ConvergenceTest` | That of [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) |
 | [P26](bug-p26-guests-fork-in-a-steady-catch-up.md) | A host with an old store forked its guests' chains while their events were still coming back | fixed | `HostedTest.itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack`, `butNotBeyondTheBound` | After an old store, a guest's first message in a room can be refused for 150 s instead of 60 |
-| [P30](bug-p30-restored-node-adds-a-slow-clocks-error.md) | A node that was restored from a backup added a slow sender's error to a room's clock | **partly fixed** | `WrongClocksTest.norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `norIfThatErrorIsLessThanTheAgeOfItsOwnLastMessage`, `norDoesItAddTheErrorThatItsOwnClockHad`, `itKeepsItsOrderThoughAFastPhoneHadTheLastWord`, `butItFollowsASmallJumpOnWhichTheLastSpeakersAgree`; expected to fail: `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`, `norOneSlowSpeakersInARoomThatIsAhead` | A wholly restored device no longer follows a jump of the room's clock that only one author's events suggest, or only its own, and that is smaller than their age; it can then put a message before one of its own that has not come back |
+| [P30](bug-p30-restored-node-adds-a-slow-clocks-error.md) | A node that was restored from a backup added a slow sender's error to a room's clock | **no fix exists** | `LostRoomClockTest`; in `WrongClocksTest`, `norDoesAPhoneFromABackupSoTalkAcrossASplitStandsInTurn`, `itDoesNotFollowLastSpeakersWhoAreAllEquallySlow`, `norOneSlowSpeakersInARoomThatIsAhead` and those between them; expected to fail: `LostRoomClockTest.itDoesNotFollowSlowSpeakersWhomNobodyWithinReachHadOnTime` | Protocol: two new extensions, which earlier versions skip; about 80 bytes for each neighbour that is asked; after a restore, the first message in a room waits for the answer, which takes a second and a round trip, or eight round trips if none comes, within the usual bound; one more note in the store for a room with a doubtful event |
 | [P31](bug-p31-restored-alone-after-a-jump.md) | A node from a backup that stays alone can put new messages before their senders' earlier ones | **no fix exists** | `WrongClocksTest.itKeepsItsOrderThoughNobodyComesInThatMinute` (expected to fail) | None measured |
 | [P32](bug-p32-refusal-after-a-crash-at-a-confirmation.md) | A recovering node that crashed just as it confirmed a message refused its user again | fixed | `RecoveryTest.norAfterACrashJustAsItsMessageIsConfirmed` | None measured |
 | [P33](bug-p33-carried-message-is-called-unsent.md) | A message that a browser has carried to another host was called unsent there | fixed | `CustodyTest.aMessageThatABrowserHasCarriedIsNotSaidToBeOnlyOnItsNewHost` | None measured |
 | [P34](bug-p34-hall-falls-apart-behind-a-full-gateway.md) | On guest Wi-Fi, a hall whose only gateway is full can fall into islands for minutes | fixed | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull`; `HostileItemsTest.aTrueClaimStandsThoughThePeerAsksForItsOwnEvents` | None |
+| [P35](bug-p35-restore-calls-carried-messages-unsent.md) | After `harbor restore`, a message that was made on another node was called unsent | fixed | `BackupIT.aRestoredMessageThatABrowserHadCarriedToTheNodeIsNotCalledUnsent`, `norIsOneFromTheBackupOfAnotherNode` | A restore into a node's folder may write a third file, `restored-carried.events` |
+| [P36](bug-p36-salvaged-message-is-said-to-have-left.md) | After a damaged store was salvaged, a host said "left this device" of a message that no other node had held | fixed | `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `SalvageTest.theRecordsOfOwnEventsAreNeverSaidToBeWholeIfOneIsLost` | If the damage has hit the records of own events, the node counts other salvaged events as on their way until it has receipts for them |
+| [P37](bug-p37-gateway-forgets-what-the-home-server-has.md) | A gateway that had lost its disk said that it had caught up, though the home server had told it of far more | fixed | `RecoveryTest.aNewPhoneDoesNotMakeAWipedGatewayForgetWhatTheHomeServerHas`, and the three that follow it | One more note in the store during a recovery; a node that is cut off in that state says that it is catching up until neighbours or the internet bring the rest, and after a lost disk its bans wait for 15 minutes, as they do when it is alone |
+| [P38](bug-p38-slow-talk-keeps-a-restored-node-catching-up.md) | A restored node said that it was catching up for as long as people with a slow clock talked | fixed | `LostRoomClockTest.slowClocksThatGoOnTalkingDoNotKeepItCatchingUp` | A doubt that arises over a minute after a room's clock was found to be lost no longer makes messages wait |
+| [P39](bug-p39-salvage-trusts-a-broken-log.md) | After one bad sector in the log, a salvaged message was still said to have left | fixed | `SalvageTest.norIfASectorOfTheLogIsLost` | As for [P36](bug-p36-salvaged-message-is-said-to-have-left.md), also where the log is broken |
+| [P40](bug-p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
+| [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode` | None measured |
 | [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
@@ -152,11 +191,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R80](bug-r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
 | [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
 | [R82](bug-r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
-| [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that is far behind can hide a few events of a banned heavy talker until it has caught up | **open** | `PlacingTest.aBanHidesNothingThatItKeepsHoweverFarBehindANodeIs` (expected to fail); `oneThatIsFarBehindInTheMiddleOfABurstHidesAFewMessagesUntilTheNextTipHasCome` holds the bound | None |
+| [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | **partly fixed** | `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail) | A change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below |
 | [R84](bug-r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`, `ConvergenceTest.aDefaultThatIsInForceCanBeUsed` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
 | [R85](bug-r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
 | [R86](bug-r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
 | [R87](bug-r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |
+| [R88](bug-r88-moderators-talk-waits-after-several-bans.md) | After bans of heavy talkers, the moderator's next message waited for a whole backlog | fixed | `HeldUpTalkTest.norDoesAModeratorsAfterSheHasBannedSeveralHeavyTalkers`, `norIsItLeftOutBecauseTheBacklogHasFilledTheLine`, `aBanDoesNotWaitForABacklogThatEndsInItsSubjectsJoin` | A hostile badge can send 64 kB of bans at once as talk, where it could send 16 kB. Under such a flood, 90% of other talk took 5 s at most, where it took 2 to 5 s |
+| [R89](bug-r89-revocation-waits-for-a-lost-event.md) | A revocation did nothing on a node that lacked one of the events that it keeps | fixed | `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks` | `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes |
+| [R100](bug-r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
 | [T3](bug-t3-burst-cuts-off-a-side-room.md) | Twenty busy seconds cut a side room off for fifteen minutes | fixed | `BusyVenueTest.aSideRoomIsNotCutOffWhenThePhoneInItsDoorwayTurnsToItsFeeder` | More connections while broadcasts are swamped |
@@ -191,6 +233,11 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [W63](bug-w63-two-tabs-swap-a-reply.md) | With two tabs, a reply could come after a message that was typed later | fixed | `roaming.test.ts`: "a reply that one tab puts aside keeps its place…" | Each reply makes one more write to the browser's storage |
 | [W64](bug-w64-probe-waits-for-other-hosts.md) | With the internet down, a page could still take over 6 s to leave a dead host | fixed | `roaming.test.ts`: "so is one that loses power while the page asks a silent one how fit it is" | None measured |
 | [W65](bug-w65-rejected-copy-deletes-the-original.md) | A hostile host at which the user chose "Send again" could have a message deleted and its copy rejected | fixed | `roaming.test.ts`: "a host that is asked for a copy cannot draft it before the time of the first" | None measured |
+| [W70](bug-w70-answer-ordered-before-what-was-seen.md) | After a change of hosts, the app's answer was ordered before the question that it had shown | fixed | "what she writes in … follows what she has seen, though its host lacks that", in `roaming.test.ts` | One number for each room in the browser's storage; a room that a fast clock has put ahead on one side of a split is put ahead on the other by a page that moves there and writes |
+| [W71](bug-w71-second-browser-keeps-a-stale-mark.md) | A second browser went on saying "Only on this gateway" of a message that had reached home | fixed | "a message is not said to be only on one node once another has shown it", in `session.test.ts` | None |
+| [W72](bug-w72-large-sync-never-ends-on-a-thin-line.md) | On a thin line, an open page stopped receiving once a large backlog had come | fixed | "a sync that takes 100 s on a thin line is read to its end", in `roaming.test.ts`; `HttpLimitsTest.aClientThatKeepsReadingIsNot`, `aLargeAnswerIsCompressedForAClientThatTakesThat` | A node compresses answers of 128 KiB or more; a slow reader can hold its response for longer, within the same bound on all of them together |
+| [W80](bug-w80-trickling-host-holds-a-page.md) | A host that trickled its answers kept a page from every other host | fixed | in `roaming.test.ts`, "a host that trickles its answer to a sign-in keeps the page from no other", "a host that trickles its fitness does not keep the page at an unfit one" and "a gateway that loses power 4 s into a large answer is left within 6 s" | While probes wait behind a large answer, a page sends one every 3 s, where it sent one every 5 s |
+| [W81](bug-w81-kill-brings-back-a-refusal.md) | A killed browser called a message "Not sent" that had been sent at a second try | fixed | "a kill does not bring back the refusal of what was sent at a second try", in `outbox.test.ts` | A message that was refused and then sent leaves its id in IndexedDB |
 | [X1](bug-x1-jitter-stalls-a-hall.md) | After some jitter or one early pong, or in a row of slow radios, a Bluetooth hall showed no new message for as long as the talk went on | fixed | `UnevenLinksTest.aRowOfSlowRadiosKeepsUpWithLongMessages`, `EarlyPongTest`, `PacerTest.jitterIsNotTakenForAQueue`, `SlowLaneTest.catchUpHasAShareHoweverMuchTalkWaits` | On a lane that is full, talk gives up to one frame in five to catch-up and one in eight to comparisons |
 | [X2](bug-x2-costly-frames.md) | A third of a second of multicast from a stranger froze every node for many minutes | fixed | `FrameCostTest`, `LinkQueueTest` | None measured; a datagram is dropped once its link has spent 3 s on other frames |
 | [X3](bug-x3-orders-outlive-their-peer.md) | A stranger killed a gateway or a phone by asking for events and leaving | fixed | `QueueLimitTest` | When the queues of all peers together pass a quarter of the heap, those with most waiting must ask again for some of it |
@@ -200,7 +247,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X30](bug-x30-small-delay-starves-carried-rooms.md) | A little jitter, or a slightly longer path, starved the rooms that phones only carry for ten minutes or more | fixed | `SharedChannelTest.aLittleDelayDoesNotStarveWhatNobodyWaitsFor` | On a channel that others keep evenly full, such traffic tries for more once in 30 s, for a few seconds |
 | [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
 | [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
-| [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | **open** | expected to fail: `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp` | None, since nothing was changed |
+| [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
 | [Y1](bug-y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
 | [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
 | [Y3](bug-y3-request-storm-on-guest-wifi.md) | On guest Wi-Fi the internet's return started a storm of requests | fixed | `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything` | None measured |
@@ -217,12 +264,12 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y51](bug-y51-old-events-spread-as-talk.md) | When forty phones walked back into a crowded hall, the talk stalled for minutes | fixed | `CrowdedConnectionTest` | In a dense crowd, a message that is already 15 s late travels on as catch-up. In `real-phones`, the p90 before the return rose from between 1.2 and 1.5 s to between 2.1 and 2.6 s. In the calm parts of `changeover` the p99 rose from 7 to 13 s |
 | [Y52](bug-y52-detours-outlast-heavy-talk.md) | Twenty busy seconds sent talk the long way round for 15 minutes | fixed | `BusyVenueTest.talkTakesTheShortWayRoundARingAgainSoonAfterABusySpell` | None measured |
 | [Y53](bug-y53-floor-jams-after-the-talk.md) | In `summit-floor` the air filled again 40 s after the talk ended, and a few phones were still cut off at the end | fixed | `BusyVenueTest.theAirDoesNotFillAgainWhenTheTalkEndsAndTheCrowdIsFarBehind`, `BusyVenueTest.aCrowdThatIsFarBehindReturnsToTheBroadcastsForATalkInWhichAllTakePart`, `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief` | After heavy talk a crowd keeps to its connections for as long as it is far behind, which in a large hall can be hours. Rooms that a phone has not joined come only at their share of the air: with 90 phones, about half as fast as in the jam. When 280 phones in one room then all talk at 3 messages a second, the p90 is 4.3 s, where it was 2.0 s |
-| [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance | **partly fixed** | `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; none that is expected to fail, since the seeds that miss change with every change to sync | In a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format |
+| [Y60](bug-y60-hall-airtime-is-marginal.md) | The scenario `hall` exceeded its airtime on a third of seeds, so a change to sync could turn its gate red by chance | **partly fixed** | `AcceptanceTest` (`hall`), `HubTableTest.aHubIsLeftBehindOnlyIfItFallsSilentInOfficeWhileAnotherIsHeard`; expected to fail: `HarshLinksTest.aPhoneThatLeavesItsHubAsTheTalkEndsSoonGetsTheLastMessage` | In a crowd of over 45, a node that has left hubs behind waits up to 1.5 round trips longer to take office, and hubs that hear each other send half as many mixes unasked; no change of format |
 | [Y61](bug-y61-probes-hide-a-node.md) | A stranger who probed a node once a second hid it from every search | fixed | `NeighbourhoodTest.aStrangerWhoProbesEverySecondDoesNotHidePhonesFromEachOther` | None measured |
 | [Y62](bug-y62-requests-go-to-those-who-have-left.md) | A phone went on asking a neighbour that was out of range for a message that its own hub held | fixed | `LostSourceTest` | While those who named an event are silent, every second request goes to a node that may not hold it |
 | [Y70](bug-y70-slow-clocks-talk-taken-for-catch-up.md) | In a dense crowd, all that a phone with a slow clock said travelled as catch-up | fixed | `CrowdedConnectionTest.talkIsNotOldBecauseItsAuthorsWallClockIsSlow`, `CrowdedConnectionTest.norIsItInARoomWhoseOrderClockIsAhead` | None measured |
 | [Y71](bug-y71-second-gateway-repeats-the-hub.md) | A hall's second gateway broadcast what the first was broadcasting anyway | fixed | `BusyVenueTest.aSecondGatewayInAHallDoesNotDoubleItsBroadcasts`, on four seeds | None measured |
-| [Y72](bug-y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
+| [Y72](bug-y72-end-of-a-catch-up-is-late.md) | The last few events of a long catch-up came seconds late, and held up all the others | fixed | `HallsTest.aLongCatchUpIsSharedAmongTheRadiosThatHaveIt`, `soItIsOnOtherSeeds`, `CourierTest`, `LeftoverTest` | For 15 s after a parcel, a hub broadcasts three copies instead of two of a short event that it volunteers outside any parcel |
 | [Y73](bug-y73-small-crowd-misses-the-last-names.md) | In a crowd under ten, a phone that missed the end of the talk did not ask for it | fixed | `RestingStreamTest`, `HallsTest.soItIsOnOtherSeeds` | None measured |
 | [Y74](bug-y74-child-leaves-a-slow-feed.md) | A phone left its feeder in the middle of a slow backlog, and caught up a minute later | fixed | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`, on two seeds | After a backlog, talk takes the long way round for up to 20 s more |
 | [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md) | A phone with peers in two places overran the channel in the fuller one | **partly fixed** | `BasinTest.aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass`; expected to fail: `BasinTest.soItDoesWhateverTheSeed` | While liars feign a queue, a node that was sending little speeds up only slowly |
@@ -232,8 +279,9 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y83](bug-y83-child-and-feeder-compare-differently.md) | A pocketed phone sent digests to a feeder that compared only by room | fixed | `CrowdedFeedTest.aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes` | A false feeder can make its child compare by room outside a crowd too, as it could with a false stand. That ends when it has brought nothing for a minute and the child has another peer |
 | [Y84](bug-y84-attack-too-long-to-send.md) | The lab's attacker could not send a frame as long as an honest one | fixed | `TransmitterTest` | None |
 | [Y85](bug-y85-jitter-is-forgotten.md) | Under heavy jitter, a crowd gets the rooms that it only carries in fits and starts | **open** | expected to fail: `CrowdedFeedTest.jitterDoesNotHoldTheBacklogAgainAndAgain` | None |
-| [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **open** | expected to fail: `BusyVenueTest.soItDoesWhateverTheSeed` | None, since nothing was changed |
-| [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`; expected to fail: `soItDoesThoughEachDropsAFrameEverySecond` | A node that is short of processor time notices that 2 s later |
-| [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | **open** | expected to fail: `BusyVenueTest.soDoesOneThatHasLostItsGateway` | None, since nothing was changed |
-| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **open** | expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews` | None, since nothing was changed |
+| [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **partly fixed** | `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
+| [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay` | A node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up |
+| [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | fixed | `BusyVenueTest.soDoesOneThatHasLostItsGateway` | Such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog |
+| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | fixed | `SummitRadiosIT.connectionsAloneKeepThemToo`, `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later |
 | [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
+| [Y100](bug-y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
