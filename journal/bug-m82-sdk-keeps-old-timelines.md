@@ -17,3 +17,5 @@ Appending after the reading was tried first. The message then lay in a timeline 
 The SDK keeps a thread's old timelines in the same way, whatever the program's options. A tester showed that a late reply is then missing after a restart, and that scrolling the thread throws.
 
 No acceptable fix is known for the rest. A node cannot tell this client from one that forgets, so it cannot leave out the readings. Two things move an event that the SDK holds. Repeating the later events under new ids, as in [the trials](stock-clients.md), breaks replies and makes bots act twice. An empty `next_batch` before the reading worked when a tester tried it in a proxy, but it takes every client's token away, so a bot that stopped just then would miss messages.
+
+**Review.** In the audit's seed 76001, this fix gave a room that was new to the client with a hole in it, until the next sync. Where the user's join is new, the reading now comes at once, as before: `itIsReadAtOnceHoweverMuchHasComeWithTheJoin`.

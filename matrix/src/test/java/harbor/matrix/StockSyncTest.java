@@ -376,6 +376,21 @@ class StockSyncTest {
   }
 
   @Test
+  void itIsReadAtOnceHoweverMuchHasComeWithTheJoin() {
+    String other = ben.creates(JoinRule.PUBLIC);
+    ben.tells(phone);
+    sync(0);
+    Attendee anaElsewhere = new Attendee(17, "Ana");
+    anaElsewhere.hears(ben);
+    anaElsewhere.does(other, new Action.Join());
+    for (int i = 0; i < 70; i++) ben.says(other, "m" + i);
+    ben.tells(phone);
+    anaElsewhere.tells(phone);
+
+    assertReading(joined(ana.get("/sync?since=" + since), other).path("timeline"));
+  }
+
+  @Test
   void aMarkThatHasBeenTakenOffHoldsUpNoReading() {
     ana.say(room, "anyone?");
     sync(0);

@@ -626,7 +626,8 @@ final class StockClientAdapter {
    * knows of a lost disk cannot be told.
    */
   private boolean mayHideALateEvent(EventId room, long from) {
-    if (from == ArrivalOrder.START) return false;
+    // Whoever has only just joined lacks the older events too, and must not wait for the reading.
+    if (from == ArrivalOrder.START || isNew(ownMembership(room))) return false;
     List<EventId> ids = arrivals.arrivedAfter(room, from, LOOKED_AT_MAX + 1);
     if (ids.size() > LOOKED_AT_MAX) return true;
     RoomView view = view(room(room)).filtered(query.filter().timeline());
