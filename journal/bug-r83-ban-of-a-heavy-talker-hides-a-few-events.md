@@ -4,7 +4,7 @@
 - **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
 - **Test:** `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail)
 - **Cost:** a change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below
-- **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up, or for good if that user's later ones are lost. This now takes a subject with over 14,400 events in the room (a modified client or an organiser's bot), a fifth ban of one person, a moderator or a host whose allowance is nearly spent, or a ban that an older build signed.
+- **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up, or for good if that user's later ones are lost. This now takes a subject with over 14,400 events in the room (a modified client or an organiser's bot), a fifth ban of one person, a moderator or a host whose allowance is nearly spent, a moderator in a browser whose host has signed over 320 kB of lists for her since it started (about 32,000 events), or a ban that an older build signed.
 
 **How it showed.** It was what was left of [P25](bug-p25-ban-before-its-tip.md) and of the deletions in [R81](bug-r81-ban-is-inexact-until-its-tips-come.md). Then a ban overtook 600 messages on a slow uplink, and was called "reached home".
 The gateway lost its disk, and up to 14 messages that the home server held were withdrawn on every node, for good.

@@ -16,7 +16,11 @@ final class Internet {
   /** When each stream was opened. A stream's number is its place here. */
   final List<Long> openedAt = new ArrayList<>();
 
+  /** What has been sent to or from a peer that is {@link #throttle throttled}. */
+  long throttledBytes;
+
   private final Conference conference;
+  private final Map<Peer, Integer> bitsPerSecond = new HashMap<>();
   private final Map<Long, End> diallers = new HashMap<>();
   private @Nullable End home;
   private boolean cut;
@@ -34,6 +38,11 @@ final class Internet {
     peer.plugIn(new End(peer));
   }
 
+  /** From now on this peer's line carries so much each way, and queues the rest. */
+  void throttle(Peer peer, int rate) {
+    bitsPerSecond.put(peer, rate);
+  }
+
   /** The open streams carry nothing more, and neither end is told. New ones work. */
   void stall() {
     diallers.clear();
@@ -47,6 +56,9 @@ final class Internet {
 
   private final class End implements Link {
     private final Peer owner;
+
+    /** When a dialler's line will have carried all that it has taken, by the end that sent it. */
+    private final Map<End, Long> idleAt = new HashMap<>();
 
     End(Peer owner) {
       this.owner = owner;
@@ -74,7 +86,18 @@ final class Internet {
       if (dialler == null) return;
       End other = this == home ? dialler : requireNonNull(home);
       conference.after(
-          DELAY_MILLIS, () -> other.owner.tell(replica -> replica.heard(other, stream, frame)));
+          DELAY_MILLIS + dialler.millisToCarry(frame, this),
+          () -> other.owner.tell(replica -> replica.heard(other, stream, frame)));
+    }
+
+    private long millisToCarry(byte[] frame, End sender) {
+      Integer rate = bitsPerSecond.get(owner);
+      if (rate == null) return 0;
+      throttledBytes += frame.length;
+      long now = conference.steadyMillis();
+      long end = Math.max(now, idleAt.getOrDefault(sender, now)) + 8_000L * frame.length / rate;
+      idleAt.put(sender, end);
+      return end - now;
     }
 
     @Override
