@@ -34,6 +34,9 @@ final class Order {
   /** Not all of it could be afforded, so a request for the rest is not a repeat. */
   boolean cutShort;
 
+  /** It is a kept list that was asked for as talk, on a stream. */
+  boolean awaited;
+
   /** Nobody asked for it. */
   boolean volunteered;
 

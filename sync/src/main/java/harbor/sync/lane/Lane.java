@@ -519,6 +519,11 @@ public final class Lane {
     peerDroppedAt = local.timers.now();
   }
 
+  /** Whether a long event may still be on its way in a thin stream, which loses nothing. */
+  public boolean hasJustSent(int hint) {
+    return ledger.wasSentWithin(DELIVERY_MILLIS, hint);
+  }
+
   public boolean fitsWhole(Event event) {
     return Item.Slice.fitsWhole(event, room);
   }
