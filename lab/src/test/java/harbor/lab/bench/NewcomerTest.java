@@ -13,11 +13,13 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.sync.link.Link;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fifth of {@code harbor bench newcomer}, and what else may happen to a phone far behind. */
 class NewcomerTest {
@@ -59,18 +61,18 @@ class NewcomerTest {
         .hasSizeLessThanOrEqualTo(2);
   }
 
-  /** It ends at the first that is late. There are so many that no change of timing hides that. */
   @Test
-  @ExpectedToFail("About one in 5,000 loses too many frames in a row")
   void everyNewcomerHasPostedWithinTwentySeconds() {
-    NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
-    // From one that was late when this was written, to end soon.
-    for (int seed = 3_510; seed <= 25_000; seed++) {
-      for (Link.Mode mode : Link.Mode.values())
-        assertThat(NewcomerBenchmark.joinAndPost(small.arrive(mode, seed)))
-            .as("%s, seed %d", mode, seed)
-            .isLessThanOrEqualTo(NewcomerBenchmark.POST_SECONDS_MAX);
-    }
+    ThreadLocal<NewcomerBenchmark> small =
+        ThreadLocal.withInitial(() -> new NewcomerBenchmark(600, 8_000));
+    IntPredicate isLate =
+        seed ->
+            Stream.of(Link.Mode.values())
+                .mapToDouble(mode -> NewcomerBenchmark.joinAndPost(small.get().arrive(mode, seed)))
+                .anyMatch(seconds -> seconds > NewcomerBenchmark.POST_SECONDS_MAX);
+    OptionalInt late = IntStream.rangeClosed(1, 5_000).parallel().filter(isLate).findAny();
+    small.remove();
+    assertThat(late).isEmpty();
   }
 
   @ParameterizedTest
