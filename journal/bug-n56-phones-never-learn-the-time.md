@@ -12,3 +12,5 @@
 **Fix.** An unconfirmed phone that is asked, and hears no gateway, [polls its neighbours](bug-p4-order-across-hosts.md). One answer that agrees with its own clock confirms it, as a live event does, and so do two that agree with each other. It then answers, and all who overhear that know the time. A phone starts its questions anew when it hears a new neighbour.
 
 **Review.** A tester found that this fix let two phones with the same fast clock confirm each other, and a third with a right one. None then asked the gateway that they met, and a guest's messages were reversed. Now a phone that only neighbours have confirmed polls any gateway that it hears, and a confirmed gateway's sealed answer overrules them (`RoamingOrderTest.aGatewayOverrulesPhonesThatShareAFastClock`).
+
+The new polls turned `HostedTest.butNotBeyondTheBound` red, and its expected failure with it. The catch-up there now paused, the host stopped refusing for 1.5 s, and at 152 s it had refused for 149.98 s of its 150. The test had assumed that there was no pause. Its phones now come twice as often, and it also asserts that the host still refuses at 148 s.

@@ -84,7 +84,7 @@ class HostedTest {
   @Test
   void itLastsLongerWhileWhatAnOldStoreLacksKeepsComingBack() {
     RoomEvent last = restoreAndJamTheLastPost();
-    comeOneByOne(12);
+    comeOneByOne(12, 8_000);
     assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
 
     assertContinuesAfter(last);
@@ -93,7 +93,7 @@ class HostedTest {
   @Test
   void butNotBeyondTheBound() {
     restoreAndJamTheLastPost();
-    comeOneByOne(19);
+    comeSteadilyFor152Seconds();
 
     assertThat(askAs(guest, NEXT).refusals).isEmpty();
   }
@@ -102,14 +102,21 @@ class HostedTest {
   @ExpectedToFail("At the end of its bounded wait a host signs, whatever it still lacks")
   void aChainThatTakesLongerThanTheBoundToComeBackIsNotForked() {
     RoomEvent last = restoreAndJamTheLastPost();
-    comeOneByOne(19);
+    comeSteadilyFor152Seconds();
 
     assertThat(askAs(guest, NEXT).confirmations)
         .noneMatch(next -> next.sequence() <= last.sequence());
   }
 
-  /** One every eight seconds, each with talk from before the gateway's start. */
-  private void comeOneByOne(int count) {
+  /** Only time spent refusing counts towards the bound, so the catch-up must never pause. */
+  private void comeSteadilyFor152Seconds() {
+    comeOneByOne(37, 4_000);
+    assertThat(askAs(guest, NEXT).refusal()).isEqualTo(CATCHING_UP);
+    venue.pass(4_000);
+  }
+
+  /** Each comes with talk from before the gateway's start. */
+  private void comeOneByOne(int count, long gapMillis) {
     List<Peer> comers = IntStream.range(0, count).mapToObj(i -> venue.member("u" + i)).toList();
     for (Peer comer : comers) for (int i = 0; i < 20; i++) comer.post("Earlier " + i);
     venue.pass(10_000);
@@ -117,7 +124,7 @@ class HostedTest {
     Set<Peer> hall = venue.air.hall(gateway, ben);
     for (Peer comer : comers) {
       hall.add(comer);
-      venue.pass(8_000);
+      venue.pass(gapMillis);
     }
   }
 
