@@ -47,7 +47,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **partly fixed** | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour` | In a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format |
 | [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | **no fix exists** | expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit` | None |
 | [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
-| [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`; expected to fail: `everyNewcomerHasPostedWithinTwentySeconds` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
+| [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
@@ -163,7 +163,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P34](bug-p34-hall-falls-apart-behind-a-full-gateway.md) | On guest Wi-Fi, a hall whose only gateway is full can fall into islands for minutes | fixed | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatIsWipedAndThenFull`; `HostileItemsTest.aTrueClaimStandsThoughThePeerAsksForItsOwnEvents` | None |
 | [P35](bug-p35-restore-calls-carried-messages-unsent.md) | After `harbor restore`, a message that was made on another node was called unsent | fixed | `BackupIT.aRestoredMessageThatABrowserHadCarriedToTheNodeIsNotCalledUnsent`, `norIsOneFromTheBackupOfAnotherNode` | A restore into a node's folder may write a third file, `restored-carried.events` |
 | [P36](bug-p36-salvaged-message-is-said-to-have-left.md) | After a damaged store was salvaged, a host said "left this device" of a message that no other node had held | fixed | `BackupIT.messagesThatNeverLeftADamagedStoreAreGotOutOfIt`, `SalvageTest.theRecordsOfOwnEventsAreNeverSaidToBeWholeIfOneIsLost` | If the damage has hit the records of own events, the node counts other salvaged events as on their way until it has receipts for them |
-| [P37](bug-p37-gateway-forgets-what-the-home-server-has.md) | A gateway that had lost its disk said that it had caught up, though the home server had told it of far more | fixed | `RecoveryTest.aNewPhoneDoesNotMakeAWipedGatewayForgetWhatTheHomeServerHas`, and the three that follow it | One more note in the store during a recovery; a node that is cut off in that state says that it is catching up until neighbours or the internet bring the rest, and after a lost disk its bans wait for 15 minutes, as they do when it is alone |
+| [P37](bug-p37-gateway-forgets-what-the-home-server-has.md) | A gateway that had lost its disk said that it had caught up, though the home server had told it of far more | fixed | `RecoveryTest.aNewPhoneDoesNotMakeAWipedGatewayForgetWhatTheHomeServerHas`, and the five that follow it | One more note in the store during a recovery; a node that is cut off in that state says that it is catching up until it can prove that it has the rest, which in a busy venue takes the internet, and after a lost disk its bans wait for 15 minutes, as they do when it is alone |
 | [P38](bug-p38-slow-talk-keeps-a-restored-node-catching-up.md) | A restored node said that it was catching up for as long as people with a slow clock talked | fixed | `LostRoomClockTest.slowClocksThatGoOnTalkingDoNotKeepItCatchingUp` | A doubt that arises over a minute after a room's clock was found to be lost no longer makes messages wait |
 | [P39](bug-p39-salvage-trusts-a-broken-log.md) | After one bad sector in the log, a salvaged message was still said to have left | fixed | `SalvageTest.norIfASectorOfTheLogIsLost` | As for [P36](bug-p36-salvaged-message-is-said-to-have-left.md), also where the log is broken |
 | [P40](bug-p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
@@ -198,6 +198,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R87](bug-r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |
 | [R88](bug-r88-moderators-talk-waits-after-several-bans.md) | After bans of heavy talkers, the moderator's next message waited for a whole backlog | fixed | `HeldUpTalkTest.norDoesAModeratorsAfterSheHasBannedSeveralHeavyTalkers`, `norIsItLeftOutBecauseTheBacklogHasFilledTheLine`, `aBanDoesNotWaitForABacklogThatEndsInItsSubjectsJoin` | A hostile badge can send 64 kB of bans at once as talk, where it could send 16 kB. Under such a flood, 90% of other talk took 5 s at most, where it took 2 to 5 s |
 | [R89](bug-r89-revocation-waits-for-a-lost-event.md) | A revocation did nothing on a node that lacked one of the events that it keeps | fixed | `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks` | `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes |
+| [R90](bug-r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | fixed | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk` | None measured. A list that its asker has dropped is sent again only after 10 s |
 | [R100](bug-r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
