@@ -1,9 +1,10 @@
 # Y93. In `summit-links` one phone is still catching up on the announcements when the scenario ends
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** a run of `SummitRadiosIT`
 - **Test:** `SummitRadiosIT.connectionsAloneKeepThemToo`, `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`
 - **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later
+- **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can still lack messages of its own rooms over seven minutes after hundreds have posted at once. It is still receiving them then. Joining the Wi-Fi avoids it.
 
 **How it showed.** On the usual seed at `52c2f07d`, one phone of 3,000 lacked some announcements at the end, 440 s after the keynote. It was still receiving them. All other views were the same.
 
@@ -17,3 +18,5 @@ That seed now ends with the same views, and has caught up after 245 s. So does s
 The scenario's own limit of 240 s is [another matter](bug-k3-scenarios-left-out-of-ci.md).
 
 **Not kept.** A larger step for fairness holds a queue standing. Growing by 25% up to 1,000 bytes a second *for each peer* caught up sooner still, but made talk wait a second longer in `BasinTest`'s rush.
+
+**What is left.** After other changes to sync, at `6b53d01d`, the usual seed again ended with one phone short of announcements. It was another phone of the same session, `h2s7`, which had 12 of the 14 phones that were last to show a message. That phone had shown something in every 40 s. Its cell carried 150 to 250 kB/s from 200 s to 560 s. So the two good runs were partly chance, and why that one session stays jammed has not been traced.

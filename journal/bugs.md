@@ -198,7 +198,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R87](bug-r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |
 | [R88](bug-r88-moderators-talk-waits-after-several-bans.md) | After bans of heavy talkers, the moderator's next message waited for a whole backlog | fixed | `HeldUpTalkTest.norDoesAModeratorsAfterSheHasBannedSeveralHeavyTalkers`, `norIsItLeftOutBecauseTheBacklogHasFilledTheLine`, `aBanDoesNotWaitForABacklogThatEndsInItsSubjectsJoin` | A hostile badge can send 64 kB of bans at once as talk, where it could send 16 kB. Under such a flood, 90% of other talk took 5 s at most, where it took 2 to 5 s |
 | [R89](bug-r89-revocation-waits-for-a-lost-event.md) | A revocation did nothing on a node that lacked one of the events that it keeps | fixed | `VenueCommandTest.aRevocationBringsAlongWhatOnlyThatNodeHolds`, `HostingTest.soDoesOneWhoseRevocationKeepsAnEventThatTheHostLacks` | `venue.events` also holds those events that a revocation needs and that had not reached the home server, so it can hold talk of private rooms. No rule and no format changes |
-| [R90](bug-r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | fixed | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk` | None measured. A list that its asker has dropped is sent again only after 10 s |
+| [R90](bug-r90-kept-lists-hold-up-talk-on-a-stream.md) | A few bans of heavy talkers held up everybody's talk on a thin uplink | **partly fixed** | `HeldUpTalkTest.theListsOfSeveralBansCrossAThinUplinkOnceAndBehindTalk` | None measured. A list that its asker has dropped is sent again only after 10 s |
 | [R100](bug-r100-digest-misses-deletions-and-revocations.md) | Two nodes gave the same state digest for different states | fixed | `VenueTest.theDigestTellsWhetherARevocationHasArrived`, `theDigestTellsWhetherTheTopicHasBeenDeleted` | The digest of a room with a deleted setting or a revoked member differs from that of an older build |
 | [T1](bug-t1-longer-delay-stops-wifi.md) | When the delay of connections rose and stayed, messages took up to half an hour on an empty channel | fixed | `UnevenLinksTest.wifiWithoutMulticastGoesOnWhenItsDelayRisesAndStays`, `SharedChannelTest.delayThatIsNoQueueHoldsTheRateDownOnlyForAWhile` | A real queue that stands for 30 to 60 s although a node holds back is taken for the path, and that node then holds back less |
 | [T2](bug-t2-slow-wifi-never-connects.md) | On guest Wi-Fi with a long round trip, some phones never connect to their gateway | fixed | `NeighbourhoodTest.onASlowLinkEveryPhoneFindsItsGatewayAndFindsItAgainAfterARestart`, `NeighbourhoodTest.onASlowLinkPhonesThatOnlyAnnounceThemselvesJoinUp`, `SparseTalkTest.thirtyPhonesThatShareSixteenKilobitsAndWaitFiveSecondsForAnAnswerSettleDown` | Protocol: a spare flag in an answer now says that it declines a proposal; on a slow link a dead peer is noticed up to 30 s later, and a phone without a gateway keeps two peers instead of four |
@@ -283,6 +283,8 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **partly fixed** | `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
 | [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay` | A node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up |
 | [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | fixed | `BusyVenueTest.soDoesOneThatHasLostItsGateway` | Such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog |
-| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | fixed | `SummitRadiosIT.connectionsAloneKeepThemToo`, `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later |
+| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `SummitRadiosIT.connectionsAloneKeepThemToo`, `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later |
 | [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
 | [Y100](bug-y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
+| [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones give up connections that they cannot make again | **open** | expected to fail: `OpenBugsTest.twoTablesAtTheEdgeOfTheirRangeStayInTouchThroughARestart` | None, since nothing was changed |
+| [Y102](bug-y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends far over three times the message bytes | **open** | expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |

@@ -1,0 +1,29 @@
+package harbor.lab.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.lab.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Venues that still break a promise. One that no longer does belongs with {@link FuzzTest}'s. */
+class OpenBugsTest {
+  @Test
+  @ExpectedToFail(value = "A hall is taken for a row", withExceptions = AssertionError.class)
+  void aWideHallSendsAtMostThreeTimesTheMessageBytes() throws IOException {
+    assertKeepsEveryPromise("wide-hall");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Spare connections are given up", withExceptions = AssertionError.class)
+  void twoTablesAtTheEdgeOfTheirRangeStayInTouchThroughARestart() throws IOException {
+    assertKeepsEveryPromise("two-tables");
+  }
+
+  private static void assertKeepsEveryPromise(String name) throws IOException {
+    Path file = Path.of("src/test/resources/harbor/lab/open", name + ".json.gz");
+    assertThat(Trial.findings(Scenario.read(file))).isEmpty();
+  }
+}
