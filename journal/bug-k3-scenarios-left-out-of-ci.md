@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemToo`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`
+- **Test:** `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemButForOneView`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`
 - **Cost:** `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests
 - **Known issue:** `summit-floor`, `summit-links` and `keynote-hall` catch up later than their scenarios allow, and so do `real-phones` and `hall` on some seeds. While everyone changes rooms in `changeover`, some seeds miss the 80% in time for single rooms, and for announcements, which can then take 30 s. `keynote-hall` takes over five times the message bytes, where its scenario allows three, and on some seeds one room of `guest-wifi` has a little under 90% in time. Nothing is lost. CI does not run `summit-10k`.
 

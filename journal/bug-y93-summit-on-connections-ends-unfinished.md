@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** a run of `SummitRadiosIT`
-- **Test:** `SummitRadiosIT.connectionsAloneKeepThemToo`, `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`
+- **Test:** `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`; expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews`
 - **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later
 - **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can still lack messages of its own rooms over seven minutes after hundreds have posted at once. It is still receiving them then. Joining the Wi-Fi avoids it.
 
