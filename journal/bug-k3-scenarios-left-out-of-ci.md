@@ -10,7 +10,7 @@
 
 **Cause.** They were left out because they failed, or were slow.
 
-**Fix.** `packed`, `hall` and `guest-wifi` are gated in full. `changeover` is gated but for each room's own share. `real-phones` and `keynote-hall` are gated but for catching up, airtime and each room's share. `summit-floor` and `summit-links` are gated but for catching up. Three tests expect those limits to fail.
+**Fix.** `packed`, `hall` and `guest-wifi` are gated in full. `changeover` is gated but for each room's own share. `real-phones` and `keynote-hall` are gated but for catching up, airtime and each room's share. `summit-floor` and `summit-links` are gated but for catching up, and for [one view](bug-y93-summit-on-connections-ends-unfinished.md) in the latter. Three tests expect those limits to fail.
 
 | | Caught up | Its limit | The scenario's end | Processor time | Memory |
 | --- | --- | --- | --- | --- | --- |
