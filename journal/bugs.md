@@ -48,6 +48,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | **no fix exists** | expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit` | None |
 | [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
 | [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
+| [K28](bug-k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
@@ -90,14 +91,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M80](bug-m80-reading-empties-threads.md) | One late message emptied every thread in matrix-js-sdk, and a restart made it throw | fixed | `StockSyncTest.aReadingsTokensCanBeConvertedForThreads` | A forward reading from a token takes one more request, for an empty last page; a backward page from an expired sync token starts at the room's end, where it was refused |
 | [M82](bug-m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
 | [M83](bug-m83-withdrawn-state-stays.md) | A topic that a ban had withdrawn stayed in stock clients | fixed | `StockSyncTest.withdrawnStateThatNothingReplacesIsEmptied` | None measured |
-| [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | fixed | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
+| [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | **partly fixed** | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`; expected to fail: `soIsWhoeverDeclines` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
 | [M85](bug-m85-search-misses-other-alphabets.md) | Search missed words by their case or accents in several languages | fixed | `SearchTest.doesSoInOtherLanguages` | None measured |
 | [M86](bug-m86-sdk-ranks-edits-by-their-clocks.md) | matrix-js-sdk showed an older edit if that came from a device with a fast clock | fixed | `StockSyncTest.theLastEditHasTheLatestTimeWhateverItsClockSaid`, `inTheHistoryTheBundledEditOutranksTheOthers`, `editsThatComeTogetherRankAmongThemselves` | An edit's time can differ from its sender's clock in a stock client's sync, and in the copy that is bundled with its message; an edited message takes one more look-up |
 | [M87](bug-m87-bot-misses-messages-across-an-upgrade.md) | A bot missed late messages for good across an upgrade from schema 5 | fixed | `StockSyncTest.aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack`, `OldHistoryContract.itsPlacedEventsGetArrivalNumbers` | The upgrade from schema 5 rewrites every event's row, and so needs free space for a copy of them; each stock client is then given its rooms whole once, so a bot hears old messages again |
 | [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) | After a late message, a deleted reaction stays in matrix-js-sdk | **no fix exists** | expected to fail: `SdkLimitsIT.aReactionCanBeDeletedAfterAReading` | None, since nothing was changed |
-| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore` | A stock client that has read any room again also reads a room again when a message there is edited twice, or an edit is deleted; the new text shows up to 30 s late |
+| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | **partly fixed** | `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore`; expected to fail: `aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline` | A stock client that has read any room again also reads a room again when a message there is edited twice, or an edit is deleted; the new text shows up to 30 s late |
 | [M90](bug-m90-gzip-against-a-clients-wish.md) | A client that ruled gzip out was sent gzip | fixed | `HttpLimitsTest.butNotForOneThatRulesItOut` | None measured |
-| [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | fixed | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom` | A sync lists such a room under `leave` once more |
+| [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | **partly fixed** | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom` | A sync lists such a room under `leave` once more |
 | [N1](bug-n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](bug-n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](bug-n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |
@@ -122,7 +123,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N53](bug-n53-fast-phone-stops-asking.md) | A fast phone that had signed anything did not ask other phones for the time | fixed | `RoamingOrderTest.aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones`, and seed 5 of `CatchUpTest.catchUpDoesNotHoldUpLiveTalkWhicheverFramesAreLost` | A phone whose time nobody has confirmed asks three times, and then ever less, down to once in ten minutes; among four nodes or fewer on a slow radio, one more copy of an event that was lost twice |
 | [N54](bug-n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
 | [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **partly fixed** | `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges` | One question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format |
-| [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | fixed | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out |
+| [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | **partly fixed** | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out |
 | [N57](bug-n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | none: the lab's phones have prepared stores, and so never ask for the time | None, since nothing was changed |
 | [N70](bug-n70-salvage-leaves-out-intact-messages.md) | A salvage left out confirmed messages that the damage had not hit | fixed | `SalvageTest.aPageThatMisdescribesItselfLosesNoRow`, `aConfirmedCommitOutlivesTheEndOfTheLog`, `aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames` and `aLogWithoutItsFileGivesWhatItHolds` | A salvage searches every byte of every page, and not only the rows that a page lists |
 | [N71](bug-n71-backup-of-a-damaged-store.md) | `backup` and `restore` accepted a damaged store | fixed | `BackupTest.aStoreWithADamagedRowIsNotBackedUp` | Both read every event once more. An earlier backup with such damage is now refused: unzip it, and give `restore` its `store` folder to get the events |
@@ -140,7 +141,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N93](bug-n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | **open** | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, expected to fail | None |
 | [N100](bug-n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
 | [N101](bug-n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
-| [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | fixed | `SalvageTest.theEndOfARefusedCommitStaysOut` | None measured |
+| [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | **partly fixed** | `SalvageTest.theEndOfARefusedCommitStaysOut` | None measured |
 | [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | **partly fixed** | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`; expected to fail: `SeniorityTest.norOneThatCannot` | None measured |
 | [N104](bug-n104-misnumbered-frame-loses-a-long-message.md) | A salvage lost an intact long message if a frame of the log had a damaged page number | fixed | `SalvageTest.aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames` | A salvage reads each frame once more |
 | [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
@@ -167,7 +168,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P38](bug-p38-slow-talk-keeps-a-restored-node-catching-up.md) | A restored node said that it was catching up for as long as people with a slow clock talked | fixed | `LostRoomClockTest.slowClocksThatGoOnTalkingDoNotKeepItCatchingUp` | A doubt that arises over a minute after a room's clock was found to be lost no longer makes messages wait |
 | [P39](bug-p39-salvage-trusts-a-broken-log.md) | After one bad sector in the log, a salvaged message was still said to have left | fixed | `SalvageTest.norIfASectorOfTheLogIsLost` | As for [P36](bug-p36-salvaged-message-is-said-to-have-left.md), also where the log is broken |
 | [P40](bug-p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
-| [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode` | None measured |
+| [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | **partly fixed** | `BackupIT.norIsOneFromTheBackupOfAnotherNode` | None measured |
 | [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |

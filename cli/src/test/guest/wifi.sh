@@ -4,10 +4,13 @@
 . "$(dirname "$0")/common.sh"
 room=$2
 
+give_radio() {
+  ip netns add "$1"
+  iw phy "phy$2" set netns name "$1"
+}
+
 associate() {
   local name=$1 number=$2
-  ip netns add "$name"
-  iw phy "phy$number" set netns name "$name"
   ip -n "$name" link set lo up
   ip -n "$name" address add "192.0.2.1$number/24" broadcast + dev "wlan$number"
   ip netns exec "$name" wpa_supplicant -i "wlan$number" -c /run/station.conf &>"$name-wifi.log" &
@@ -18,6 +21,9 @@ pings() {
 }
 
 modprobe mac80211_hwsim radios=3
+# First, since a radio that moves while hostapd reads the list of radios can spoil that list.
+give_radio ana 1
+give_radio ben 2
 printf 'interface=wlan0\nssid=venue\nhw_mode=g\nchannel=1\nap_isolate=1\n' >/run/hostapd.conf
 printf 'network={\nssid="venue"\nkey_mgmt=NONE\nscan_freq=2412\n}\n' >/run/station.conf
 hostapd /run/hostapd.conf &>hostapd.log &

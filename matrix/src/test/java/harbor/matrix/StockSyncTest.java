@@ -2,6 +2,7 @@ package harbor.matrix;
 
 import static harbor.matrix.Client.bodies;
 import static harbor.matrix.Follower.joined;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import harbor.room.event.Body;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is made up for a client that does not know the extensions, and that no other gets it. */
 class StockSyncTest {
@@ -331,6 +334,43 @@ class StockSyncTest {
       heard.addAll(bodies(sync.at("/rooms/leave").path(room).at("/timeline/events")));
     }
     assertThat(heard).containsAll(said).doesNotContain("after");
+  }
+
+  @Test
+  @ExpectedToFail("The end of a user's stay is not looked for behind an invitation")
+  void soIsWhoeverDeclines() {
+    List<String> said = IntStream.range(0, 30).mapToObj(i -> "m" + i).toList();
+    for (String text : said) ben.says(room, text);
+    ben.does(room, new Action.Kick(phone.user()));
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    drain();
+
+    ana.post("/rooms/" + room + "/leave", "{}");
+
+    List<String> heard = new ArrayList<>();
+    for (JsonNode sync : drain())
+      heard.addAll(bodies(sync.at("/rooms/leave").path(room).at("/timeline/events")));
+    assertThat(heard).containsAll(said);
+  }
+
+  @Test
+  @ExpectedToFail("Only a reading is noted in the token")
+  void aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline() {
+    String message = benSaysTheLastWord();
+    benEdits(message, 10_000);
+    sync(0);
+    for (int i = 0; i < 100; i++) ben.says(room, "more");
+    ben.tells(phone);
+    String tenAtMost = URLEncoder.encode("{\"room\":{\"timeline\":{\"limit\":10}}}", UTF_8);
+    JsonNode cut = ana.get("/sync?filter=" + tenAtMost + "&since=" + since);
+    since = cut.path("next_batch").asText();
+    assertThat(joined(cut, room).at("/timeline/events")).hasSize(10);
+
+    benEdits(message, 11_000);
+    sync(0);
+
+    assertReading(sync(PAST_THE_QUIET_MILLIS));
   }
 
   /** Every sync until one has no rooms. */

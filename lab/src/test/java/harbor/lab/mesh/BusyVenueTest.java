@@ -20,7 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
 class BusyVenueTest {
-  private static final int MISSING_SEED = 49;
+  private static final int MISSING_SEED = 50;
 
   private Plan plan = new Plan(0);
   private List<String> home = List.of();
