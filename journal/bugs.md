@@ -49,6 +49,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
 | [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [K28](bug-k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
+| [K29](bug-k29-closing-wake-locks-can-deadlock.md) | `TwoPhonesTest` could hang for ever as a phone stopped | fixed | `WakeLocksTest.closingKeepsNoRadioWaitingWhileItCallsTheContext` | None |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |

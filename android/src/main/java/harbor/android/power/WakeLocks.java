@@ -94,10 +94,13 @@ public final class WakeLocks extends BroadcastReceiver implements AutoCloseable 
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      letGo();
+    }
+    // Outside the monitor: the context may wait for a thread that is about to report input.
     context.unregisterReceiver(this);
-    letGo();
   }
 
   /** Each acquisition is a call to another process, so a burst of frames makes only a few. */

@@ -5,11 +5,16 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.app.AlarmManager;
 import android.app.Application;
+import android.content.BroadcastReceiver;
+import android.content.Context;
+import android.content.ContextWrapper;
 import android.os.Looper;
 import android.os.PowerManager;
 import harbor.node.Clock;
 import harbor.node.SuspendedTime;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.After;
 import org.junit.Test;
 import org.junit.runner.RunWith;
@@ -78,6 +83,23 @@ public class WakeLocksTest {
     ShadowSystemClock.simulateDeepSleep(Duration.ofHours(1));
 
     assertThat(Clock.SYSTEM.steadyMillis() - before).isGreaterThanOrEqualTo(3_600_000);
+  }
+
+  @Test
+  public void closingKeepsNoRadioWaitingWhileItCallsTheContext() {
+    List<Boolean> heldItsMonitor = new ArrayList<>();
+    Context watched =
+        new ContextWrapper(app) {
+          @Override
+          public void unregisterReceiver(BroadcastReceiver receiver) {
+            heldItsMonitor.add(Thread.holdsLock(receiver));
+            super.unregisterReceiver(receiver);
+          }
+        };
+
+    new WakeLocks(watched).close();
+
+    assertThat(heldItsMonitor).containsExactly(false);
   }
 
   private static void pass(long millis) {
