@@ -142,7 +142,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N93](bug-n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | **open** | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, expected to fail | None |
 | [N100](bug-n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
 | [N101](bug-n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
-| [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | **partly fixed** | `SalvageTest.theEndOfARefusedCommitStaysOut` | None measured |
+| [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | fixed | `SalvageTest.theEndOfARefusedCommitStaysOut`, `noFlippedBitInAnyHeaderOfTheLogLosesAMessage`, `norDoesAHeaderThatIsOverwritten` | A salvage reads each frame once more, for its checksum |
 | [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | **partly fixed** | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`; expected to fail: `SeniorityTest.norOneThatCannot` | None measured |
 | [N104](bug-n104-misnumbered-frame-loses-a-long-message.md) | A salvage lost an intact long message if a frame of the log had a damaged page number | fixed | `SalvageTest.aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames` | A salvage reads each frame once more |
 | [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |

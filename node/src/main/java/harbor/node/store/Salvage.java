@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Salvage {
   private static final int PAGE = Sqlite.PAGE_BYTES;
+  private static final int FRAME = WriteAheadLog.FRAME_HEADER_BYTES + PAGE;
   private static final int TABLE_LEAF = 0x0d;
   private static final int TABLE_INTERIOR = 0x05;
   private static final int CELL_COUNT_AT = 3;
@@ -48,14 +49,16 @@ public final class Salvage {
       return at != (number - 1L) * PAGE;
     }
 
-    /** What is cut off reads as zeros. */
     ByteBuffer read() throws IOException {
-      byte[] bytes = new byte[PAGE];
-      file.seek(at);
-      file.readFully(bytes, 0, (int) Math.min(PAGE, file.length() - at));
-      return ByteBuffer.wrap(bytes);
+      return Salvage.read(file, at, PAGE);
     }
   }
+
+  /**
+   * @param commits whether its header says that it ends a commit
+   * @param isSound see {@link WriteAheadLog#continues}
+   */
+  private record Frame(Page page, boolean commits, long salt, boolean isSound) {}
 
   /** By number, as of the commit that is being read. */
   private final Map<Integer, Page> pages = new HashMap<>();
@@ -142,31 +145,40 @@ public final class Salvage {
    * damaged. So does a commit that lacks the page with its number, since a shorter one is written
    * over the start of one that failed. They are taken if a newer commit follows them, or if the
    * witness knows of one.
+   *
+   * <p>A damaged header must not split a commit, or its second part would pass for such a rest, and
+   * a long row would be parted from its overflow pages. So only a sound frame closes a commit, and
+   * a salt that differs in one frame alone, or in a sound one, begins no older run of frames.
    */
   private void takeLog(RandomAccessFile log, OptionalInt confirmed) throws IOException {
+    List<Frame> frames = framesOf(log);
     List<Page> written = new ArrayList<>();
     List<Page> unended = new ArrayList<>();
-    long salt = 0;
+    long salt = read(log, 0, WriteAheadLog.HEADER_BYTES).getLong(WriteAheadLog.HEADER_SALT_AT);
     boolean followsCommit = false;
-    for (long at = WriteAheadLog.HEADER_BYTES + WriteAheadLog.FRAME_HEADER_BYTES;
-        at < log.length();
-        at += WriteAheadLog.FRAME_HEADER_BYTES + PAGE) {
-      log.seek(at - WriteAheadLog.FRAME_HEADER_BYTES);
-      int number = log.readInt();
-      boolean commits = log.readInt() != 0 && at + PAGE <= log.length();
-      long frameSalt = log.readLong();
-      if (frameSalt != salt) {
+    for (int i = 0; i < frames.size(); i++) {
+      Frame frame = frames.get(i);
+      if (frame.isSound() || frame.salt() == salt) {
+        salt = frame.salt();
+      } else if (i + 1 < frames.size() && frames.get(i + 1).salt() == salt) {
+        hasBrokenCommit = true;
+      } else {
+        salt = frame.salt();
         unended.addAll(written);
         written.clear();
         followsCommit = false;
       }
-      salt = frameSalt;
-      written.add(new Page(number, log, at));
-      if (!commits) continue;
+      written.add(frame.page());
+      if (!frame.commits()) continue;
       Integer commit = commitNumberIn(written);
       if (commit == null && followsCommit && confirmed.isPresent()) {
         unended.addAll(written);
         written.clear();
+        continue;
+      }
+      if (!frame.isSound()) {
+        // The commit may end here or go on, so its frames are read now, and again with the next.
+        takeCommit(written);
         continue;
       }
       followsCommit |= commit != null;
@@ -183,6 +195,34 @@ public final class Salvage {
     if (!confirmed.isPresent() || !isNew(confirmed.getAsInt())) return;
     hasBrokenCommit = true;
     takeCommit(unended);
+  }
+
+  private static List<Frame> framesOf(RandomAccessFile log) throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    long previousSum =
+        read(log, 0, WriteAheadLog.HEADER_BYTES).getLong(WriteAheadLog.HEADER_SUM_AT);
+    for (long at = WriteAheadLog.HEADER_BYTES;
+        at + WriteAheadLog.FRAME_HEADER_BYTES < log.length();
+        at += FRAME) {
+      ByteBuffer frame = read(log, at, FRAME);
+      int number = frame.getInt(WriteAheadLog.FRAME_PAGE_AT);
+      frames.add(
+          new Frame(
+              new Page(number, log, at + WriteAheadLog.FRAME_HEADER_BYTES),
+              frame.getInt(WriteAheadLog.FRAME_COMMIT_AT) != 0 && at + FRAME <= log.length(),
+              frame.getLong(WriteAheadLog.FRAME_SALT_AT),
+              WriteAheadLog.continues(previousSum, frame)));
+      previousSum = frame.getLong(WriteAheadLog.FRAME_SUM_AT);
+    }
+    return frames;
+  }
+
+  /** What is cut off reads as zeros. */
+  private static ByteBuffer read(RandomAccessFile file, long at, int count) throws IOException {
+    byte[] bytes = new byte[count];
+    file.seek(at);
+    file.readFully(bytes, 0, (int) Math.min(count, file.length() - at));
+    return ByteBuffer.wrap(bytes);
   }
 
   private boolean isNew(int commit) {

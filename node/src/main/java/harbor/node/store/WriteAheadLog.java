@@ -25,12 +25,12 @@ final class WriteAheadLog {
   static final int HEADER_BYTES = 32;
   static final int FRAME_HEADER_BYTES = 24;
 
-  private static final int HEADER_SALT_AT = 16;
-  private static final int HEADER_SUM_AT = 24;
-  private static final int FRAME_PAGE_AT = 0;
-  private static final int FRAME_COMMIT_AT = 4;
-  private static final int FRAME_SALT_AT = 8;
-  private static final int FRAME_SUM_AT = 16;
+  static final int HEADER_SALT_AT = 16;
+  static final int HEADER_SUM_AT = 24;
+  static final int FRAME_PAGE_AT = 0;
+  static final int FRAME_COMMIT_AT = 4;
+  static final int FRAME_SALT_AT = 8;
+  static final int FRAME_SUM_AT = 16;
 
   private @Nullable ByteBuffer committedFirstPage;
 
@@ -74,8 +74,7 @@ final class WriteAheadLog {
       // Frames with another salt are left from before the log was started afresh.
       boolean current =
           !headerIsSound || frame.getLong(FRAME_SALT_AT) == header.getLong(HEADER_SALT_AT);
-      long sum = sum(previousSum, frame, 0, FRAME_SALT_AT, order);
-      sum = sum(sum, frame, FRAME_HEADER_BYTES, frame.capacity(), order);
+      long sum = frameSum(previousSum, frame, order);
       previousSum = frame.getLong(FRAME_SUM_AT);
       if (!current || sum != previousSum) broken = true;
       else if (broken && afterCommit) return;
@@ -88,6 +87,21 @@ final class WriteAheadLog {
 
   private static ByteBuffer pageOf(byte[] frame) {
     return ByteBuffer.wrap(Arrays.copyOfRange(frame, FRAME_HEADER_BYTES, frame.length));
+  }
+
+  /**
+   * Whether the frame is as it was written, straight after one with that checksum. Its salt is not
+   * covered. Either byte order counts, since the log's header may be damaged.
+   */
+  static boolean continues(long previousSum, ByteBuffer frame) {
+    long sum = frame.getLong(FRAME_SUM_AT);
+    return sum == frameSum(previousSum, frame, ByteOrder.LITTLE_ENDIAN)
+        || sum == frameSum(previousSum, frame, ByteOrder.BIG_ENDIAN);
+  }
+
+  private static long frameSum(long previousSum, ByteBuffer frame, ByteOrder order) {
+    long sum = sum(previousSum, frame, 0, FRAME_SALT_AT, order);
+    return sum(sum, frame, FRAME_HEADER_BYTES, frame.capacity(), order);
   }
 
   private static long sum(long start, ByteBuffer bytes, int from, int to, ByteOrder order) {

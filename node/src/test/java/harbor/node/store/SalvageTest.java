@@ -7,18 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.event.Event;
 import harbor.room.graph.Placed;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageTest {
   private static final int TABLE_LEAF = 0x0d;
+  private static final int FRAME_BYTES = WriteAheadLog.FRAME_HEADER_BYTES + Sqlite.PAGE_BYTES;
 
   @TempDir Path original;
   @TempDir Path damaged;
@@ -187,6 +193,90 @@ class SalvageTest {
 
         assertThat(Salvage.of(file).events()).containsExactlyInAnyOrderElementsOf(said);
       }
+    }
+  }
+
+  /** In a log that has been started afresh, older frames lie behind the last commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noFlippedBitInAnyHeaderOfTheLogLosesAMessage(boolean hasOlderFrames) throws IOException {
+    List<Event> said = killAWriterOfFewMessages(hasOlderFrames);
+    byte[] log = Files.readAllBytes(Sqlite.logOf(file));
+
+    List<String> losses = new ArrayList<>();
+    for (int at = 0; at < log.length; at++) {
+      int inFrame = (at - WriteAheadLog.HEADER_BYTES) % FRAME_BYTES;
+      if (inFrame >= WriteAheadLog.FRAME_HEADER_BYTES) continue;
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        if (!survives(said, at, new byte[] {(byte) (log[at] ^ 1 << bit)}))
+          losses.add("byte " + inFrame + " of frame " + at / FRAME_BYTES + ", bit " + bit);
+      }
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  /** A bad sector may begin or end at any eighth byte of a frame's header. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAHeaderThatIsOverwritten(boolean hasOlderFrames) throws IOException {
+    List<Event> said = killAWriterOfFewMessages(hasOlderFrames);
+    long logBytes = Files.size(Sqlite.logOf(file));
+
+    List<String> losses = new ArrayList<>();
+    for (int at = WriteAheadLog.HEADER_BYTES; at < logBytes; at += FRAME_BYTES) {
+      for (int[] span : new int[][] {{0, 8}, {0, 16}, {0, 24}, {8, 24}, {16, 24}}) {
+        for (int filler : new int[] {0, 0x55, 0xff}) {
+          byte[] damage = new byte[span[1] - span[0]];
+          Arrays.fill(damage, (byte) filler);
+          if (!survives(said, at + span[0], damage))
+            losses.add(filler + " at " + Arrays.toString(span) + " of frame " + at / FRAME_BYTES);
+        }
+      }
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  private List<Event> killAWriterOfFewMessages(boolean hasOlderFrames) throws IOException {
+    Path database = original.resolve("few.db");
+    List<Event> said = new ArrayList<>();
+    Sqlite.open(database, Sqlite.NO_QUOTA).close();
+    // The quota sets the length at which the log is started afresh: 40 frames.
+    long quota = hasOlderFrames ? 8L * 40 * Sqlite.PAGE_BYTES : Sqlite.NO_QUOTA;
+    try (Store store = Sqlite.open(database, quota)) {
+      for (int i = 0; hasOlderFrames && i < 20; i++) {
+        store.putNote("count", Integer.toString(i));
+        store.commit();
+      }
+      for (String text : List.of("x".repeat(8_000), "short", "y".repeat(7_000))) {
+        Placed placed = Samples.message(Samples.ANA, Samples.HALL, 2L * said.size(), text);
+        store.events().putPlaced(placed);
+        store.putOwn(OwnEvent.carried(placed.id()));
+        store.commit();
+        said.add(placed.event());
+      }
+      Files.write(file, Files.readAllBytes(database));
+      Files.write(Sqlite.witnessOf(file), Files.readAllBytes(Sqlite.witnessOf(database)));
+      Files.write(Sqlite.logOf(file), Files.readAllBytes(Sqlite.logOf(database)));
+    }
+    ByteBuffer log = ByteBuffer.wrap(Files.readAllBytes(Sqlite.logOf(file)));
+    long lastSalt = log.getLong(log.capacity() - FRAME_BYTES + 8);
+    assertThat(lastSalt != log.getLong(16)).as("it has older frames").isEqualTo(hasOlderFrames);
+    return said;
+  }
+
+  /** Whether the events and their records are all found while the log has this damage. */
+  private boolean survives(List<Event> said, int at, byte[] damage) throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(Sqlite.logOf(file).toFile(), "rw")) {
+      byte[] sound = new byte[damage.length];
+      log.seek(at);
+      log.readFully(sound);
+      log.seek(at);
+      log.write(damage);
+      Salvage.Finds finds = Salvage.of(file);
+      log.seek(at);
+      log.write(sound);
+      return Set.copyOf(finds.events()).equals(Set.copyOf(said))
+          && finds.own().size() == said.size();
     }
   }
 
