@@ -2,15 +2,15 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `BluetoothTest.soDoesAPhoneThatScansLittleAfterTenTimesAsLongUnlessTheOtherReliesOnIt`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes`
+- **Test:** `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes`
 - **Cost:** one unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s
-- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take half an hour to reach everyone. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
+- **Known issue:** On a slow, lossy channel that many pocketed phones share, a very large backlog can take half an hour to reach everyone. Two pocketed phones at the very edge of each other's range can use about a kilobyte of air a second while nobody talks. After a restart, a ban, kick or demotion is refused as "catching up" while older events keep arriving, for 150 s at most: try it again.
 
 **How it showed.** Four seeds of `lab fuzz` broke a promise, with extras that no test drew.
 
 | Seed and extras | Then | Now |
 | --- | --- | --- |
-| 923820, `connections,walkers,pockets` | Too much traffic when idle | Passes: see "A connection at the edge of its range". Its test also tries other draws of its losses, of which 4 in 12 had failed |
+| 923820, `connections,walkers,pockets` | Too much traffic when idle | The same, on about one draw of its losses in three: see "A connection at the edge of its range" |
 | 923929, the same and `filtered_wifi` | A promotion had no answer for 15 s | Passes: a promotion no longer waits |
 | 104, `overload` | A demotion had none, and two messages waited behind it | Passes. It was not traced |
 | 62, all | Messages undelivered ten minutes after healing | The same. Lengthened, it loses nothing, and agrees 28 minutes after the last step |
@@ -41,8 +41,8 @@ An event now counts as on its way for up to a minute, according to what the conn
 Asking only the feeder while it is sending, answering live requests at the channel's rate, and sending no parcels on a full channel each gained nothing.
 Seed 62 is no quicker. Its channel is full throughout, and a copy for each of its 41 phones would take 15 minutes even without headers. To meet ten, the broadcasts would have to bring it to all who listen.
 
-**A connection at the edge of its range.** In 923820 two pocketed phones kept a connection at 15.25 m, where the radio reaches 15.32 m and so sends each frame about 50 times. Only listeners gave up such a connection.
-Now any phone does so after scanning for 400 s without sighting the other end, unless the mesh's beats come first over it. That floor then carries 430 bytes a second instead of 1,168.
+**A connection at the edge of its range.** In 923820 two pocketed phones kept a connection at 15.25 m, where the radio reaches 15.32 m and so sends each frame about 50 times. Only listeners give up such a connection.
+When any phone did so after 400 s without sighting the other end, that floor carried 430 bytes a second instead of 1,168. But groups were then cut off from each other ([Y101](bug-y101-spare-connections-are-given-up.md)), so that change was undone.
 
 Left to try: let a jammed phone say so in its advertisement, which needs no connection, so that those around it leave it air.
 

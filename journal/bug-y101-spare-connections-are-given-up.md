@@ -1,13 +1,12 @@
-# Y101. Pocketed phones give up connections that they cannot make again
+# Y101. Pocketed phones gave up connections that they could not make again
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a tester of the fixes
-- **Test:** expected to fail: `OpenBugsTest.twoTablesAtTheEdgeOfTheirRangeStayInTouchThroughARestart`
-- **Cost:** none, since nothing was changed
-- **Known issue:** if two groups of pocketed phones have sat at the very edge of each other's Bluetooth range for seven minutes, one restart can part them until somebody moves closer. The messages stay on their senders' phones.
+- **Test:** `FuzzTest.whatOnceFailed`, with `two-tables`
+- **Cost:** a connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9)
 
 **How it showed.** Two pairs of pocketed phones connected, and then sat 17.5 m apart, with a range of 15 m and a fringe to 20 m. After 400 s they closed most of the connections between the pairs. One phone of each then restarted, and the pairs stayed apart in 4 of 7 runs as processes.
 
-**Cause.** It came with a fix to [K9](bug-k9-fuzzer-extras.md), by which a phone gives up a connection to one that it has not sighted for 400 s. `Neighbourhood.mayGiveUp` protects only the connection that the mesh uses, and closes the spares even where they cost next to nothing.
+**Cause.** It came with a fix to [K9](bug-k9-fuzzer-extras.md), by which a phone gave up a connection to one that it had not sighted for 400 s. It kept only the connection that the mesh used, and closed the spares even where they cost next to nothing.
 
-**Fix.** None was tried. Left to try: give up a spare only if it loses most of its frames, or undo that fix, whose bug was only traffic when idle.
+**Fix.** That change is undone, since its own bug was only traffic when idle. It was not narrowed to costly connections: the radio does not report how often it repeats a frame, and even a costly spare may become the only way between two groups.

@@ -29,7 +29,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
 | [K7 (P6)](bug-k7-p6-order-after-a-lost-disk.md) | After an old or empty disk, a node put its new messages before its earlier ones | fixed | `WrongClocksTest.aPhoneRestoredAloneFromBeforeTheRoomsClockJumpedKeepsItsOrder`, `aWipedPhoneDoesNotAddASlowClocksErrorToTheRoomsClock`, `aWholeDeviceFromABackupWaitsAMinuteForSomebodyToTellItWhatItMissed` | A new file, `keys/order`, and one more sync for a commit that signs, at most once a second for each room; a node from `harbor restore` that is alone refuses messages for a minute |
 | [K8](bug-k8-neighbours-are-forgotten.md) | Without multicast, a phone that steps out while the gateway is down never finds its neighbours again | fixed | `NeighbourhoodTest.aPhoneThatStepsOutWhileTheGatewayIsDownFindsItsNeighboursAgain` and the three after it; `FuzzTest.whatOnceFailed` (`garbage-stalls-a-refusal`) | Protocol: two new packets, `PROBE` and `HERE`; while no gateway serves and no multicast is heard, a node sends about 8 bytes a second, and slowly scans the subnet that holds its gateway's address |
-| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`, `BluetoothTest.soDoesAPhoneThatScansLittleAfterTenTimesAsLongUnlessTheOtherReliesOnIt`; expected to fail: `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
+| [K9](bug-k9-fuzzer-extras.md) | The fuzzer's extras were in no test, and four known seeds failed with them | **partly fixed** | `ExtrasTest`, `RecoveryTest.aModeratorWhoRestartedBansWithinTheBoundThoughOlderEventsKeepComing`, `StoreAgeTest`, `LosslessConnectionTest`, `StrainedConnectionsTest.pocketedPhonesGetABacklogWithinTenMinutesOnAThinLossyChannel`; expected to fail: `ExtrasTest.aFloorWithWalkersAndPocketsFallsQuiet`, `ExtrasTest.aCrowdOnAThinChannelGetsALargeBacklogWithinTenMinutes` | One unsynced write to `keys/order` for each commit that stores an event. An event that a busy peer had no room for is sent to it again after up to a minute, where it was 10 s |
 | [K10](bug-k10-false-time-stamps.md) | A stranger's false time stamps could slow all of a radio's connections to a crawl | **partly fixed** | `SharedChannelTest.twoPeersInThreeThatKeepChangingAFeignedQueueDoNotStallTheThird`, `norDoTheyIfTheyPauseEveryFewSeconds`, `onePeerInThreeThatHidesTheQueueDoesNotMakeItOverflow`, `norDoTheyIfTheyPauseForOneSecondInSix`; expected to fail: `twoPeersInThreeThatHideTheQueueDoNotMakeItOverflow` | At most one ping a second, while one peer's stamps deny a queue that the others have shown for 5 s, or keep denying shorter ones; no change of format |
 | [K10](bug-k10-forged-beacons.md) | A stranger's trickle of forged frames could keep two groups of phones apart, or unseat a hub | fixed | `BlockadeTest`, `ForgedBeaconTest.soItDoesThoughAStrangerSaysInTheLeafsNameThatTheyAreOne`, `SpeakerTest.aForgedCountThatCreepsAheadDoesNotMakeAHubSeemBadlyHeard` | Up to five more beacons from a leaf through which old events have reached its hub, and a digest in the rare beacons of leaves that hear another hub's leaves; no change of format |
 | [K10](bug-k10-other-admitted-limits.md) | The documents admitted faults that the code did not mend | fixed | those of the entries below | See the entries below |
@@ -288,5 +288,5 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`; expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later |
 | [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
 | [Y100](bug-y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
-| [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones give up connections that they cannot make again | **open** | expected to fail: `OpenBugsTest.twoTablesAtTheEdgeOfTheirRangeStayInTouchThroughARestart` | None, since nothing was changed |
+| [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
 | [Y102](bug-y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends far over three times the message bytes | **open** | expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |

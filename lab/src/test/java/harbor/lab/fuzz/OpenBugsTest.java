@@ -16,12 +16,6 @@ class OpenBugsTest {
     assertKeepsEveryPromise("wide-hall");
   }
 
-  @Test
-  @ExpectedToFail(value = "Spare connections are given up", withExceptions = AssertionError.class)
-  void twoTablesAtTheEdgeOfTheirRangeStayInTouchThroughARestart() throws IOException {
-    assertKeepsEveryPromise("two-tables");
-  }
-
   private static void assertKeepsEveryPromise(String name) throws IOException {
     Path file = Path.of("src/test/resources/harbor/lab/open", name + ".json.gz");
     assertThat(Trial.findings(Scenario.read(file))).isEmpty();

@@ -81,7 +81,7 @@ public final class Bluetooth {
     on.neighbourhood.setPartition(partition);
     boolean listens =
         on.broadcasts && power.listens() && reliance != Link.Reliance.CONNECTIONS_ONLY;
-    on.neighbourhood.tick(listens, neighboursWanted(on), on.duty.scans(), now());
+    on.neighbourhood.tick(listens, neighboursWanted(on), now());
     radiosInRange = on.neighbourhood.sightedLately();
     on.duty.tick(on.neighbourhood, power, now());
     on.broadcaster.tick(now());

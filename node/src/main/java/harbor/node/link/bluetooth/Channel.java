@@ -20,9 +20,6 @@ final class Channel {
   /** Ten of the rarest advertisements. */
   private static final long OUT_OF_SIGHT_MILLIS = 40_000;
 
-  /** As many, for a phone that scans for a tenth of the time. */
-  private static final long OUT_OF_SIGHT_AT_LOW_DUTY_MILLIS = 10 * OUT_OF_SIGHT_MILLIS;
-
   final Radio.Connection connection;
   final long peer;
   final long beganAtMillis;
@@ -83,12 +80,10 @@ final class Channel {
    * where the radio repeats each frame many times.
    *
    * @param watching whether this phone would have heard its advertisements
-   * @param listener whether it scans all the time
    */
-  boolean isOutOfSight(boolean watching, boolean listener, long nowMillis) {
+  boolean isOutOfSight(boolean watching, long nowMillis) {
     if (!watching) missedSinceMillis = nowMillis;
-    return nowMillis - missedSinceMillis
-        >= (listener ? OUT_OF_SIGHT_MILLIS : OUT_OF_SIGHT_AT_LOW_DUTY_MILLIS);
+    return nowMillis - missedSinceMillis >= OUT_OF_SIGHT_MILLIS;
   }
 
   /** Greets if there is news, or if the other end needs a sign of life. */

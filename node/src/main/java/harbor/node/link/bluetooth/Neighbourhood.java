@@ -101,16 +101,15 @@ final class Neighbourhood {
   /**
    * @param listens whether this phone hears broadcasts all the time
    * @param wantedNearListener how many connections to keep where a listener is near
-   * @param scans whether it scans at all
    */
-  void tick(boolean listens, int wantedNearListener, boolean scans, long nowMillis) {
-    // With nobody at all in sight, the scan may have died.
-    boolean watching = scans && listens == listener && (listens ? inSight() : sightedLately()) > 0;
+  void tick(boolean listens, int wantedNearListener, long nowMillis) {
     listener = listens;
     wanted = wantedNearListener;
+    // With nobody at all in sight, the scan may have died.
+    boolean watching = listener && inSight() > 0;
     for (Channel each : new ArrayList<>(channels.values()))
       if (each.isDead(nowMillis)
-          || (each.isOutOfSight(watching, listener, nowMillis) && mayGiveUp(each, nowMillis))
+          || each.isOutOfSight(watching, nowMillis)
           || isUnwanted(each, nowMillis)) close(each, nowMillis);
     cutShortALoneDial(nowMillis);
     name.tick(nowMillis);
@@ -150,12 +149,12 @@ final class Neighbourhood {
     Presence presence = Presence.decode(tag, bytes);
     if (presence == null || presence.phone() == self) return;
     matchmaker.sighted(new Sighting(address, presence, signalDbm, nowMillis));
-    for (Channel each : neighbours)
-      if (each.phone() == presence.phone()) each.advertised(nowMillis);
     if (!listener) return;
     if (partitions.sighted(presence, nowMillis)) observer.sightedOtherPartition();
     if (presence.isListener())
       name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
+    for (Channel each : neighbours)
+      if (each.phone() == presence.phone()) each.advertised(nowMillis);
   }
 
   void opened(Radio.Connection connection, long nowMillis) {
@@ -211,18 +210,6 @@ final class Neighbourhood {
   private int intervalFor(Presence presence) {
     if (!listener && presence.hops() < Presence.FAR) return 4_000;
     return inSight() < 8 ? 400 : inSight() < 32 ? 1_000 : 2_000;
-  }
-
-  /**
-   * Without broadcasts, a connection over which the beats come first may be the only way between
-   * two groups, and one at the edge of its range could not be made again.
-   */
-  private boolean mayGiveUp(Channel channel, long nowMillis) {
-    if (listener) return true;
-    return name.isSettled(nowMillis)
-        && channel.isNeighbour()
-        && channel.peer != name.source()
-        && !channel.greeting().leansOnYou();
   }
 
   private boolean isUnwanted(Channel channel, long nowMillis) {

@@ -33,15 +33,12 @@ final class ScanDuty {
     this.inCompanyAtMillis = nowMillis;
   }
 
-  boolean scans() {
-    return duty != null && duty != Duty.OFF;
-  }
-
   void tick(Neighbourhood around, Power power, long nowMillis) {
     if (!around.isAlone()) inCompanyAtMillis = nowMillis;
     Duty wanted = wanted(around, power, nowMillis);
     if (wanted == duty) return;
-    if (scans() && nowMillis - changedAtMillis < CHANGE_EVERY_MILLIS) return;
+    boolean scans = duty != null && duty != Duty.OFF;
+    if (scans && nowMillis - changedAtMillis < CHANGE_EVERY_MILLIS) return;
     duty = wanted;
     changedAtMillis = nowMillis;
     radio.scan(wanted);

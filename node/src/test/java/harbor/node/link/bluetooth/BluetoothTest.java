@@ -340,22 +340,6 @@ class BluetoothTest {
     assertThat(List.of(near.closed, far.closed)).containsExactly(false, true);
   }
 
-  @Test
-  void soDoesAPhoneThatScansLittleAfterTenTimesAsLongUnlessTheOtherReliesOnIt() {
-    Pipe near = bench.call().greet(bench.mate(50, 1));
-    Pipe far = bench.call().greet(bench.mate(51, 1));
-    Pipe reliant = bench.call().greet(new Greeting(bench.mate(52, 1), true, true));
-
-    for (int turn = 0; turn < 11; turn++) {
-      assertThat(far.closed).isFalse();
-      bench.sight(bench.mate(50, 1), -60);
-      bench.passInCompany(39);
-    }
-
-    assertThat(List.of(near.closed, far.closed, reliant.closed))
-        .containsExactly(false, true, false);
-  }
-
   private static Pipe dialListener(Bench able) {
     able.sight(able.listener(7), -60);
     able.pass(Bluetooth.TICK_MILLIS);
