@@ -29,7 +29,7 @@ Deputies take turns, and the hub takes one too. The attacker smears an event of 
 On seed 41 one hub in the doorway serves both rooms, and nothing tells it so. It is missed 17 s after it has left, and its successor leaves 4 s after its election. Not counting on a hub that has given notice was tried, and did not help.
 Unanswered claims for receipts now count towards missing a hub, for half of the evidence (`SpeakerTest`). That took the worst p90s of 100 seeds from 17.4 and 10.0 s to 11.6 and 8.9 s, so seed 41 still misses.
 Missing the hub after three events alone did no better. Four in ten messages of that seed's first ten seconds are late too, though the hub is still there.
-Sending events twice, as for [K21](bug-k21-long-rows-miss-ten-seconds.md), did not help seed 41, which now takes 15 s.
+Sending events twice, as was tried for [K21](bug-k21-long-rows-miss-ten-seconds.md), did not help seed 41, which now takes 15 s.
 Left to try: have such a hub learn sooner that its leaves do not hear each other.
 
 `UnevenLinksTest`'s jitter of 2.5 s took 74 s to catch up at 0f1e4b63, against 60. That was before f1567f74 told jitter from a queue. At 1b5250d3, seeds 1 to 60 all take under 12 s.

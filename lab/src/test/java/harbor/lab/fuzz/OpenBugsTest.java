@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Venues that still break a promise. One that no longer does belongs with {@link FuzzTest}'s. */
 class OpenBugsTest {
   @Test
-  @ExpectedToFail(value = "A hall is taken for a row", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Too many hubs repeat each event", withExceptions = AssertionError.class)
   void aWideHallSendsAtMostThreeTimesTheMessageBytes() throws IOException {
     assertKeepsEveryPromise("wide-hall");
   }

@@ -53,7 +53,6 @@ public final class Cell {
   private static final double RUSH_PER_SECOND = 8;
   private static final long RUSH_MEMORY_MILLIS = 300_000;
   private static final double TRICKLE_PIECES_PER_SECOND = 2;
-  private static final double TWICE_PER_SECOND_MAX = 4;
   private static final int RETOLD_MAX = 2_048;
 
   /** A slow radio holds a frame or two of its own, which is no sign of a full channel. */
@@ -306,7 +305,7 @@ public final class Cell {
     if (arrival.cameOver(lane)) lane.noteArrival(arrival, arrival.from() == hub());
     if (!lane.isCongested() && !lane.isBusy() && !hubs.isAsleep()) watchdog.noteEvent();
     if (arrival.from() == null) {
-      unspoken.send(event, arrival.claimed(), sendsTwice(event));
+      unspoken.send(event, arrival.claimed());
       if (isHub()) repairs.add(arrival, false);
     } else if (isHub() && lane.hasListeners()) {
       if (known && !forwards()) repairs.add(arrival, false);
@@ -316,7 +315,7 @@ public final class Cell {
     } else if (isOwnToBring(arrival)) {
       // As its author would. A stream of its own would be one more for every listener to follow.
       if (overflow.takes(event, freight.isUnderWay())) freight.send(arrival, false);
-      else unspoken.send(event, false, false);
+      else unspoken.send(event, false);
     } else if (!isHub()) {
       lane.offers.add(event.id().hint(), Item.Tone.LIVE, lane.roundTripMillis() * 3L / 2);
     }
@@ -373,25 +372,9 @@ public final class Cell {
         || wouldDelayRepairs(arrival)) {
       if (!isWithheld(arrival)) freight.send(arrival, forwards());
     } else {
-      int hops = arrival.cameOver(lane) ? arrival.hops() : 0;
-      Runnable send = () -> lane.sendEvent(arrival.event(), false, false, hops);
-      send.run();
-      if (sendsTwice(arrival.event())) lane.doAgain(send);
+      lane.sendEvent(arrival.event(), false, false, arrival.cameOver(lane) ? arrival.hops() : 0);
       repairs.add(arrival, true);
     }
-  }
-
-  /**
-   * Along a row of cells an event has one way to go, and its flight alone may take most of the
-   * promised time. A repair takes over a round trip more, so a second copy goes unasked.
-   */
-  private boolean sendsTwice(Event event) {
-    return lane.roundTripMillis() >= Unspoken.LONG_ROUND_TRIP_MILLIS
-        && !lane.isHurried()
-        && !lane.isSlow()
-        && lane.traffic.perSecond() < TWICE_PER_SECOND_MAX
-        && lane.fitsWhole(event)
-        && election.isInARow();
   }
 
   /**

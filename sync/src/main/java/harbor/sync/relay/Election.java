@@ -218,14 +218,10 @@ final class Election {
 
   /** Whether the hub reaches another that this node does not hear. */
   boolean leadsFurther(Speaker hub) {
-    return countBeyond(hub) > 0;
-  }
-
-  private int countBeyond(Speaker hub) {
     Set<Integer> beyond = new HashSet<>(hub.presence.landmarks());
     beyond.removeIf(landmark -> Landmarks.isNetwork(landmark) || landmark == hubs.ownLandmark());
     for (Speaker heard : hubs.alive()) beyond.remove(heard.landmark);
-    return beyond.size();
+    return !beyond.isEmpty();
   }
 
   /**
@@ -329,24 +325,6 @@ final class Election {
   /** For how long this node has been listening all the time. */
   long listenedMillis() {
     return local.timers.since(listeningSince);
-  }
-
-  /**
-   * Whether this node is in one of more than two small crowds that only hubs join, or is such a
-   * hub. Where a faster network is in reach, that is the way onwards.
-   */
-  boolean isInARow() {
-    List<Speaker> neighbours = neighbours(Speaker::isProved);
-    if (Item.Partition.isOfNetwork(partition().name()) || neighbours.size() > DENSE_FROM)
-      return false;
-    if (keepsSpares()
-        && neighbours.stream()
-            .anyMatch(hub -> countBeyond(hub) > 1 || hub.presence.partition().hops() > 2))
-      return true;
-    return isHub()
-        && lane.crowd.size() <= 2 * SMALL_CROWD
-        && neighbours.stream().anyMatch(this::leadsFurther)
-        && fillsGap(Speaker::isProved);
   }
 
   /** Whether this hub reaches hubs that do not hear each other, as its leaves then may not. */

@@ -23,7 +23,7 @@ final class Unspoken {
   /** Among so few there is air to spare, and hardly anyone else to offer an event. */
   private static final int FEW_OTHERS = 3;
 
-  static final long LONG_ROUND_TRIP_MILLIS = 1_000;
+  private static final long LONG_ROUND_TRIP_MILLIS = 1_000;
   private static final double DUE_ROUND_TRIPS = 1.3;
 
   /** The round trip is slow to show a queue, in which the event and its name both stand. */
@@ -49,12 +49,10 @@ final class Unspoken {
     if (heard.size() < HEARD_MAX) heard.add(new Heard(event.id().hint(), timers.now()));
   }
 
-  void send(Event event, boolean claimed, boolean twice) {
+  void send(Event event, boolean claimed) {
     lane.ownTalk.add(
         () -> {
-          Runnable send = () -> lane.sendEvent(event, false, claimed, 0);
-          send.run();
-          if (twice) lane.doAgain(send);
+          lane.sendEvent(event, false, claimed, 0);
           if (own.size() < OWN_MAX) own.add(new Sent(event, claimed, timers.now(), 0));
         });
   }
