@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`
+- **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime`
 - **Cost:** protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join
-- **Known issue:** with no multicast and no gateway, 100 phones on a channel of 1 Mbit/s have not been shown to get 90% of two messages a second within 1 s: two runs on a busy machine gave 82 and 87%. Put a gateway in the hall.
+- **Known issue:** with no multicast and no gateway, 100 phones on a channel of 1 Mbit/s have not been shown to get 90% of two messages a second within 1 s: two runs on a busy machine gave 82 and 87%, and the simulator misses it once texts are 100 bytes long. Put a gateway in the hall.
 
 **How it showed.** On a channel of 1 Mbit/s, silent phones sent 30 kB/s. At two messages a second traffic was 3.1 times the message bytes for each receiver, and only 79 to 84% arrived within 1 s.
 
@@ -23,4 +23,5 @@ The simulator, with the same 100 phones and 120 messages:
 
 The processes used about 66% of their channel, and the last row shows that the promise is marginal at that load even with no shortage of CPU. They sent about a quarter more than the simulator for each message.
 Longer texts and ARP, which the simulator lacks, account for less than half of that by estimate. The rest was not traced, and may be repeats for answers that a busy machine delayed.
+The expected failure shows the same queue in the simulator, on the full 1 Mbit/s: texts of 40 bytes are in time on its three seeds, and texts of 100 or 120 are not.
 Left to do: run it on an idle machine. If it still misses, the phones must form a star round one of themselves, which took 1.94 times the message bytes round a gateway.

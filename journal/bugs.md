@@ -47,7 +47,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **partly fixed** | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour` | In a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format |
 | [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | **no fix exists** | expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit` | None |
 | [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
-| [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
+| [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds`; expected to fail: `everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [K28](bug-k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
 | [K29](bug-k29-closing-wake-locks-can-deadlock.md) | `TwoPhonesTest` could hang for ever as a phone stopped | fixed | `WakeLocksTest.closingKeepsNoRadioWaitingWhileItCallsTheContext` | None |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
@@ -125,7 +125,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N54](bug-n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
 | [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **partly fixed** | `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges` | One question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format |
 | [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | **partly fixed** | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out |
-| [N57](bug-n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | none: the lab's phones have prepared stores, and so never ask for the time | None, since nothing was changed |
+| [N57](bug-n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | expected to fail: `OpenBugsTest.aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |
 | [N70](bug-n70-salvage-leaves-out-intact-messages.md) | A salvage left out confirmed messages that the damage had not hit | fixed | `SalvageTest.aPageThatMisdescribesItselfLosesNoRow`, `aConfirmedCommitOutlivesTheEndOfTheLog`, `aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames` and `aLogWithoutItsFileGivesWhatItHolds` | A salvage searches every byte of every page, and not only the rows that a page lists |
 | [N71](bug-n71-backup-of-a-damaged-store.md) | `backup` and `restore` accepted a damaged store | fixed | `BackupTest.aStoreWithADamagedRowIsNotBackedUp` | Both read every event once more. An earlier backup with such damage is now refused: unzip it, and give `restore` its `store` folder to get the events |
 | [N72](bug-n72-damaged-name-in-a-backup.md) | A backup with a damaged name in its directory was restored without that key | fixed | `BackupTest.damageToTheDirectoryOfABackupIsReportedOrHarmless` | `restore` inflates the file twice |
@@ -150,7 +150,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
 | [P8](bug-p8-restored-message-loses-its-mark.md) | A host said "left this device" or "reached home" of an event that no other node could show | fixed | `BackupIT.aRestoredMessageThatNeverLeftItsNodeIsStillSaidNotToHave`, `BrowserKeyTest.anEventThatCameFromAnotherNodeAndStillWaitsIsNotSaidToHaveLeft` | A restore into a running node writes a second file, `restored-unsent.events` |
-| [P9](bug-p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **partly fixed** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
+| [P9](bug-p9-wifi-mesh-chatters.md) | On Wi-Fi with no multicast and no gateway, 100 phones chatter when silent, and miss the 1 s promise | **partly fixed** | `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime` | Protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join |
 | [P10](bug-p10-traffic-under-light-talk.md) | At one message a second or fewer, traffic on Wi-Fi exceeds three times the message bytes | **open** | `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtTwoMessagesASecond`; expected to fail: `SparseTalkTest.aHundredPhonesOnWifiKeepWithinThreeTimesTheTalkAtOneMessageInFiveSeconds` | None measured |
 | [P20](bug-p20-move-takes-over-six-seconds.md) | A page could take 6.5 s to leave a dead host, and 6 s is promised | fixed | `roaming.test.ts`: "a gateway that loses power … is left within 6 s" | A visible page probes its host every 2 s, and not every 3 s |
 | [P21](bug-p21-waiting-event-called-home.md) | The home server said "reached home" of a browser's event that it could not show | fixed | `CustodyTest.anUploadHasNotReachedHomeWhileItWaitsThereForItsNeeds` | None measured |

@@ -105,7 +105,11 @@ public final class NewcomerBenchmark {
   }
 
   Visit arrive(Link.Mode mode, int seed) {
-    return new Visit(past, newcomer, new MemoryStore(), mode, seed);
+    return arrive(mode, seed, 0);
+  }
+
+  Visit arrive(Link.Mode mode, int seed, int burst) {
+    return new Visit(past, newcomer, new MemoryStore(), mode, seed, burst);
   }
 
   /** Returns the seconds at which the neighbour shows the post. */

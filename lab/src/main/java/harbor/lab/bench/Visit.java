@@ -48,9 +48,16 @@ final class Visit {
   private int looksSeemingWhole;
 
   Visit(Past past, Device device, MemoryStore disk, Link.Mode mode, int seed) {
+    this(past, device, disk, mode, seed, 0);
+  }
+
+  /**
+   * @param burst the mean length of a run of lost frames; 0 if losses are independent
+   */
+  Visit(Past past, Device device, MemoryStore disk, Link.Mode mode, int seed, int burst) {
     this.patienceSeconds = PATIENCE_LINK_TIMES * linkSeconds(past.bytesOf(past.everything()));
     Random seeds = new Random(seed);
-    Air air = new Air(twoPhones(mode), agenda, new SplittableRandom(seed));
+    Air air = new Air(twoPhones(mode, burst), agenda, new SplittableRandom(seed));
     resident = phone(past.people.get(0), past.store.copy(), seeds);
     resident.switchOn(air.station("resident"));
     agenda.runUntil(0);
@@ -67,15 +74,16 @@ final class Visit {
     return new Phone(device, store, agenda, WALL_AT_ZERO_MILLIS, new Random(seeds.nextLong()));
   }
 
-  private static Scenario twoPhones(Link.Mode mode) {
+  private static Scenario twoPhones(Link.Mode mode, int burst) {
     return Scenario.parse(
         """
         {"name": "newcomer", "seed": 1, "duration_s": 1, "rooms": [], "steps": [],
          "nodes": [{"id": "resident", "role": "phone"}, {"id": "visitor", "role": "phone"}],
          "cells": [{"id": "hall", "kind": "bluetooth", "mode": "%s", "nodes": ["resident", "visitor"],
-                    "channel_kbit": 1000, "link_kbit": %d, "rtt_ms": 2000, "loss": 0.1, "mtu": 244}]}
+                    "channel_kbit": 1000, "link_kbit": %d, "rtt_ms": 2000, "loss": 0.1, "mtu": 244,
+                    "burst": %d}]}
         """
-            .formatted(mode.name().toLowerCase(Locale.ROOT), LINK_KBIT));
+            .formatted(mode.name().toLowerCase(Locale.ROOT), LINK_KBIT, burst));
   }
 
   /** The seconds since the visitor's start. They are infinite once its patience has run out. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fifth of {@code harbor bench newcomer}, and what else may happen to a phone far behind. */
 class NewcomerTest {
@@ -73,6 +74,19 @@ class NewcomerTest {
     OptionalInt late = IntStream.rangeClosed(1, 5_000).parallel().filter(isLate).findAny();
     small.remove();
     assertThat(late).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A run of losses takes both copies", withExceptions = AssertionError.class)
+  void everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight() {
+    NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
+    assertThat(
+            IntStream.rangeClosed(1, 400)
+                .mapToObj(seed -> small.arrive(Link.Mode.BROADCAST, seed, 8))
+                .map(NewcomerBenchmark::joinAndPost)
+                .filter(seconds -> seconds > NewcomerBenchmark.POST_SECONDS_MAX)
+                .findFirst())
+        .isEmpty();
   }
 
   @ParameterizedTest

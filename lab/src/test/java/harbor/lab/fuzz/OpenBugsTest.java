@@ -13,11 +13,20 @@ class OpenBugsTest {
   @Test
   @ExpectedToFail(value = "Too many hubs repeat each event", withExceptions = AssertionError.class)
   void aWideHallSendsAtMostThreeTimesTheMessageBytes() throws IOException {
-    assertKeepsEveryPromise("wide-hall");
+    assertThat(Trial.findings(read("wide-hall"))).isEmpty();
   }
 
-  private static void assertKeepsEveryPromise(String name) throws IOException {
-    Path file = Path.of("src/test/resources/harbor/lab/open", name + ".json.gz");
-    assertThat(Trial.findings(Scenario.read(file))).isEmpty();
+  @Test
+  @ExpectedToFail(value = "They ask each other for the time", withExceptions = AssertionError.class)
+  void aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes()
+      throws IOException {
+    Scenario hall = read("just-started");
+    // About every second draw of the losses is over the limit.
+    for (int seed = 1; seed <= 12; seed++)
+      assertThat(Trial.findings(hall.withSeed(seed))).isEmpty();
+  }
+
+  private static Scenario read(String name) throws IOException {
+    return Scenario.read(Path.of("src/test/resources/harbor/lab/open", name + ".json.gz"));
   }
 }

@@ -11,6 +11,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The limits on traffic and waits, at the far ends of the sweeps in docs/scale.md. */
 @Execution(CONCURRENT)
 class HarshLinksTest {
+  private static final String THIN_WIFI =
+      "'kind': 'wifi', 'mode': 'unicast', 'channel_kbit': 1000, 'link_kbit': 1000, 'rtt_ms': 20,"
+          + " 'loss': 0.1, 'mtu': 1400";
+
   @Test
   void aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInPairs() {
     expectThreeTimesTheTalk(2);
@@ -20,6 +24,20 @@ class HarshLinksTest {
   @ExpectedToFail("More events and repairs are sent again, and by more nodes")
   void aHundredPhonesKeepWithinThreeTimesTheTalkIfFramesAreLostInRunsOfEight() {
     expectThreeTimesTheTalk(8);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The copies queue for the channel", withExceptions = AssertionError.class)
+  void aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime() {
+    for (int seed = 1; seed <= 3; seed++) {
+      Plan plan = new Plan(200, seed);
+      List<String> phones = plan.nodes("p", "phone", 100);
+      plan.cell("hall", THIN_WIFI, phones);
+      plan.room("talk", phones);
+      plan.talk("talk", phones, 10, 160, 2, 120);
+      plan.expect("'check': 'latency'");
+      plan.assertHolds();
+    }
   }
 
   @Test
