@@ -12,5 +12,5 @@
 Over ten hops the flight alone takes 10 s, so no design can keep the promise there.
 
 **Fix.** One was tried and undone. Where hubs joined more than two small crowds, authors and hubs sent each short event twice. The p90 was then 6.5 s over six cells, 8.5 to 9.2 s over eight (six seeds) and 9.7 s over nine.
-With second copies from the hubs alone it was 9.9 s over eight. But a hub cannot tell a row from a wide hall, where the second copies cost about 40% more air and were not needed: see [Y102](bug-y102-wide-hall-costs-air.md).
+With second copies from the hubs alone it was 9.9 s over eight. But a hub cannot tell a row from a wide hall, where the second copies cost about a third more air and were not needed: see [Y102](bug-y102-wide-hall-costs-air.md).
 Left to try: let the far end of a row ask for second copies. That changes the protocol, since an event counts its hops only up to three.

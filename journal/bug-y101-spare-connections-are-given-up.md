@@ -10,3 +10,4 @@
 **Cause.** It came with a fix to [K9](bug-k9-fuzzer-extras.md), by which a phone gave up a connection to one that it had not sighted for 400 s. It kept only the connection that the mesh used, and closed the spares even where they cost next to nothing.
 
 **Fix.** That change is undone, since its own bug was only traffic when idle. It was not narrowed to costly connections: the radio does not report how often it repeats a frame, and even a costly spare may become the only way between two groups.
+Of 24 simulated runs, with the pairs 16 to 18.5 m apart, 15 left messages undelivered before, and none does now.

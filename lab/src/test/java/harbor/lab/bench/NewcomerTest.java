@@ -77,7 +77,9 @@ class NewcomerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A run of losses takes both copies", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A run of losses takes both copies",
+      withExceptions = AssertionError.class)
   void everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight() {
     NewcomerBenchmark small = new NewcomerBenchmark(600, 8_000);
     assertThat(
