@@ -452,7 +452,7 @@ public final class Sync {
       if (station != null) {
         station.lane.gained(arrival);
         if (badgeCheck != null) badgeCheck.gained(station.lane);
-        if (arrival.bulk()) gatherer.fetcher.gainedCatchUp();
+        if (arrival.bulk()) gatherer.fetcher.gainedCatchUp(arrival);
         if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress(arrival);
         station.noteClaim(arrival);
         // A tour names all needs, and parents would lead away from it. Talk cannot wait for it.

@@ -4,6 +4,7 @@ import harbor.sync.coding.Assembler;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.parcel.Unpacker;
@@ -220,8 +221,8 @@ public final class Fetcher {
     catchUp.servedAnother();
   }
 
-  public void gainedCatchUp() {
-    catchUp.boreFruit();
+  public void gainedCatchUp(Arrival arrival) {
+    catchUp.boreFruit(arrival.progress());
     credit.earn();
   }
 

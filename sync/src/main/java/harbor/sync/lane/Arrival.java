@@ -2,6 +2,7 @@ package harbor.sync.lane;
 
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
+import harbor.room.graph.KeptLists;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ public record Arrival(
   /** In place of a number of hops. */
   public static final int REPAIRED = Item.Slice.HOPS_MAX + 2;
 
+  private static final int USUAL_EVENT_BYTES = 200;
+
   /** Whether it came as an answer or out of a repair, rather than at the first attempt. */
   public boolean repaired() {
     return hops == REPAIRED;
@@ -29,6 +32,14 @@ public record Arrival(
   /** Whether its last hop was by Wi-Fi or the internet. */
   public boolean cameQuickly() {
     return from != null && from.lane.isHurried();
+  }
+
+  /**
+   * How many events of a catch-up it counts for. A kept list takes as long as 80 messages, and if
+   * it counted for one, a line that is full of lists would seem to bring next to nothing.
+   */
+  public int progress() {
+    return KeptLists.isList(event) ? 1 + event.bytes().length / USUAL_EVENT_BYTES : 1;
   }
 
   public Arrival asBulk() {

@@ -354,7 +354,7 @@ public final class Lane {
     if (isCongested()) congestedAt = local.timers.now();
     if (!arrival.bulk()) restraint.noteTalk(arrival.event());
     if (arrival.bulk()) gainedCatchUpAt = local.timers.now();
-    if (arrival.bulk()) catchUp.boreFruit();
+    if (arrival.bulk()) catchUp.boreFruit(arrival.progress());
     else if (arrival.from() != null) arrival.from().brought(arrival.event());
   }
 

@@ -54,6 +54,11 @@ public final class Spell {
     bore(1);
   }
 
+  /** As much has come as so many usual events. */
+  public void boreFruit(int events) {
+    for (int i = 0; i < events; i++) boreFruit();
+  }
+
   /**
    * A real event came in a parcel, for someone else. Anyone can replay those, and with a long
    * history for ever, so they count only at first.

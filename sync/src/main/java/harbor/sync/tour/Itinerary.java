@@ -2,7 +2,9 @@ package harbor.sync.tour;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.KeptLists;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.sync.held.Highlights;
@@ -134,6 +136,8 @@ final class Itinerary {
 
   private List<EventId> needsOf(Placed placed) {
     List<EventId> needs = new ArrayList<>(placed.event().namedNeeds());
+    // The lists tell what the ban keeps. Its tips would put all of its subject's talk before it.
+    if (hasKeptLists(placed)) needs.retainAll(placed.event().blockingNeeds());
     if (placed.target() != null) needs.add(placed.target());
     if (placed.threadRoot() != null) needs.add(placed.threadRoot());
     if (!(placed.event() instanceof RoomEvent event)) return needs;
@@ -146,5 +150,15 @@ final class Itinerary {
       if (enrolments.size() == 1) needs.add(enrolments.get(0).id());
     }
     return needs;
+  }
+
+  private boolean hasKeptLists(Placed placed) {
+    if (placed.kind() != Kind.BAN) return false;
+    for (EventId id : placed.roomEvent().citations().after()) {
+      reads.add(1);
+      Placed named = local.holdings.placed(id);
+      if (named != null && KeptLists.isList(named.event())) return true;
+    }
+    return false;
   }
 }
