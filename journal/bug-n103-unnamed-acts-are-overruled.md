@@ -1,15 +1,16 @@
 # N103. After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** a tester, by reading the code
-- **Test:** `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`; expected to fail: `SeniorityTest.norOneThatCannot`
-- **Cost:** none measured
-- **Known issue:** If more than 16 bans, kicks or other acts of moderators were made in one room, none with knowledge of another, the next act can name only 16 of them. The rest count as concurrent with it. So if it raises a right beyond their authors, or demotes more than 16 of those at once, they are undone, on every node alike. After a heal of that size, look at the list of bans once you have changed the levels, and repeat what is missing.
+- **Test:** `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`, `oneThatCannotIsRefusedUntilItCan`, `soIsADemotionOfAllTheirAuthors`, `aModeratorWhoForksHerChainStopsNoChangeAndCrowdsOutNobodysBan`
+- **Cost:** a change of levels that bears on more than 16 concurrent acts is refused, until a smaller change has been made for about every 16 too many
 
 **How it showed.** Twenty moderators each banned a spammer, and none had seen another's ban. An admin who had seen all then demoted one moderator, or raised the right to ban, and bans were overruled.
 
 **Cause.** An act names at most 16 others. Those that it leaves out are ordered after it if their authors are junior, and are judged by its levels.
 
-**Fix.** Where there is no room for all, a change of levels first names the last acts of those whom it lowers. That mends a demotion.
+**Fix.** Where there is no room for all, a change of levels first names the acts that it could undo: those of the users whom it lowers, and those that the new levels would not allow.
+If even these do not fit, the node refuses the change, and says to change one person's level first. That change names 16 of the acts, and the next attempt follows them by way of it. A browser's draft is refused in the same way.
 
-No choice of 16 mends an act that bears on more. That needs a longer list, which changes the event format and the bounds on a resolution's cost, or further events that name the rest first, which browsers would have to sign too. Neither has been tried.
+**What is left.** One person's own acts can be more than fit, if she has used 17 devices at once or a modified client. Those stop no change, and the ones that are left unnamed may be undone.
+That is on purpose: otherwise a hostile moderator could put off her own demotion for ever, by forking her chain.

@@ -143,7 +143,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N100](bug-n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
 | [N101](bug-n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
 | [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | fixed | `SalvageTest.theEndOfARefusedCommitStaysOut`, `noFlippedBitInAnyHeaderOfTheLogLosesAMessage`, `norDoesAHeaderThatIsOverwritten` | A salvage reads each frame once more, for its checksum |
-| [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | **partly fixed** | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`; expected to fail: `SeniorityTest.norOneThatCannot` | None measured |
+| [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | fixed | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`, `oneThatCannotIsRefusedUntilItCan`, `soIsADemotionOfAllTheirAuthors`, `aModeratorWhoForksHerChainStopsNoChangeAndCrowdsOutNobodysBan` | A change of levels that bears on more than 16 concurrent acts is refused, until a smaller change has been made for about every 16 too many |
 | [N104](bug-n104-misnumbered-frame-loses-a-long-message.md) | A salvage lost an intact long message if a frame of the log had a damaged page number | fixed | `SalvageTest.aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames` | A salvage reads each frame once more |
 | [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
 | [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |

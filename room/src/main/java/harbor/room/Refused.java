@@ -18,7 +18,10 @@ public final class Refused extends Exception {
     CATCHING_UP,
     /** The badge has signed all that it may. That is for good. */
     ALLOWANCE_SPENT,
-    /** The room is archived, or in slow mode. The message says which, in words for the user. */
+    /**
+     * The room is archived or in slow mode, or a change of levels would undo acts that its author
+     * has seen. The message says which, in words for the user.
+     */
     RESTRICTED,
     STORAGE_FULL,
     STORAGE_FAILED

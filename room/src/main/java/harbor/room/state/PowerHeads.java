@@ -2,7 +2,6 @@ package harbor.room.state;
 
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
-import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,37 +18,37 @@ final class PowerHeads {
     List<Placed> latestFirst = new ArrayList<>(order);
     Collections.reverse(latestFirst);
     List<EventId> heads = new ArrayList<>();
-    for (Placed head : headsAmong(walk::stands, latestFirst, graph)) {
+    for (Placed head : headsAmong(walk::stands, Set.of(), latestFirst, graph)) {
       // Every event needs the creation anyway.
       if (contenders.contains(head)) heads.add(head.id());
     }
-    for (Placed head : headsAmong(contenders::contains, latestFirst, graph)) {
+    for (Placed head : headsAmong(contenders::contains, Set.of(), latestFirst, graph)) {
       if (!walk.stands(head)) heads.add(head.id());
     }
     return heads;
   }
 
-  /** The standing events of these users that no other of them follows. */
-  static List<EventId> by(
-      Predicate<UserId> users,
+  /** Of the standing events that count, those that neither another nor a cited event follows. */
+  static List<Placed> among(
+      Predicate<Placed> counts,
+      Set<EventId> cited,
       StateGraph graph,
       Contenders contenders,
       List<Placed> order,
       Walk walk) {
     List<Placed> latestFirst = new ArrayList<>(order);
     Collections.reverse(latestFirst);
-    Predicate<Placed> counts =
-        each ->
-            contenders.contains(each) && walk.stands(each) && users.test(each.roomEvent().sender());
-    List<EventId> heads = new ArrayList<>();
-    for (Placed head : headsAmong(counts, latestFirst, graph)) heads.add(head.id());
-    return heads;
+    return headsAmong(
+        each -> contenders.contains(each) && walk.stands(each) && counts.test(each),
+        cited,
+        latestFirst,
+        graph);
   }
 
   private static List<Placed> headsAmong(
-      Predicate<Placed> counts, List<Placed> latestFirst, StateGraph graph) {
+      Predicate<Placed> counts, Set<EventId> known, List<Placed> latestFirst, StateGraph graph) {
     List<Placed> heads = new ArrayList<>();
-    Set<EventId> followed = new HashSet<>();
+    Set<EventId> followed = new HashSet<>(known);
     for (Placed event : latestFirst) {
       if (!followed.contains(event.id())) {
         if (!counts.test(event)) continue;

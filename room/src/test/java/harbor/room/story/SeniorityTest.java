@@ -1,6 +1,7 @@
 package harbor.room.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import harbor.room.Action;
 import harbor.room.Refused;
@@ -12,6 +13,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import harbor.room.state.Membership;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeniorityTest extends Story {
   @Test
@@ -113,21 +114,75 @@ class SeniorityTest extends Story {
 
   @Test
   void norDoesARaisedRightThatCanNameThemAll() throws Refused {
-    assertARaisedRightKeepsBans(Citations.AFTER_MAX);
-  }
-
-  @Test
-  @ExpectedToFail("An event names only 16 others, and the rest count as concurrent with it")
-  void norOneThatCannot() throws Refused {
-    assertARaisedRightKeepsBans(Citations.AFTER_MAX + 4);
-  }
-
-  private void assertARaisedRightKeepsBans(int count) throws Refused {
-    List<RoomEvent> bans = concurrentBans(hall, count);
+    List<RoomEvent> bans = concurrentBans(hall, Citations.AFTER_MAX);
 
     hall.act(admin, new Action.SetPower(hall.room.levels().requiring(Right.BAN, 100)));
 
     assertThat(bans).map(hall::verdict).containsOnly(Verdict.ACCEPTED);
+  }
+
+  /** Each smaller change names 16 more of the bans. */
+  @ParameterizedTest
+  @CsvSource({"17, 1", "20, 1", "32, 1", "33, 2", "50, 3"})
+  void oneThatCannotIsRefusedUntilItCan(int count, int smallerChanges) throws Refused {
+    List<RoomEvent> bans = concurrentBans(hall, count);
+
+    for (int i = 0; i < smallerChanges; i++) {
+      assertIsRefusedForNow(raiseOfTheRightToBan());
+      hall.setLevel(admin, ben, i + 1);
+    }
+    hall.act(admin, raiseOfTheRightToBan());
+
+    assertThat(hall.room.levels().neededFor(Right.BAN)).isEqualTo(100);
+    assertThat(bans).map(hall::verdict).containsOnly(Verdict.ACCEPTED);
+  }
+
+  @Test
+  void soIsADemotionOfAllTheirAuthors() throws Refused {
+    List<RoomEvent> bans = concurrentBans(hall, Citations.AFTER_MAX + 4);
+    PowerLevels levels = hall.room.levels();
+    for (RoomEvent ban : bans) levels = levels.with(ban.sender(), 0);
+
+    assertIsRefusedForNow(new Action.SetPower(levels));
+    hall.setLevel(admin, ben, 10);
+    hall.act(admin, new Action.SetPower(levels.with(ben.user(), 10)));
+
+    assertThat(bans).map(hall::verdict).containsOnly(Verdict.ACCEPTED);
+  }
+
+  @Test
+  void aRaisedRightThatBearsOnNoneOfThemIsNotRefused() throws Refused {
+    List<RoomEvent> bans = concurrentBans(hall, Citations.AFTER_MAX + 4);
+
+    hall.act(admin, new Action.SetPower(hall.room.levels().requiring(Right.KICK, 100)));
+
+    assertThat(bans).map(hall::verdict).containsOnly(Verdict.ACCEPTED);
+  }
+
+  @Test
+  void aModeratorWhoForksHerChainStopsNoChangeAndCrowdsOutNobodysBan() throws Refused {
+    List<RoomEvent> bans = concurrentBans(hall, 8);
+    List<RoomEvent> forks = new ArrayList<>();
+    for (int i = 0; i < 40; i++)
+      forks.add(hall.split().act(mod, new Action.Ban(conference.attendee("Victim").user())));
+    forks.forEach(hall::add);
+    Site garden = hall.split();
+
+    hall.act(admin, raiseOfTheRightToBan());
+    garden.setLevel(admin, mod, 0);
+
+    assertThat(bans).map(hall::verdict).containsOnly(Verdict.ACCEPTED);
+    assertThat(garden.room.levels().of(mod.user())).isZero();
+  }
+
+  private Action raiseOfTheRightToBan() {
+    return new Action.SetPower(hall.room.levels().requiring(Right.BAN, 100));
+  }
+
+  private void assertIsRefusedForNow(Action change) {
+    assertThatExceptionOfType(Refused.class)
+        .isThrownBy(() -> hall.act(admin, change))
+        .matches(refusal -> refusal.reason() == Refused.Reason.RESTRICTED);
   }
 
   /** Each is by another moderator, who has seen none of the others. */
