@@ -18,3 +18,6 @@ Three shorter ways were worked through on paper, and fail. Stored histories may 
 - *More credits, from bystanders.* The accomplice names the same ones, and adds the overdraft's time.
 - *A larger credit that does not add up with overdrafts.* A node may never get an overdrawn badge's credit, so it must take its id for the largest amount. The accomplice names such an id, and is ahead by that amount.
 - *Not following an event that rests on an overdraft.* It would stay at the bottom of the room for good, and honest talk would come before what it had seen. That trades a delay for a wrong order.
+
+Nor can the proof be made short. An overdraft is a sum over the badge's events, so a node can check it only by having them all. To take a host's word for it would let one stolen host void any badge, and needs a new kind of event.
+Every way that is left therefore changes the format of events, or the rule by which stored events were placed. None is small.

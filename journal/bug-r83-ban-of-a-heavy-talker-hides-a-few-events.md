@@ -36,6 +36,14 @@ This is how long the moderator's next message took, in seconds, while the subjec
 **What is left.** Nine lists hold all that an attendee signs honestly. With no limit, a flood could put off its own ban for minutes, which was [R4](bug-r4-one-badge-holds-up-talk.md). Beyond the lists a ban goes by its tips, as before:
 they are at the actions on others, the latest events, those before the longest pauses, and at even steps.
 
+Each case that is left is a limit that keeps something worse away. Raising one moves the case, and does not end it.
+
+- *Over 14,400 events.* By the argument above, an exact ban grows with its subject's talk. So the choice is between this limit and a flood that puts off its own ban.
+- *A fifth ban of one person.* A verdict may read one list of 16 kB for each ban, and a hostile moderator can sign dozens of bans. The limit is also a rule of the protocol: builds with different limits would give different verdicts on the same events.
+- *An allowance that is nearly spent.* Lists count against their signer's share like any other event. Without the reserve they would leave none for the ban, or for a host's own work. To refuse the ban instead would leave a room with no defence.
+- *A browser's 320 kB.* The host signs the lists before it knows whether the browser will sign the ban. To count only drafts that were never signed would not do: one guest's allowance holds about 90 real bans of heavy talkers, whose lists would take 13 MB of the host's.
+- *A ban by an older build.* A signed ban cannot gain lists. A second ban with lists does not help, since an event must be kept by every ban of its sender, and stored histories rest on that rule.
+
 **Considered, and not built.**
 
 - *Going on showing what was shown before the ban came.* Two nodes with the same events would differ, and for good if a tip never came.
