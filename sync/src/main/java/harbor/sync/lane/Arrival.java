@@ -1,8 +1,8 @@
 package harbor.sync.lane;
 
 import harbor.room.event.Event;
-import harbor.sync.frame.Item;
 import harbor.room.graph.KeptLists;
+import harbor.sync.frame.Item;
 import org.jspecify.annotations.Nullable;
 
 /**

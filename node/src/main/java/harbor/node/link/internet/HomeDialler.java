@@ -41,7 +41,11 @@ public final class HomeDialler extends InternetLink {
 
   @Override
   public void dial() {
-    loop.execute(() -> addresses.forEach(HomeAddress::attempt));
+    loop.execute(
+        () -> {
+          // Sync may not have heard yet of a stream that has just opened.
+          if (!hasStream()) addresses.forEach(HomeAddress::attempt);
+        });
   }
 
   private void reached(Channel channel, DeviceId home) {

@@ -28,6 +28,10 @@ abstract class InternetLink implements Link {
     channel.closeFuture().addListener(closed -> streams.remove(peer));
   }
 
+  final boolean hasStream() {
+    return !streams.isEmpty();
+  }
+
   @Override
   public final Medium medium() {
     return Medium.INTERNET;

@@ -143,6 +143,26 @@ class HomeDiallerTest {
     assertThat(atGateway.unread()).isEmpty();
   }
 
+  /** Sync goes on dialling until it has heard of the stream, which a busy node does late. */
+  @Test
+  void aCallWhileAStreamIsOpenDoesNothing() throws Exception {
+    try (ServerSocket server = Impostor.honestAs(home).listen()) {
+      HomeDialler dialler = diallerOf(server.getLocalPort());
+      dialler.dial();
+      try (SSLSocket first = (SSLSocket) server.accept()) {
+        first.startHandshake();
+        assertThat(atGateway.next()).isEqualTo("0 came");
+
+        dialler.dial();
+
+        server.setSoTimeout(1_000);
+        assertThatIOException()
+            .isThrownBy(server::accept)
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
   @Test
   void aHomeServerThatMayNotSpeakHangsUpInsteadOfSending() throws Exception {
     AtomicBoolean maySpeak = new AtomicBoolean(true);
