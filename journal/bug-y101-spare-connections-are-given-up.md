@@ -11,3 +11,5 @@
 
 **Fix.** That change is undone, since its own bug was only traffic when idle. It was not narrowed to costly connections: the radio does not report how often it repeats a frame, and even a costly spare may become the only way between two groups.
 Of 24 simulated runs, with the pairs 16 to 18.5 m apart, 15 left messages undelivered before, and none does now.
+
+**What is left.** As processes, three of four runs now hold. In the fourth the lab was short of CPU, and the pairs still parted at the restart. That was not traced: the record does not show whether the two phones that stayed on had ever connected, and beyond the range no phone sights another to dial it.

@@ -19,7 +19,7 @@
 | only a node that is over three hubs from its partition's root | 3.5 to 5.3 | 11.6 and 11.8 s |
 | nobody, as now | 3.3 to 4.4 | 12.9 and 13.2 s |
 
-Seven further halls went from between 3.2 and 6.6 to between 2.5 and 4.1, and four of them now keep the limit. The processes were not run again.
+Seven further halls went from between 3.2 and 6.6 to between 2.5 and 4.1, and four of them now keep the limit. The gain has not been shown with processes: one run on six cores gave 6.8, but the lab fell up to 12 s behind, so it says little.
 
 **What is left.** In four halls that miss the limit, the election kept 7 to 11 hubs where three would do, and hubs among other hubs repeat every event. In the test's hall each event is on the air about ten times, which is 56% of the traffic. Repairs are 24%, and frame headers 14%.
 The hubs are chosen from two hops of knowledge and without positions, so they are not the best placed. Left to try: let a hub hold back an event that it has already heard from several other hubs.
