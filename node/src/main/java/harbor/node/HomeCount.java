@@ -13,6 +13,9 @@ import harbor.sync.reconcile.Tally;
 final class HomeCount {
   private static final String NOTE = "recovering.home";
 
+  /** Any true count replaces it, and no hash can meet it. */
+  private static final Tally UNCOUNTED = new Tally(1, false, 0, 0);
+
   /**
    * @param atMillis the venue time
    */
@@ -51,10 +54,13 @@ final class HomeCount {
   }
 
   /**
-   * @param hasLostEvents whether the node's store is known to have been empty or old
+   * @param hasLostEvents whether the node's store is known to have been lost or old, or may have
+   *     been
+   * @param fedByHome whether the home server has begun a catch-up, which can come before its count
    */
-  void review(boolean hasLostEvents, VenueClock venueClock) {
+  void review(boolean hasLostEvents, boolean fedByHome, VenueClock venueClock) {
     Tally tally = sync.homeTally();
+    if (fedByHome && tally.events() == 0) tally = UNCOUNTED;
     if (hasLostEvents && tally.saysMoreThan(heard)) {
       heard = tally;
       // A home server that has lost events too takes back nothing until the two are level.

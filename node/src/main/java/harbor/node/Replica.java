@@ -58,6 +58,7 @@ public final class Replica {
   private final Recovery recovery;
   private final HomeCount homeCount;
   private final Readiness readiness;
+  private final Contact contact;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final @Nullable HomeReceipts homeReceipts;
@@ -85,12 +86,12 @@ public final class Replica {
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
     sync.shareRoomTimes(archive.orderClock);
+    contact = new Contact(sync, clock);
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
-        new Readiness(
-            sync, device.id(), clock, recovery, marks, archive.venueClock, inquiry, homeCount);
+        new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
     deliveries = new Deliveries(archive, isHome(device));
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     for (OwnEvent own : store.ownUnderway()) track(own);
@@ -112,6 +113,15 @@ public final class Replica {
   /** Whether its store may be an old copy, for reasons that a successor would not find in it. */
   public boolean doubtsItsStore() {
     return readiness.doubtsStore();
+  }
+
+  /** Whether it has company, and has had time to hear what it missed while it had none. */
+  public boolean isInTouch() {
+    return !hasOverslept() && contact.isEstablished();
+  }
+
+  private boolean hasOverslept() {
+    return clock.steadyMillis() - OVERSLEPT_MILLIS > dueAt;
   }
 
   /** Whether it has only just started, and may yet refuse messages for what it could lack. */
@@ -265,13 +275,17 @@ public final class Replica {
   /** Does what is due. Returns the {@link Clock#steadyMillis} by which it must be called again. */
   public long advance() {
     sync();
-    if (clock.steadyMillis() - OVERSLEPT_MILLIS > dueAt) readiness.overslept();
+    if (hasOverslept()) {
+      readiness.overslept();
+      contact.lose();
+    }
     if (clock.steadyMillis() >= probeAt) probe();
     long beganAt = clock.steadyMillis();
     Group committed = commit(takeWrites());
     // A failure of the store from here on stops the node: what is durable must not be refused.
     if (committed != null) announce(committed, clock.steadyMillis() - beganAt);
     dueAt = Math.min(sync().advance(), nextOwnDeadline());
+    contact.review();
     if (recovery.isUnderway())
       dueAt = Math.min(dueAt, clock.steadyMillis() + RECOVERY_REVIEW_MILLIS);
     return dueAt;

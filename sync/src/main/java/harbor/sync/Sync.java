@@ -589,6 +589,16 @@ public final class Sync {
     return gatherer.reconciler.hasCompared();
   }
 
+  /** How often it has compared a neighbour's holdings with its own, in whole or in part. */
+  public long comparisonCount() {
+    return gatherer.reconciler.comparisonCount();
+  }
+
+  /** Whether it has found a difference, and is still asking which events make it. */
+  public boolean isInquiring() {
+    return gatherer.reconciler.isInquiring();
+  }
+
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
   public boolean isLevel() {
     return gatherer.reconciler.isLevel();

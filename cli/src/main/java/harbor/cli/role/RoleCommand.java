@@ -237,7 +237,7 @@ abstract class RoleCommand implements Callable<Integer> {
 
   /** A node that is too busy to say counts as behind. */
   private static LagFile.Lag lagOf(Node node) {
-    return node.ask(replica -> LagFile.Lag.of(replica.status()))
+    return node.ask(LagFile.Lag::of)
         .completeOnTimeout(LagFile.Lag.BEHIND, POLL_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(died -> LagFile.Lag.BEHIND)
         .join();

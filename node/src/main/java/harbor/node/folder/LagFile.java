@@ -3,8 +3,8 @@ package harbor.node.folder;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harbor.node.Replica;
 import harbor.node.Status;
-import harbor.room.identity.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ public final class LagFile implements AutoCloseable {
     /** It is in touch with other nodes, and knows of nothing that it lacks. */
     LEVEL('0'),
     BEHIND('1'),
-    /** It has nobody who could tell it what it lacks. */
+    /** It has nobody who could tell it what it lacks, or has only just met them. */
     ALONE('2'),
     /** It knew of nothing that it lacked when it stopped. */
     STOPPED('3');
@@ -41,11 +41,11 @@ public final class LagFile implements AutoCloseable {
       this.digit = digit;
     }
 
-    public static Lag of(Status status) {
+    public static Lag of(Replica replica) {
+      Status status = replica.status();
       // A full node asks for nothing, and so learns of no gap.
       if (status.catchingUp() || status.storageFull()) return BEHIND;
-      boolean hasUplink = status.online() && status.role() != Role.HOME;
-      return status.neighbours() > 0 || hasUplink ? LEVEL : ALONE;
+      return replica.isInTouch() ? LEVEL : ALONE;
     }
 
     private byte[] content() {

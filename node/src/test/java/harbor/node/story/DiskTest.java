@@ -34,7 +34,7 @@ class DiskTest {
 
     for (int i = 0; i < 60; i++) {
       venue.pass(10_000);
-      assertThat(LagFile.Lag.of(ana.replica().status())).isEqualTo(LagFile.Lag.BEHIND);
+      assertThat(LagFile.Lag.of(ana.replica())).isEqualTo(LagFile.Lag.BEHIND);
     }
   }
 

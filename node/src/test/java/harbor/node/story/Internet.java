@@ -2,11 +2,14 @@ package harbor.node.story;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Streams to the home server. */
@@ -24,6 +27,7 @@ final class Internet {
   private final Map<Long, End> diallers = new HashMap<>();
   private @Nullable End home;
   private boolean cut;
+  private @Nullable Predicate<Item> jammed;
 
   Internet(Conference conference) {
     this.conference = conference;
@@ -41,6 +45,11 @@ final class Internet {
   /** From now on this peer's line carries so much each way, and queues the rest. */
   void throttle(Peer peer, int rate) {
     bitsPerSecond.put(peer, rate);
+  }
+
+  /** From now on these items are taken out of every frame. */
+  void jam(Predicate<Item> items) {
+    jammed = items;
   }
 
   /** The open streams carry nothing more, and neither end is told. New ones work. */
@@ -80,7 +89,8 @@ final class Internet {
     }
 
     @Override
-    public void send(long stream, byte[] frame) {
+    public void send(long stream, byte[] sent) {
+      byte[] frame = withoutWhatIsJammed(sent);
       owner.requireNothingUnsynced();
       End dialler = diallers.get(stream);
       if (dialler == null) return;
@@ -88,6 +98,12 @@ final class Internet {
       conference.after(
           DELAY_MILLIS + dialler.millisToCarry(frame, this),
           () -> other.owner.tell(replica -> replica.heard(other, stream, frame)));
+    }
+
+    private byte[] withoutWhatIsJammed(byte[] bytes) {
+      if (jammed == null) return bytes;
+      Frame frame = Frame.decode(bytes);
+      return frame.items().removeIf(jammed) ? frame.encode() : bytes;
     }
 
     private long millisToCarry(byte[] frame, End sender) {

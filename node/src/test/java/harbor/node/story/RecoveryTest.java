@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.folder.LagFile.Lag;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.Refused;
@@ -23,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node may say, and sign, while it is getting its history back. */
@@ -223,6 +225,117 @@ class RecoveryTest {
 
     venue.pass(600_000);
     assertThat(banBen(moderator).refusals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatLostItsKeysTooGoesOnSayingThatItIsBehind(boolean restarts) {
+    Peer home = homeWithBensTalk();
+    Peer gateway = venue.gateway("gateway");
+    cutOffAmidItsFirstCatchUp(gateway, home);
+    if (restarts) gateway.restart();
+
+    venue.pass(1_200_000);
+
+    assertThat(gateway.replica().status().catchingUp()).isTrue();
+    home.restart();
+    venue.within(300_000, () -> !gateway.replica().status().catchingUp());
+    assertThat(gateway.held()).containsAll(ben.held());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBanOnANewDeviceWaitsAQuarterOfAnHourForWhatTheHomeServerCounted(boolean atAGateway) {
+    Peer home = homeWithBensTalk();
+    Peer host = atAGateway ? venue.gateway("gateway") : new Peer(venue, venue.organiser);
+    cutOffAmidItsFirstCatchUp(host, home);
+    host.publish(ben.device.enrolment());
+    Action ban = new Action.Ban(ben.device.user());
+
+    venue.pass(600_000);
+    assertThat(ask(host, venue.organiser, ban).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+
+    venue.pass(360_000);
+    assertThat(ask(host, venue.organiser, ban).refusals).isEmpty();
+  }
+
+  @Test
+  void aNewGatewayIsBehindEvenIfItsCatchUpBeganBeforeAnyCount() {
+    Peer home = homeWithBensTalk();
+    Peer gateway = venue.gateway("gateway");
+    venue.internet.jam(item -> item instanceof Item.Summary);
+    cutOffAmidItsFirstCatchUp(gateway, home);
+
+    venue.pass(1_200_000);
+
+    assertThat(gateway.replica().status().catchingUp()).isTrue();
+    venue.internet.jam(item -> false);
+    home.restart();
+    venue.within(300_000, () -> !gateway.replica().status().catchingUp());
+    assertThat(gateway.held()).containsAll(ben.held());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, -600000, 0", "true, 0, 600000", "false, -600000, 0", "false, 0, 600000"})
+  void aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay(
+      boolean isPlainlyOld, long herSkewMillis, long hisSkewMillis) {
+    Peer moderator = new Peer(venue, venue.organiser, herSkewMillis);
+    Peer cy = new Peer(venue, venue.enrol("cy", Role.ATTENDEE), hisSkewMillis);
+    cy.act(new Action.Join());
+    venue.meet(moderator, cy);
+    MemoryStore backup = moderator.disk.copy();
+    Runnable rollBack = moderator.snapshot();
+    Random noise = new Random(1);
+    for (int i = 0; i < 400; i++) cy.post(new BigInteger(6_000, noise).toString(36));
+    venue.meet(moderator, cy);
+    venue.air.hall(moderator, cy);
+    if (isPlainlyOld) moderator.restartProcessWith(backup);
+    else rollBack.run();
+
+    Action ban = new Action.Ban(cy.device.user());
+    venue.within(300_000, () -> !moderator.ask(ban, null).confirmations.isEmpty());
+    venue.awaitAgreement(moderator, cy);
+    assertThat(cy.timeline()).hasSize(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatIsBackInTouchIsNotLevelBeforeItHasCompared(boolean slept) {
+    Peer home = homeWithBensTalk();
+    Peer desk = venue.gateway("desk");
+    venue.internet.connect(desk);
+    venue.pass(300_000);
+    assertThat(Lag.of(desk.replica())).isEqualTo(Lag.LEVEL);
+    Event missed = ben.post("Said meanwhile");
+    home.switchOff();
+    venue.internet.stall();
+    if (slept) desk.freezeFor(300_000);
+    else venue.pass(300_000);
+    home.restart();
+    home.publish(missed);
+
+    for (int millis = 0; millis < 300_000 && !desk.holds(missed); millis += 10) {
+      assertThat(Lag.of(desk.replica())).isNotEqualTo(Lag.LEVEL);
+      venue.pass(10);
+    }
+
+    venue.within(60_000, () -> Lag.of(desk.replica()) == Lag.LEVEL);
+  }
+
+  private Peer homeWithBensTalk() {
+    Peer home = venue.home();
+    for (int i = 0; i < 300; i++) ben.post(i + "x".repeat(1_000));
+    venue.meet(home, ben);
+    return home;
+  }
+
+  private void cutOffAmidItsFirstCatchUp(Peer peer, Peer home) {
+    venue.internet.connect(peer);
+    while (peer.held().size() < 20) venue.pass(1);
+    home.switchOff();
+    venue.internet.stall();
+    venue.pass(1_000);
+    assertThat(peer.held()).hasSizeLessThan(200);
   }
 
   /** Returns the home server, which is off. Ben holds all that it does. */

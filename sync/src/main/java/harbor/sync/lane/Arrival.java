@@ -3,6 +3,7 @@ package harbor.sync.lane;
 import harbor.room.event.Event;
 import harbor.room.graph.KeptLists;
 import harbor.sync.frame.Item;
+import harbor.sync.link.Link;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ public record Arrival(
 
   public Arrival asBulk() {
     return new Arrival(event, from, true, claimed, hops);
+  }
+
+  public boolean cameBy(Link.Medium medium) {
+    return from != null && from.lane.link.medium() == medium;
   }
 
   public boolean cameOver(Lane lane) {

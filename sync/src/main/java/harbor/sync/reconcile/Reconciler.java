@@ -68,7 +68,7 @@ public final class Reconciler {
   private long suspectedAt = Timers.LONG_AGO;
   private long crossCheckedAt = Timers.LONG_AGO;
   private @Nullable Neighbour supplier;
-  private boolean compared;
+  private long comparisonCount;
 
   /**
    * @param isAtHand whether an event has come, and waits to be stored
@@ -89,7 +89,11 @@ public final class Reconciler {
 
   /** Whether any neighbour's holdings have been compared with this node's since it started. */
   public boolean hasCompared() {
-    return compared;
+    return comparisonCount > 0;
+  }
+
+  public long comparisonCount() {
+    return comparisonCount;
   }
 
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
@@ -141,7 +145,7 @@ public final class Reconciler {
 
   /** A hub hears no digests but those it asks for, and would never learn that it lacks nothing. */
   public void compareOnce(Neighbour neighbour) {
-    if (!compared && !isInquiring()) {
+    if (!hasCompared() && !isInquiring()) {
       inquire(neighbour, Range.ALL, 0, true);
     }
   }
@@ -196,7 +200,7 @@ public final class Reconciler {
   }
 
   public void heard(Item.Summary summary, Neighbour speaker) {
-    compared = true;
+    comparisonCount++;
     shortfall.counted(summary, speaker);
     for (Item.Digest digest : summary.digests()) {
       int deficit = digest.count() - held.count(digest.range());
@@ -278,7 +282,7 @@ public final class Reconciler {
           && !isOnOrder(deficit)) inquire(speaker, Range.ALL, deficit, false);
       return;
     }
-    compared = true;
+    comparisonCount++;
     // A sketch of no drawer matches everyone, so a part ends only the inquiry that asked for it.
     if (inquiry != null && (whole || inquiry.awaitsSketch())) inquiry.explained(Range.ALL);
     // What has only just come here may still be on its way there.
@@ -348,7 +352,7 @@ public final class Reconciler {
 
   private void follow(Range listed, Neighbour speaker, boolean leads, int lacking) {
     Inquiry inquiry = inquiries.get(speaker);
-    compared |= inquiry != null;
+    if (inquiry != null) comparisonCount++;
     // Listings in return come unasked, and those that are lost must be asked for all the same.
     if (leads
         && speaker.lane.isBroadcast()
@@ -437,7 +441,7 @@ public final class Reconciler {
     return inquiry != null && inquiry.isOpen();
   }
 
-  private boolean isInquiring() {
+  public boolean isInquiring() {
     for (Inquiry inquiry : inquiries.values()) if (inquiry.isOpen()) return true;
     return false;
   }
