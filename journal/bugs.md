@@ -50,6 +50,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds`; expected to fail: `everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [K28](bug-k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
 | [K29](bug-k29-closing-wake-locks-can-deadlock.md) | `TwoPhonesTest` could hang for ever as a phone stopped | fixed | `WakeLocksTest.closingKeepsNoRadioWaitingWhileItCallsTheContext` | None |
+| [K30](bug-k30-moving-test-races-two-messages.md) | `MovingIT` could fail by a race between two of its messages | fixed | `MovingIT.aBanWaitsForTheMessagesThatTheModeratorHasSeen` | None |
 | [M1](bug-m1-headers-exhaust-memory.md) | A stranger killed the home server with 42 MiB of empty headers | fixed | `HttpLimitsTest.headersAndTrailersAreBoundedInNumber`, `BoundedBodyTest` | A request may have 64 headers, and 64 of its query parameters are read; a connection is read 8 KiB at a time |
 | [M3](bug-m3-push-rules-hold-the-node.md) | One sync with lawful push rules froze a host for 85 s | fixed | `RequestCostTest.roomsThatAreCostlyToCountTakeATurnOfTheNodeEachAndAreAllCounted` | A sync that counts many rooms takes several turns of the node; with over four rooms, a filtered timeline looks less far back in one sync |
 | [M4](bug-m4-combining-marks.md) | Messages of combining marks made every search freeze the node | fixed | `FoldingTest`, `SearchTest.stepsThatEndEarlyAmongLongMessagesSkipNone` | None measured |
@@ -246,6 +247,10 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [W72](bug-w72-large-sync-never-ends-on-a-thin-line.md) | On a thin line, an open page stopped receiving once a large backlog had come | fixed | "a sync that takes 100 s on a thin line is read to its end", in `roaming.test.ts`; `HttpLimitsTest.aClientThatKeepsReadingIsNot`, `aLargeAnswerIsCompressedForAClientThatTakesThat` | A node compresses answers of 128 KiB or more; a slow reader can hold its response for longer, within the same bound on all of them together |
 | [W80](bug-w80-trickling-host-holds-a-page.md) | A host that trickled its answers kept a page from every other host | fixed | in `roaming.test.ts`, "a host that trickles its answer to a sign-in keeps the page from no other", "a host that trickles its fitness does not keep the page at an unfit one" and "a gateway that loses power 4 s into a large answer is left within 6 s" | While probes wait behind a large answer, a page sends one every 3 s, where it sent one every 5 s |
 | [W81](bug-w81-kill-brings-back-a-refusal.md) | A killed browser called a message "Not sent" that had been sent at a second try | fixed | "a kill does not bring back the refusal of what was sent at a second try", in `outbox.test.ts` | A message that was refused and then sent leaves its id in IndexedDB |
+| [W86](bug-w86-late-edit-misses-a-quote.md) | A pin or a quote kept the old text of a message that was edited or deleted across a split | fixed | `ModerationIT.andItChangesWhenAnEditComesLate` | None measured |
+| [W87](bug-w87-killed-browser-forgets-a-withdrawn-message.md) | After a killed browser, its user's withdrawn message vanished without a word | fixed | `roaming.test.ts`: "a browser that has lost its shelf still asks why a safe message is gone" | One request for each of the last 200 own messages that the loaded history lacks |
+| [W88](bug-w88-reload-forgets-what-a-ban-must-keep.md) | After a reload, a browser's ban withdrew messages that its moderator had seen | fixed | `MovingIT.itWaitsForThemAfterAReloadToo`, `intents.test.ts`: "what one page has shown is kept by a cut on the next…" | Up to 25 kB of the browser's storage for each room, and a few more tips in a cut |
+| [W89](bug-w89-signed-message-is-called-unsent.md) | A message that the app called "Not sent" could be discarded, and be published all the same | fixed | `MovingIT.aSignedMessageThatIsRejectedIsNotCalledUnsent` | Such a message has no *Edit* |
 | [X1](bug-x1-jitter-stalls-a-hall.md) | After some jitter or one early pong, or in a row of slow radios, a Bluetooth hall showed no new message for as long as the talk went on | fixed | `UnevenLinksTest.aRowOfSlowRadiosKeepsUpWithLongMessages`, `EarlyPongTest`, `PacerTest.jitterIsNotTakenForAQueue`, `SlowLaneTest.catchUpHasAShareHoweverMuchTalkWaits` | On a lane that is full, talk gives up to one frame in five to catch-up and one in eight to comparisons |
 | [X2](bug-x2-costly-frames.md) | A third of a second of multicast from a stranger froze every node for many minutes | fixed | `FrameCostTest`, `LinkQueueTest` | None measured; a datagram is dropped once its link has spent 3 s on other frames |
 | [X3](bug-x3-orders-outlive-their-peer.md) | A stranger killed a gateway or a phone by asking for events and leaving | fixed | `QueueLimitTest` | When the queues of all peers together pass a quarter of the heap, those with most waiting must ask again for some of it |

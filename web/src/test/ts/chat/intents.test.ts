@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { SeenEvents } from "../../../main/ts/chat/model/SeenEvents";
+import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
 import { check, intentsOf, VENUE } from "../../../main/ts/chat/roaming/intents";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { HARBOR } from "../../../main/ts/common/api";
-import { BEN, eventAt, idAt } from "./fakes";
+import { BEN, eventAt, idAt, memoryStorage } from "./fakes";
 import { bytesOf, type Fields, KIND, ROOM } from "./gateway";
 
 const [ONE, OTHER] = [`$${"01".repeat(20)}`, `$${"02".repeat(20)}`];
@@ -144,7 +145,7 @@ test("nor is a kick, a demotion or a ban from the venue", () => {
 });
 
 test("one host's word that an event continues a chain does not stand for what another showed", () => {
-  const seen = new SeenEvents();
+  const seen = new SeenEvents(new Shelf(memoryStorage(), ""));
   const show = (visit: number, place: number, previous?: number) => {
     const unsigned = {
       "chat.harbor.order": "",
@@ -159,4 +160,19 @@ test("one host's word that an event continues a chain does not stand for what an
 
   assert.deepEqual(seen.tipsOf(BEN, () => true).sort(), [idAt(4), idAt(5), idAt(999)]);
   assert.deepEqual(seen.tipsOf(BEN, (id) => id !== idAt(5)).sort(), [idAt(3), idAt(4), idAt(999)]);
+});
+
+test("what one page has shown is kept by a cut on the next, however much that one shows", () => {
+  const shelf = new Shelf(memoryStorage(), "");
+  const [first, second] = [new SeenEvents(shelf), new SeenEvents(shelf)];
+  first.note(eventAt(1), 1);
+  first.save(() => true);
+  for (let place = 10; place < 1_000; place++) {
+    const unsigned = { "chat.harbor.order": "", "chat.harbor.previous": idAt(place - 1) };
+    second.note(eventAt(place, { unsigned }), 1);
+    second.save(() => true);
+  }
+
+  const tips = new SeenEvents(shelf).tipsOf(BEN, () => true);
+  assert.deepEqual(tips.sort(), [idAt(1), idAt(999)]);
 });

@@ -5,7 +5,7 @@ import { Room } from "../../../main/ts/chat/model/Room";
 import { Session } from "../../../main/ts/chat/model/Session";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
-import { pause, Unconfirmed } from "../../../main/ts/chat/model/requests";
+import { pause, type Request, Unconfirmed } from "../../../main/ts/chat/model/requests";
 import { VENUE } from "../../../main/ts/chat/roaming/intents";
 import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
@@ -416,6 +416,33 @@ test("a message that its host called safe and the room rejects is pointed out", 
   assert.deepEqual(
     rejected.map(([, order]) => parseInt(order.slice(0, 16), 16)),
     [0],
+  );
+});
+
+test("a browser that has lost its shelf still asks why a safe message is gone", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  east.delivery = "reached_home";
+  const tab = openTab();
+  tab.say("withdrawn later");
+  await pass(500);
+  const marker = eventAt(0, { unsigned: { "chat.harbor.withdrawn": "banned" } as never });
+  const request = (async (_, path) => ({
+    ...marker,
+    event_id: decodeURIComponent(path.split("/event/")[1]!),
+  })) as Request;
+  const storage = memoryStorage();
+  const room = new Room(
+    ROOM,
+    new Session(ANA, request, storage, tab.hosts),
+    new Shelf(storage, ""),
+  );
+  room.apply(roomSync([], { timeline: { events: [], limited: true } }));
+
+  await room.recallWithdrawn();
+
+  assert.deepEqual(
+    room.messages.value.map(({ withdrawn }) => withdrawn),
+    ["banned"],
   );
 });
 

@@ -14,7 +14,7 @@ function textOf(deed: Deed): string {
 
 /** Something of the user's that is not in the history yet. */
 export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
-  const { id, deed, refusal } = entry;
+  const { id, deed, refusal, isSigned } = entry;
   const { outbox } = room.session;
   const queue = outbox.queueOf(entry);
   const blocked = room.outgoing.value.some(
@@ -22,8 +22,8 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
   );
   const waiting = !entry.eventId && (blocked || outbox.delayed.value.has(queue));
   const obstacle = waiting && !refusal ? outbox.obstacles.value.get(id) : undefined;
-  // Without a composer, the text would have nowhere to go.
-  const editable = "text" in deed && room.mayPost.value;
+  // Without a composer, the text would have nowhere to go. A signed one could show twice.
+  const editable = "text" in deed && room.mayPost.value && !isSigned;
   const takeBack = () => {
     room.draft.restore(deed);
     outbox.discard(id);
@@ -44,7 +44,7 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
               <span class="delivery" role={refusal ? "alert" : undefined}>
                 <Icon name={refusal || waiting ? "warning" : "clock"} size={15} />
                 {refusal
-                  ? `Not sent. ${whyRefused(refusal, nodeOf(room.session))}`
+                  ? `${isSigned ? "Sent, but not shown" : "Not sent"}. ${whyRefused(refusal, nodeOf(room.session))}`
                   : !waiting
                     ? "Sending"
                     : `Only in this browser. ${blocked ? "Waiting for the one above." : "Still trying."}`}
@@ -68,9 +68,12 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
         )}
         {refusal && (
           <div class="remedies">
+            {isSigned && (
+              <span class="quiet">It cannot be taken back, and will show if that changes.</span>
+            )}
             <button onClick={() => outbox.retry(id)}>Try again</button>
             {editable && <button onClick={takeBack}>Edit</button>}
-            <button onClick={() => outbox.discard(id)}>Discard</button>
+            <button onClick={() => outbox.discard(id)}>{isSigned ? "Dismiss" : "Discard"}</button>
           </div>
         )}
       </div>

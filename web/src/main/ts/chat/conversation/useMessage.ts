@@ -17,11 +17,7 @@ export function useMessage(room: Room, id: string): Message | "missing" | undefi
   // A sync replaces, withdraws, edits or deletes it even when it lies before what is shown.
   const copy = room.timeline.get(id);
   const isWithdrawn = room.timeline.withdrawnElsewhere.value.has(id);
-  const changes = loaded
-    ? 0
-    : room.timeline.events.value.filter(
-        (event) => (event.redacts ?? event.unsigned["chat.harbor.edits"]) === id,
-      ).length;
+  const changes = loaded ? "" : room.timeline.changesTo(id);
   useEffect(() => {
     if (loaded) return setFetched(undefined);
     if (!live) return;

@@ -55,6 +55,8 @@ export interface Outgoing {
   /** Until it is known to be on the disk. It is neither shown nor sent before. */
   tentative?: boolean;
   refusal?: Objection;
+  /** Set if it was refused only after it was signed. Hosts pass it on, and the verdict can change. */
+  isSigned?: boolean;
   /** Set once the user has asked to try again. */
   isRetried?: boolean;
   /** Set once the node has it. It is then only waiting to be seen in a sync. */
@@ -170,7 +172,7 @@ export class Outbox {
     this.reload();
   }
 
-  /** Only what was refused can be taken back: the node may have anything else already. */
+  /** Only what was refused can be dropped. That takes it back, unless it is signed. */
   discard(id: string) {
     const entry = this.shelf.get<Outgoing>(id);
     if (entry?.refusal) this.remove(entry);
@@ -302,7 +304,8 @@ export class Outbox {
       : isFinal(failure);
     if (isOver) {
       const objection = objectionIn(failure as Refusal);
-      if (failure instanceof Rejected) return this.amend(id, { refusal: objection });
+      if (failure instanceof Rejected)
+        return this.amend(id, { refusal: objection, isSigned: true });
       return this.refuse(id, objection);
     }
     if (!lacksTarget) return false;

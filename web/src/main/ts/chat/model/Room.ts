@@ -15,15 +15,12 @@ import type { Deed } from "./Outbox";
 import { Reading } from "./Reading";
 import { Roll } from "./Roll";
 import { RoomState } from "./RoomState";
-import { SeenEvents } from "./SeenEvents";
+import { SeenEvents, timeOf } from "./SeenEvents";
 import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
 import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
-
-/** An order key begins with the time. */
-const timeOf = (order: string) => parseInt(order.slice(0, 16), 16);
 
 /** One room, as the user knows it. */
 export class Room {
@@ -62,7 +59,7 @@ export class Room {
     () => this.membership.value === "invite" && this.session.blocked.has(this.inviter.value),
   );
   private readonly inviter = signal("");
-  private readonly seen = new SeenEvents();
+  private readonly seen: SeenEvents;
   private arrivals: RoomEvent[] = [];
 
   constructor(
@@ -70,6 +67,7 @@ export class Room {
     readonly session: Session,
     readonly shelf: Shelf,
   ) {
+    this.seen = new SeenEvents(shelf);
     this.state = new RoomState(new Roll(id, session.request));
     this.timeline = new Timeline(id, session.request, {
       named: (members) => this.state.roll.fill(members),
@@ -154,11 +152,17 @@ export class Room {
 
   /** The tips that keep what has been shown of someone, even if the present host lacks it. */
   seenOf(user: string, onlyActions = false): string[] {
-    const isWithdrawn = (id: string) => {
-      const event = this.timeline.get(id);
-      return event && ![undefined, UNEXPLAINED].includes(verdictOf(event));
-    };
-    return this.seen.tipsOf(user, (id, isAction) => (isAction || !onlyActions) && !isWithdrawn(id));
+    return this.seen.tipsOf(user, (id, isAction) => (isAction || !onlyActions) && this.counts(id));
+  }
+
+  /** Keeps those tips for other tabs and later visits. */
+  saveSeen() {
+    this.seen.save((id) => this.counts(id));
+  }
+
+  private counts(id: string): boolean {
+    const event = this.timeline.get(id);
+    return !event || [undefined, UNEXPLAINED].includes(verdictOf(event));
   }
 
   jumpTo(eventId: string) {
@@ -182,8 +186,11 @@ export class Room {
 
   /** Brings back the markers of watched messages that the loaded history turns out to lack. */
   async recallWithdrawn() {
-    const rejected = this.session.hosts?.signer.rejectedIn(this.id) ?? [];
-    for (const [id, order] of [...this.watched(), ...rejected]) {
+    const signer = this.session.hosts?.signer;
+    // A browser that is killed can lose the end of its list, but not of the signer's log.
+    const safe = signer ? (await signer.safeIn(this.id)).slice(-WATCHED_MAX) : [];
+    const rejected = signer?.rejectedIn(this.id) ?? [];
+    for (const [id, order] of new Map([...this.watched(), ...rejected, ...safe])) {
       if (!this.timeline.covers(order) || this.timeline.get(id)) continue;
       await this.timeline.explain(id);
       if (this.timeline.get(id)) continue;

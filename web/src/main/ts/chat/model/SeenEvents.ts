@@ -1,9 +1,17 @@
 import { firstFrom, orderOf, type RoomEvent } from "./events";
+import type { Shelf } from "./Shelf";
 
 /** Of one sender, in one visit to a host. Each stands for those before it on its device. */
 const EVENTS_MAX = 200;
 /** As many as an attendee's cut usually has. */
 const TIPS_MAX = 125;
+/** The latest of a room, so that the outbox keeps its share of the browser's storage. */
+const SAVED_TIPS_MAX = 300;
+
+type Counts = (id: string, isAction: boolean) => boolean;
+
+/** A tip of one page, for other tabs and for after a reload. */
+type SavedTip = [time: number, id: string, sender: string, page: number, isAction: boolean];
 
 interface Seen {
   id: string;
@@ -23,6 +31,9 @@ interface Seen {
 export class SeenEvents {
   /** For each sender and visit, in order. */
   private readonly bySender = new Map<string, Map<number, Seen[]>>();
+  private readonly page = crypto.getRandomValues(new Uint32Array(1))[0]!;
+
+  constructor(private readonly shelf: Shelf) {}
 
   note(event: RoomEvent, visit: number) {
     const visits = this.bySender.get(event.sender) ?? new Map<number, Seen[]>();
@@ -44,20 +55,49 @@ export class SeenEvents {
   }
 
   /** The capped events that a cut must name so as to keep all those that count. */
-  tipsOf(sender: string, counts: (id: string, isAction: boolean) => boolean): string[] {
-    const tips: { id: string; turn: number }[] = [];
+  tipsOf(sender: string, counts: Counts): string[] {
+    const saved = this.savedByOthers().filter(
+      ([, id, each, , isAction]) => each === sender && counts(id, isAction),
+    );
+    const own = this.ownTipsOf(sender, counts).map(({ id }) => id);
+    return capped([...own, ...saved.reverse().map(([, id]) => id)]);
+  }
+
+  /** Replaces what this page has saved before. The tips of other pages stay. */
+  save(counts: (id: string) => boolean) {
+    const tips = this.savedByOthers().filter(([, id]) => counts(id));
+    for (const sender of this.bySender.keys()) {
+      const actions = this.ownTipsOf(sender, (id, isAction) => isAction && counts(id));
+      for (const { id, order, isAction } of [...this.ownTipsOf(sender, counts), ...actions])
+        tips.push([timeOf(order), id, sender, this.page, isAction]);
+    }
+    // Where two pages have one tip, the other's stays: this page drops its own for a later one.
+    const distinct = [...new Map(tips.reverse().map((tip) => [tip[1], tip])).values()];
+    this.shelf.put("seen tips", distinct.sort(([a], [b]) => a - b).slice(-SAVED_TIPS_MAX));
+  }
+
+  private savedByOthers(): SavedTip[] {
+    const saved = this.shelf.get<SavedTip[]>("seen tips") ?? [];
+    return saved.filter(([, , , page]) => page !== this.page);
+  }
+
+  private ownTipsOf(sender: string, counts: Counts): Seen[] {
+    const tips: { tip: Seen; turn: number }[] = [];
     for (const seen of this.bySender.get(sender)?.values() ?? []) {
       const kept = new Set<string | undefined>();
       let turn = 0;
-      for (const { id, previous, isAction } of [...seen].reverse()) {
-        if (!kept.has(id) && !counts(id, isAction)) continue;
-        if (!kept.has(id)) tips.push({ id, turn: turn++ });
-        kept.add(previous);
+      for (const each of [...seen].reverse()) {
+        if (!kept.has(each.id) && !counts(each.id, each.isAction)) continue;
+        if (!kept.has(each.id)) tips.push({ tip: each, turn: turn++ });
+        kept.add(each.previous);
       }
     }
-    return capped(tips.sort((a, b) => a.turn - b.turn).map(({ id }) => id));
+    return tips.sort((a, b) => a.turn - b.turn).map(({ tip }) => tip);
   }
 }
+
+/** An order key begins with the time. */
+export const timeOf = (order: string) => parseInt(order.slice(0, 16), 16);
 
 /** As many of these tips as a cut may be asked to name. */
 export const capped = (tips: string[]) => [...new Set(tips)].slice(0, TIPS_MAX);

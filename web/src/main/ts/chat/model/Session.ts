@@ -109,6 +109,7 @@ export class Session {
   saveHistory() {
     if (!this.ready.value || this.showsSavedHistory || this.stopped) return;
     this.shelf.put("history", historyToSave(this.rooms.value, this.status.value));
+    for (const room of this.rooms.value) room.saveSeen();
   }
 
   private showSavedHistory() {

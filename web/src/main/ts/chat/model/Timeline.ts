@@ -77,6 +77,21 @@ export class Timeline {
     return this.byId.get(id);
   }
 
+  /**
+   * Differs whenever what is held of an event's edits and deletions does, on show or not: one has
+   * come, or has itself been deleted or withdrawn.
+   */
+  changesTo(id: string): string {
+    const held = this.sorted.value;
+    const ids = new Set([id]);
+    for (const event of held)
+      if (event.unsigned["chat.harbor.edits"] === id) ids.add(event.event_id);
+    return held
+      .filter((event) => event.event_id !== id && ids.has(event.redacts ?? event.event_id))
+      .map((event) => event.event_id + (verdictOf(event) ?? ""))
+      .join();
+  }
+
   /** Whether the event with this key, if the node counts one, is sure to be held. */
   covers(order: string): boolean {
     return this.trueFrom.value <= order;

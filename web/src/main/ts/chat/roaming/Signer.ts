@@ -105,9 +105,15 @@ export class Signer {
 
   /** The ids and order keys of the user's events that a room was found to reject. */
   rejectedIn(room: string): [id: string, order: string][] {
-    return [...this.rejected]
-      .filter(([, event]) => event.room === room)
-      .map(([id, { time }]) => [id, time.toString(16).padStart(16, "0") + hexOf(id)]);
+    return [...this.rejected.values()].filter((event) => event.room === room).map(idAndOrderOf);
+  }
+
+  /** The same of the user's messages that are safe. No host is asked for a verdict on those. */
+  async safeIn(room: string): Promise<[id: string, order: string][]> {
+    return (await this.readLog().catch(() => []))
+      .filter((each) => each.room === room && each.delivery && isInOrder(each))
+      .filter((each) => each.upload && draftOf(each).kind === "message")
+      .map(idAndOrderOf);
   }
 
   /**
@@ -519,6 +525,11 @@ const isInOrder = (event: Signed) => !event.isGivenUp;
 const isEvent = (record: Signed) => record.eventId !== "";
 
 const draftOf = ({ upload }: Signed) => parse(fromBase64(upload!.draft));
+
+const idAndOrderOf = ({ eventId, time }: Signed): [id: string, order: string] => [
+  eventId!,
+  time.toString(16).padStart(16, "0") + hexOf(eventId!),
+];
 
 const timeAfter = (events: Signed[]) =>
   events.filter(isInOrder).reduce((next, { time }) => Math.max(next, time + 1), 0);

@@ -11,6 +11,7 @@ import static harbor.cli.role.SmallVenue.CY;
 import com.microsoft.playwright.Locator;
 import harbor.cli.role.RunningNode;
 import harbor.cli.role.Shell;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -90,6 +91,34 @@ class ModerationIT extends BrowserTest {
     anasPhone.enterHall();
 
     assertThat(cy.message("No thanks")).containsText("Withdrawn");
+  }
+
+  @Test
+  void andItChangesWhenAnEditComesLate() throws Exception {
+    Host cysPhone = start(CY);
+    Chat cy = enter(cysPhone, room);
+    ben.send("The keynote is in Hall A");
+    String quoted = cy.message("The keynote is in Hall A").getAttribute("data-event-id");
+    bensPhone.leaveHall();
+    String send = "rooms/!" + room + ":harbor/send/m.room.message/";
+    Map<String, Object> edit = new HashMap<>(Map.of("msgtype", "m.text", "body", "Hall B"));
+    edit.put("m.new_content", Map.copyOf(edit));
+    edit.put("m.relates_to", Map.of("rel_type", "m.replace", "event_id", quoted));
+    bensPhone.call("PUT", send + "edit", edit);
+    cysPhone.sayMany(room, "talk", 60);
+    Map<String, ?> relation = Map.of("m.in_reply_to", Map.of("event_id", quoted));
+    cysPhone.call(
+        "PUT",
+        send + "reply",
+        Map.of("msgtype", "m.text", "body", "See you there", "m.relates_to", relation));
+    assertThat(cy.message("See you there")).isVisible();
+    cy.page().route(url -> url.contains("/messages?"), route -> route.abort());
+    cy.page().reload();
+    assertThat(cy.message("See you there")).containsText("Hall A");
+
+    bensPhone.enterHall();
+
+    assertThat(cy.message("See you there")).containsText("Hall B");
   }
 
   @Test

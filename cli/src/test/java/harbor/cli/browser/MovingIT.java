@@ -13,6 +13,7 @@ import com.microsoft.playwright.Route;
 import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -168,15 +169,7 @@ class MovingIT extends BrowserTest {
   @Test
   void aBanWaitsForTheMessagesThatTheModeratorHasSeen() throws Exception {
     Chat ana = arrive(east, "u3");
-    ana.page().evaluate("location.hash = '#/browse'");
-    ana.tab().button("New room").click();
-    ana.tab().find(TEXTBOX, "^Name").fill("Side room");
-    ana.tab().button("^Create$").click();
-    ana.send("Welcome");
-    String room = ana.page().url().replaceAll(".*([0-9a-f]{40}).*", "$1");
-    east.node().join(room);
-    east.say(room, "Hello");
-    west.awaitText(room, "Hello");
+    String room = sideRoomOf(ana);
     west.leaveHall();
     east.say(room, "A question");
     assertThat(ana.message("A question")).isVisible();
@@ -197,6 +190,65 @@ class MovingIT extends BrowserTest {
     String summary = "unstable/chat.harbor/rooms/!" + room + ":harbor/summary";
     Shell.await("the ban", () -> !west.node().call("GET", summary, "").path("banned").isEmpty());
     assertThat(west.node().texts(room)).containsExactly("Welcome", "Hello", "A question");
+  }
+
+  @Test
+  void itWaitsForThemAfterAReloadToo() throws Exception {
+    Chat ana = arrive(west, "u3");
+    west.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through Gateway.");
+    String room = sideRoomOf(ana);
+    west.leaveHall();
+    east.say(room, "A question");
+    assertThat(ana.message("A question")).isVisible();
+    east.toBrowsers().cut();
+    west.toBrowsers().mend();
+    ana.tab().awaitNotice("Now connected through West.");
+    ana.page().reload();
+    ana.tab().find(LINK, "^Members$").click();
+    ana.tab().button("^Gateway").click();
+    ana.tab().button("^\\s*Ban$").click();
+
+    ana.tab().button("^Ban$").click();
+
+    assertThat(ana.page().getByRole(ALERT)).containsText("Nothing was done");
+  }
+
+  private String sideRoomOf(Chat ana) throws Exception {
+    ana.page().evaluate("location.hash = '#/browse'");
+    ana.tab().button("New room").click();
+    ana.tab().find(TEXTBOX, "^Name").fill("Side room");
+    ana.tab().button("^Create$").click();
+    ana.send("Welcome");
+    String room = ana.page().url().replaceAll(".*([0-9a-f]{40}).*", "$1");
+    east.node().join(room);
+    east.awaitText(room, "Welcome");
+    east.say(room, "Hello");
+    west.awaitText(room, "Hello");
+    return room;
+  }
+
+  @Test
+  void aSignedMessageThatIsRejectedIsNotCalledUnsent() throws Exception {
+    Chat ana = arrive(east, "u3");
+    String verdict = "{\"events\": [{\"verdict\": \"banned\"}]}";
+    ana.send("Hello");
+    assertThat(ana.message("Hello")).isVisible();
+    ana.page()
+        .route(
+            url -> url.endsWith("/chat.harbor/events"),
+            route ->
+                route.fulfill(
+                    new Route.FulfillOptions()
+                        .setHeaders(Map.of("Access-Control-Allow-Origin", "*"))
+                        .setContentType("application/json")
+                        .setBody(verdict)));
+
+    ana.send("Second thoughts");
+
+    assertThat(ana.row("Second thoughts")).containsText("cannot be taken back");
+    assertThat(ana.tab().button("^(Discard|Edit)$")).hasCount(0);
+    ana.tab().audit("signed-and-rejected");
   }
 
   @Test

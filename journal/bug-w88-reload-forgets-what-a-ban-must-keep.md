@@ -1,0 +1,12 @@
+# W88. After a reload, a browser's ban withdrew messages that its moderator had seen
+
+- **Status:** fixed
+- **Found by:** a tester of the clients
+- **Test:** `MovingIT.itWaitsForThemAfterAReloadToo`, `intents.test.ts`: "what one page has shown is kept by a cut on the next…"
+- **Cost:** up to 25 kB of the browser's storage for each room, and a few more tips in a cut
+
+**How it showed.** In Chromium. A moderator read five messages at one gateway, and moved to another that lacked them. Her tab was reloaded. Her ban of their author went through at once, and withdrew all five.
+
+**Cause.** [What the page had shown](bug-h1-ban-after-a-move.md) was only in memory.
+
+**Fix.** Each page saves the last event that it has shown of each chain, every 30 s and when it is hidden. A cut names those of other pages too. The latest 300 of a room are kept, and a browser that is killed can lose the last minute and a half.
