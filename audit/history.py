@@ -138,6 +138,17 @@ class History:
         return {other for other in holders
                 if not any(full < sent and left < free for full, free in self.spans(other, "full", "free"))}
 
+    def was_carried(self, write):
+        """Whether another host was the first to say that a message had left, after a browser could have brought it out.
+        A browser keeps what its drafts need, other people's events included, and gives that to its next hosts."""
+        node, sent = self.host(write["node"]), self.attempts[write["transaction"]][0]["began"]
+        told = next(line for line, state in self.deliveries[write["id"]] if state != "only_on_this_device")
+        drafts = [line for line in self.lines["browser"] if line["verb"] == "draft" and line["status"] == 428
+                  and (line["host"], line["room"]) == (node, write["room"]) and sent < line["t"] < told["t"]]
+        return self.host(told["node"]) != node and any(
+            line["verb"] == "upload" and line["node"] == draft["node"] and line["host"] != node and draft["t"] < line["began"] < told["t"]
+            for draft in drafts for line in self.lines["browser"])
+
     def is_owed(self, write):
         """Whether a confirmed message must still exist, after all the disks that were lost."""
         id, room = write["id"], write["room"]

@@ -65,7 +65,7 @@ def left_is_true(h):
     for id, write in h.confirmed.items():
         told = h.deliveries[id]
         if h.left_at(id) < NEVER:
-            yield not h.possible_holders(write) and f"{at(write)} {id} left, but nobody could hold it"
+            yield not h.possible_holders(write) and not h.was_carried(write) and f"{at(write)} {id} left, but nobody could hold it"
         elif write["disk"] == h.last_disk(write["node"]) and not h.is_banned(write["node"], write["room"]):
             yield not h.may_be_withdrawn(id, write["room"]) and f"{at(write)} {id} was never said to have left"
         if h.attempts[write["transaction"]][0]["began"] > home_lost:
