@@ -1,10 +1,9 @@
 # P41. A salvage into another node called a delivered message unsent
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** a tester of the fixes
-- **Test:** `BackupIT.norIsOneFromTheBackupOfAnotherNode`
-- **Cost:** none measured
-- **Known issue:** if a gateway's damaged store is moved out of the gateway's folder before `harbor restore`, its guests' unsent messages come back without "only on this device". Rename the store within the folder, as docs/links.md shows.
+- **Test:** `BackupIT.norIsOneFromTheBackupOfAnotherNode`, `aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn`
+- **Cost:** if the damage has hit the first row of another node's store, that store is taken for the node's own
 
 **How it showed.** With real processes. A copy of a phone's store was handed to the same user's tablet, which said that a message was only on this device, though three nodes held it.
 
@@ -12,4 +11,4 @@
 
 **Fix.** A store counts as the node's own if it lies in the node's folder, or records an event that this device signed there. The unsent events of any other are taken in as carried ones.
 
-**What is left.** A tester found that this fix takes a gateway's own store for another node's if it lies outside the folder, since a gateway's own device has usually signed nothing. No test shows this yet.
+**Review.** A tester found that this fix took a gateway's own store for another node's if it lay outside the folder, since a gateway's own device has usually signed nothing. Its guests' unsent messages came back without their mark. A node stores its own enrolment before anything else, so a store now also counts as the node's own unless its first row is another device's enrolment. If that row cannot be read, nothing says whose the store is, and a needless mark is the lesser error: it goes with the first receipt.

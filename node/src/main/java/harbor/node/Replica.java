@@ -327,6 +327,7 @@ public final class Replica {
     List<Arrival> arrivals = sync.takeArrivals();
     List<Receipted> receipts = sync.takeReceipts();
     if (canStore()) {
+      // Before all else, so that a salvage can tell from the first row whose store this is.
       if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
       group.answers.add(() -> enrolled = true);
       archive.history().placeBacklog();

@@ -94,10 +94,15 @@ public final class RestoreCommand implements Callable<Integer> {
     StrandedMessages.print(finds.events(), records, out);
   }
 
-  /** A store has no keys. It is this node's if it lies in its folder, or has signed in its name. */
+  /**
+   * A store has no keys. It is another node's only if it begins with another device's enrolment,
+   * lies outside this node's folder, and has not signed in its name. In doubt it is this node's,
+   * since an unsent message that lacks its mark may be lost unnoticed.
+   */
   private boolean isOwnStore(Salvage.Finds finds) throws IOException {
     if (file.toRealPath().startsWith(data.toRealPath())) return true;
     DeviceId self = DataFolder.deviceOf(data).id();
+    if (finds.owners().isEmpty() || finds.owners().contains(self)) return true;
     Set<EventId> madeThere = new HashSet<>();
     for (OwnEvent own : finds.own()) if (!own.isCarried()) madeThere.add(own.id());
     return finds.events().stream()

@@ -1,11 +1,13 @@
 package harbor.cli.role;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.folder.DataFolder;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
+import harbor.room.identity.PrintedBadge;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -18,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupIT {
+  private static final String ANAS_BADGE = "v/badges/u3.badge";
+
   @TempDir Path folder;
   private SmallVenue venue;
   private RunningNode home;
@@ -125,6 +129,42 @@ class BackupIT {
     venue.shell.runHarbor("restore " + source + " tablet");
 
     assertHasNoDeliveryState(tablet, "old");
+  }
+
+  /** The gateway's own device has signed nothing. */
+  @ParameterizedTest
+  @ValueSource(strings = {"its own", "its own, with its enrolment hit", "another's"})
+  void aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn(String whose) throws Exception {
+    RunningNode gateway = venue.start(SmallVenue.GATEWAY + " --import v/venue.events");
+    PrintedBadge badge = PrintedBadge.parse(Files.readString(folder.resolve(ANAS_BADGE)).strip());
+    String token = Guest.tokenOn(gateway, badge);
+    String id = RunningNode.id(venue.room);
+    Shell.await(
+        "she may join", () -> gateway.callAs(token, "POST", "v3/join/" + id, "{}").has("room_id"));
+    String message = "{\"msgtype\": \"m.text\", \"body\": \"unsent\"}";
+    gateway.callAs(token, "PUT", "v3/rooms/" + id + "/send/m.room.message/1", message);
+    gateway.stop();
+    byte[] enrolment = DataFolder.deviceOf(folder.resolve("gateway")).enrolment().bytes();
+    Path damaged = Files.move(folder.resolve("gateway/store"), folder.resolve("damaged"));
+    if (whose.endsWith("hit")) {
+      String bytes = Files.readString(damaged.resolve("harbor.db"), ISO_8859_1);
+      String hit = bytes.replace(new String(enrolment, ISO_8859_1), "x".repeat(enrolment.length));
+      assertThat(hit.equals(bytes)).isFalse();
+      Files.writeString(damaged.resolve("harbor.db"), hit, ISO_8859_1);
+    }
+    boolean isOwn = whose.startsWith("its own");
+    RunningNode host = isOwn ? venue.start("gateway --data gateway") : home;
+    host.url();
+
+    venue.shell.runHarbor("restore damaged " + (isOwn ? "gateway" : "home"));
+
+    String again = Guest.tokenOn(host, badge);
+    String last = "v3/rooms/" + id + "/messages?dir=b&limit=10";
+    Shell.await("it is back", () -> host.callAs(again, "GET", last, "").findValue("body") != null);
+    assertThat(host.callAs(again, "GET", last, "").path("chunk"))
+        .filteredOn(event -> event.path("content").has("body"))
+        .extracting(event -> event.at("/unsigned/chat.harbor.delivery").asText())
+        .containsExactly(isOwn ? "only_on_this_device" : "");
   }
 
   private void assertHasNoDeliveryState(RunningNode node, String onlyText) throws Exception {

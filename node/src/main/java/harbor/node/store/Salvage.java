@@ -2,8 +2,10 @@ package harbor.node.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,11 +16,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,8 @@ public final class Salvage {
 
   private final Map<EventId, Event> events = new LinkedHashMap<>();
 
+  private final Set<DeviceId> owners = new HashSet<>();
+
   /** The highest number of a commit so far: see {@link WitnessedDatabase}. */
   private @Nullable Integer newest;
 
@@ -90,8 +96,11 @@ public final class Salvage {
   /**
    * @param own the records of the events that came in at this node, as far as they could be read
    * @param hasAllOwn whether those are all, so that any other event came from another node
+   * @param owners the device whose enrolment is the first row, since a node stores its own before
+   *     anything else. Damage may leave none, or several
    */
-  public record Finds(List<Event> events, List<OwnEvent> own, boolean hasAllOwn) {}
+  public record Finds(
+      List<Event> events, List<OwnEvent> own, boolean hasAllOwn, Set<DeviceId> owners) {}
 
   /** Either the file or its log may be gone. */
   public static Finds of(Path database) throws IOException {
@@ -106,7 +115,7 @@ public final class Salvage {
   }
 
   private Finds finds() throws IOException {
-    return new Finds(new ArrayList<>(events.values()), new ArrayList<>(own.values()), hasAllOwn());
+    return new Finds(new ArrayList<>(events.values()), new ArrayList<>(own.values()), hasAllOwn(), owners);
   }
 
   /** Their numbers have no gaps, and the page with the last one is whole and ends its table. */
@@ -314,30 +323,39 @@ public final class Salvage {
     }
     if (columnBytes.size() < 3 || columnBytes.get(1) > Long.BYTES) return;
     page.position(at);
-    if (takeEvent(rowAt(page, size, null, 0), columnBytes)) return;
+    Event event = takeEvent(rowAt(page, size, null, 0), columnBytes);
+    if (event instanceof Enrolment enrolment && isFirstRow(page, at))
+      owners.add(enrolment.device());
+    if (event != null) return;
     if (size <= LOCAL_MAX || size > Event.BYTES_MAX + PAGE) return;
     for (Page standIn : overflows) {
       for (int link = 0; link <= size / PAGE; link++) {
         page.position(at);
-        if (takeEvent(rowAt(page, size, standIn, link), columnBytes)) return;
+        if (takeEvent(rowAt(page, size, standIn, link), columnBytes) != null) return;
       }
     }
   }
 
-  /** Returns whether the row's event is now among the finds. */
-  private boolean takeEvent(ByteBuffer row, List<Integer> columnBytes) {
+  /** Its size and its number precede a row. Only the last byte of each has the top bit clear. */
+  private static boolean isFirstRow(ByteBuffer page, int at) {
+    return at >= 2 && page.get(at - 2) >= 0 && page.get(at - 1) == 1;
+  }
+
+  /** Returns the row's event, if that is now among the finds. */
+  private @Nullable Event takeEvent(ByteBuffer row, List<Integer> columnBytes) {
     byte[] id = new byte[EventId.BYTES];
     byte[] bytes = new byte[columnBytes.get(2)];
     row.position(row.get(0));
     row.get(id).get(new byte[columnBytes.get(1)]).get(bytes);
-    if (events.containsKey(EventId.fromBytes(id))) return true;
+    Event known = events.get(EventId.fromBytes(id));
+    if (known != null) return known;
     try {
       Event event = Event.decode(bytes);
-      if (!event.id().equals(EventId.fromBytes(id))) return false;
+      if (!event.id().equals(EventId.fromBytes(id))) return null;
       events.put(event.id(), event);
-      return true;
+      return event;
     } catch (Malformed | IllegalArgumentException damaged) {
-      return false;
+      return null;
     }
   }
 

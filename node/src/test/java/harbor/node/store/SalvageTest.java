@@ -77,7 +77,7 @@ class SalvageTest {
       }
       store.commit();
     }
-    assertThat(Salvage.of(database)).isEqualTo(new Salvage.Finds(List.of(), own, true));
+    assertThat(Salvage.of(database)).isEqualTo(new Salvage.Finds(List.of(), own, true, Set.of()));
 
     byte[] whole = Files.readAllBytes(database);
     int losses = 0;
