@@ -125,7 +125,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N53](bug-n53-fast-phone-stops-asking.md) | A fast phone that had signed anything did not ask other phones for the time | fixed | `RoamingOrderTest.aFastPhoneThatHasOnlyTakenANameStillAsksTheTimeOfOtherPhones`, and seed 5 of `CatchUpTest.catchUpDoesNotHoldUpLiveTalkWhicheverFramesAreLost` | A phone whose time nobody has confirmed asks three times, and then ever less, down to once in ten minutes; among four nodes or fewer on a slow radio, one more copy of an event that was lost twice |
 | [N54](bug-n54-snapshot-passes-for-a-restart.md) | A data folder that was put back without being copied passed for a plain restart | fixed | `RecoveryTest.aBanFromASnapshotThatWasRolledBackKeepsWhatSheHadSeen` | After any restart, as after a reboot, a ban, kick or demotion is refused while events from before the start keep coming, for 150 s at most |
 | [N55](bug-n55-false-listeners-keep-phones-apart.md) | Strangers who pose as listeners keep phones that depend on connections apart | **partly fixed** | `HostileNeighboursTest.norDoSix`, `norDoTwentyWhereMostPhonesOnlyRead`, `norDoThoseWhoComeBackUnderNewNamesBeforeTheyAreFoundOut`; expected to fail: `norDoSixWhoHoldBadges` | One question and answer on each connection that has long brought nothing; a phone that is cut off on a very poor channel may take true neighbours for strangers, and then dials by lot for half an hour; no change of format |
-| [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | **partly fixed** | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out |
+| [N56](bug-n56-phones-never-learn-the-time.md) | A fast phone put its room ahead though it had neighbours with right clocks | fixed | `RoamingOrderTest.aFastPhoneAmongSilentPhonesThatNobodyHasToldTheTimeIsPutRight`, `aFastPhoneThatHasLongAskedInVainAsksAgainWhenItMeetsSomebodyNew`, `phonesThatMisledAnOfflineGatewayAreOverruledOnceItHasBeenOnline`, `soAreTheyAndThatGatewayByAnotherThatHasBeenOnline`, `aPhoneAsksAnOfflineGatewayOnceAMinuteAndStopsWhenItHasBeenOnline` | About 40 bytes for each user that an unconfirmed phone polls when it is asked for the time; such a phone asks three more times for each new neighbour; each phone polls one gateway after its time is confirmed, about 40 bytes, which the lab's prepared phones do not, so its figures leave that out; a node whose time is provisional repeats that poll once a minute at each gateway whose time is too; protocol: a poll's answer has a third standing, which earlier builds take for a malformed frame, so all nodes must be upgraded together |
 | [N57](bug-n57-new-phones-cost-more-air.md) | A quiet hall of phones that have just started takes more than three times the message bytes | **open** | expected to fail: `OpenBugsTest.aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes` | None, since nothing was changed |
 | [N70](bug-n70-salvage-leaves-out-intact-messages.md) | A salvage left out confirmed messages that the damage had not hit | fixed | `SalvageTest.aPageThatMisdescribesItselfLosesNoRow`, `aConfirmedCommitOutlivesTheEndOfTheLog`, `aConfirmedCommitOutlivesTheHeaderOfAnyOfItsFrames` and `aLogWithoutItsFileGivesWhatItHolds` | A salvage searches every byte of every page, and not only the rows that a page lists |
 | [N71](bug-n71-backup-of-a-damaged-store.md) | `backup` and `restore` accepted a damaged store | fixed | `BackupTest.aStoreWithADamagedRowIsNotBackedUp` | Both read every event once more. An earlier backup with such damage is now refused: unzip it, and give `restore` its `store` folder to get the events |

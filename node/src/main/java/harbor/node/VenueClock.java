@@ -19,7 +19,8 @@ import java.util.Map;
  * no one clock decides. A phone takes any neighbour's word, which anyone in range can forge, and so
  * never goes beyond its wall clock for it. If that word is later, it polls as a gateway does. So
  * does a phone that is asked for the time before anybody has confirmed its own. Phones may share an
- * error, so a confirmed gateway's sealed answer overrules whatever they have agreed on.
+ * error, so a confirmed gateway's sealed answer overrules whatever they have agreed on. They may have
+ * misled that gateway too, so a time is provisional until it goes back to the home server.
  */
 final class VenueClock implements TimeExchange.Source {
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
@@ -237,8 +238,8 @@ final class VenueClock implements TimeExchange.Source {
   }
 
   @Override
-  public boolean needsGatewaysVote() {
-    return basis == Basis.NEIGHBOURS && role != Role.GATEWAY && role != Role.HOME;
+  public boolean isProvisional() {
+    return basis == Basis.NEIGHBOURS && role != Role.HOME;
   }
 
   @Override
@@ -260,11 +261,11 @@ final class VenueClock implements TimeExchange.Source {
         new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis(), weight);
     votes.remove(user);
     boolean decides =
-        weight == Weight.CONFIRMED_GATEWAY || votes.values().stream().anyMatch(vote::agreesWith);
+        weight.decides() || votes.values().stream().anyMatch(vote::agreesWith);
     // As a live event does. But others have told a phone that seems slow not to trust its clock.
     if (wasAsked && !seemsSlow) decides |= isWithin(wall, millis, roundTripMillis);
     votes.put(user, vote);
-    if (role == Role.HOME && weight != Weight.CONFIRMED_GATEWAY) return;
+    if (role == Role.HOME && !weight.decides()) return;
     long chosen = choose(millis, roundTripMillis, now);
     // Two gateways that disagree, and have nobody else to ask, must at least settle on one time.
     boolean yields = weight == Weight.GATEWAY && correction == 0 && chosen < now;

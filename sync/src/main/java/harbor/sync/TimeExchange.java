@@ -28,7 +28,14 @@ public final class TimeExchange {
     enum Weight {
       PHONE,
       GATEWAY,
-      CONFIRMED_GATEWAY
+      /** Only its neighbours have confirmed it. */
+      PROVISIONAL_GATEWAY,
+      CONFIRMED_GATEWAY;
+
+      /** Whether one such answer settles the time. */
+      public boolean decides() {
+        return this == PROVISIONAL_GATEWAY || this == CONFIRMED_GATEWAY;
+      }
     }
 
     long nowMillis();
@@ -62,8 +69,8 @@ public final class TimeExchange {
 
     boolean needsVotes();
 
-    /** Whether this phone's time is confirmed only by phones, or by words that nobody sealed. */
-    default boolean needsGatewaysVote() {
+    /** Whether it is confirmed, but by no sealed word that goes back to the home server. */
+    default boolean isProvisional() {
       return false;
     }
 
@@ -125,10 +132,12 @@ public final class TimeExchange {
       lane.timeWasAsked = true;
       ask(from);
     } else if (isGateway) {
-      if (!lane.isStream()) poll.heard(from);
+      if (lane.isStream()) return;
+      poll.heard(from);
+      checkWithGateway(from);
     } else if (source.isConfirmed()) {
       tries = 0;
-      if (!startedPrepared && outlook.isGateway(from.device)) poll.heardGateway(from);
+      checkWithGateway(from);
     } else {
       if (!lane.isStream()) poll.heard(from);
       // Those who could not answer say nothing of a newcomer.
@@ -137,6 +146,11 @@ public final class TimeExchange {
       toAsk = from;
       turn.after(lane.turnMillis());
     }
+  }
+
+  private void checkWithGateway(Neighbour from) {
+    if (source.isProvisional() && !startedPrepared && outlook.isGateway(from.device))
+      poll.heardGateway(from);
   }
 
   /** A corrected clock is only as good as the quickest answer, and the first is often slow. */

@@ -2,12 +2,14 @@ package harbor.sync;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import harbor.sync.TimeExchange.Source.Weight;
 import harbor.sync.custody.Seals;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Item.Vote.Standing;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -24,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  * its guests and the phones around it depend on the result, so the answers are sealed. A home
  * server that may have another clock than before asks its gateways in the same way. So does a phone
  * whose clock seems slow, since no unsealed answer may put it forward, and an unconfirmed phone
- * that is asked for the time. A confirmed phone asks until one confirmed gateway has answered.
+ * that is asked for the time. A phone or gateway whose time is provisional asks gateways until one
+ * has answered with the home server's time.
  */
 final class TimePoll {
   private static final String PURPOSE = "time";
   private static final int ANSWER_BYTES = 30;
   private static final int QUESTIONS_KEPT = 8;
+  private static final int GATEWAYS_KEPT = 64;
   private static final int QUICK_TRIES = 8;
   private static final long GAP_MILLIS_MIN = 1_000;
   private static final long GAP_MILLIS_MAX = 60_000;
@@ -44,6 +48,10 @@ final class TimePoll {
   private final Seals seals;
   private final Timers.Alarm retry;
   private final Map<Long, Question> questions = new Latest<>(QUESTIONS_KEPT);
+
+  /** When each gateway last gave a provisional answer. It may have been online since. */
+  private final Map<DeviceId, Long> provisionalAt = new Latest<>(GATEWAYS_KEPT);
+
   private long askedAt = Timers.LONG_AGO;
   private int unanswered;
   private @Nullable Lane lastLane;
@@ -62,9 +70,10 @@ final class TimePoll {
     if (source.needsVotes() && source.hasRebooted() && !retry.isSet()) retry.after(GAP_MILLIS_MIN);
   }
 
-  /** For every frame that a confirmed phone hears from a gateway. */
+  /** For every frame that is heard from a gateway while this node's time is provisional. */
   void heardGateway(Neighbour gateway) {
-    if (source.needsGatewaysVote()
+    long answeredAt = provisionalAt.getOrDefault(gateway.device, Timers.LONG_AGO);
+    if (local.timers.since(answeredAt) >= GAP_MILLIS_MAX
         && local.timers.since(askedAt) >= 2L * gateway.lane.roundTripMillis()
         && isDue(gateway.lane)) askAnew(gateway);
   }
@@ -110,21 +119,27 @@ final class TimePoll {
     if (!from.lane.budget.affordsNames(ANSWER_BYTES)) return;
     List<Enrolment> enrolments = local.trustedEnrolments(from.device);
     if (enrolments.isEmpty()) return;
-    boolean confirmed = source.isConfirmed();
-    long seal = seals.issue(PURPOSE, enrolments.get(0), content(query.nonce(), millis, confirmed));
+    Standing standing = source.isConfirmed() ? Standing.CONFIRMED : Standing.UNCONFIRMED;
+    if (source.isProvisional()) standing = Standing.PROVISIONAL;
+    long seal = seals.issue(PURPOSE, enrolments.get(0), content(query.nonce(), millis, standing));
     from.lane.send(
-        Priority.CONTROL, new Item.Vote(from.address(), query.nonce(), millis, confirmed, seal));
+        Priority.CONTROL, new Item.Vote(from.address(), query.nonce(), millis, standing, seal));
   }
 
   void heard(Item.Vote vote) {
     Question question = questions.get(vote.nonce());
     if (question == null) return;
     Enrolment whom = question.whom();
-    Weight weight =
-        whom.badge().role() != Role.GATEWAY
-            ? Weight.PHONE
-            : vote.confirmed() ? Weight.CONFIRMED_GATEWAY : Weight.GATEWAY;
-    boolean overrules = weight == Weight.CONFIRMED_GATEWAY && source.needsGatewaysVote();
+    Weight weight = weightOf(whom, vote);
+    // Of two gateways whose times are provisional, neither knows better.
+    boolean isGateway = local.device.enrolment().badge().role() == Role.GATEWAY;
+    boolean overrules =
+        source.isProvisional()
+            && (isGateway ? weight == Weight.CONFIRMED_GATEWAY : weight.decides());
+    if (weight == Weight.PROVISIONAL_GATEWAY && isSealedBy(whom, vote)) {
+      provisionalAt.put(whom.device(), local.timers.now());
+      unanswered = 0;
+    }
     if (!source.needsVotes() && !overrules) return;
     long roundTrip = local.timers.since(question.askedAt());
     if (roundTrip > ROUND_TRIP_MILLIS_MAX || !isSealedBy(whom, vote)) return;
@@ -133,12 +148,21 @@ final class TimePoll {
     source.voted(whom.device().user(), vote.millis(), roundTrip, weight);
   }
 
+  private static Weight weightOf(Enrolment whom, Item.Vote vote) {
+    if (whom.badge().role() != Role.GATEWAY) return Weight.PHONE;
+    return switch (vote.standing()) {
+      case UNCONFIRMED -> Weight.GATEWAY;
+      case PROVISIONAL -> Weight.PROVISIONAL_GATEWAY;
+      case CONFIRMED -> Weight.CONFIRMED_GATEWAY;
+    };
+  }
+
   boolean isSealedBy(Enrolment whom, Item.Vote vote) {
-    byte[] content = content(vote.nonce(), vote.millis(), vote.confirmed());
+    byte[] content = content(vote.nonce(), vote.millis(), vote.standing());
     return seals.isFrom(PURPOSE, whom, content, vote.seal());
   }
 
-  private static byte[] content(long nonce, long millis, boolean confirmed) {
-    return new WireWriter().fixed(8, nonce).fixed(8, millis).bool(confirmed).toBytes();
+  private static byte[] content(long nonce, long millis, Standing standing) {
+    return new WireWriter().fixed(8, nonce).fixed(8, millis).u8(standing.ordinal()).toBytes();
   }
 }

@@ -44,7 +44,7 @@ class BadgeCheckTest {
 
   @Test
   void aPhoneThatOnlyReadsFindsOutAStrangerAndTakesTheTrueGatewayBack() {
-    pass(240, vote -> new Item.Vote(null, vote.nonce(), vote.millis(), true, vote.seal() ^ 1));
+    pass(240, vote -> new Item.Vote(null, vote.nonce(), vote.millis(), vote.standing(), vote.seal() ^ 1));
     assertThat(wifi.verdicts).containsExactly(false);
 
     pass(60, vote -> vote);
@@ -56,7 +56,7 @@ class BadgeCheckTest {
     pass(200, vote -> vote);
     Item.Vote old = atGateway.sent(Item.Vote.class).get(0);
 
-    pass(220, vote -> new Item.Vote(null, vote.nonce(), old.millis(), old.confirmed(), old.seal()));
+    pass(220, vote -> new Item.Vote(null, vote.nonce(), old.millis(), old.standing(), old.seal()));
 
     assertThat(wifi.verdicts).containsExactly(true, false);
   }

@@ -45,7 +45,7 @@ class HostileTimeItemsTest {
       rig.hear(
           tap,
           name,
-          new Item.Vote(VICTIM, nonce, sixBytes(), true, sixBytes()),
+          new Item.Vote(VICTIM, nonce, sixBytes(), Item.Vote.Standing.CONFIRMED, sixBytes()),
           new Item.RoomTime(VICTIM, room.id(), random.nextLong(), sixBytes()));
       rig.pass(100);
     }

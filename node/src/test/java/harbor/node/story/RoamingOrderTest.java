@@ -154,6 +154,58 @@ class RoamingOrderTest {
     assertCarriedJoinLeavesTheOrder(phones.get(speaker), gateway);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void phonesThatMisledAnOfflineGatewayAreOverruledOnceItHasBeenOnline(int speaker) {
+    Peer gateway = venue.gateway("gateway");
+    List<Peer> phones = misleadWithFastPhones(gateway);
+    venue.internet.connect(gateway);
+    venue.pass(30_000);
+    venue.internet.cut();
+    venue.pass(180_000);
+
+    assertCarriedJoinLeavesTheOrder(phones.get(speaker), gateway);
+  }
+
+  @Test
+  void soAreTheyAndThatGatewayByAnotherThatHasBeenOnline() {
+    Peer other = cutOffGateway(0);
+    Peer misled = venue.gateway("misled");
+    List<Peer> phones = misleadWithFastPhones(misled);
+    venue.air.hall(other, misled);
+    venue.pass(180_000);
+
+    assertCarriedJoinLeavesTheOrder(phones.get(0), misled);
+  }
+
+  @Test
+  void aPhoneAsksAnOfflineGatewayOnceAMinuteAndStopsWhenItHasBeenOnline() {
+    Peer gateway = venue.gateway("gateway");
+    List<Peer> phones = misleadWithFastPhones(gateway);
+    assertThat(pollsInTenMinutes()).isBetween(1L, 10L * phones.size());
+
+    venue.internet.connect(gateway);
+    venue.pass(180_000);
+    assertThat(pollsInTenMinutes()).isZero();
+  }
+
+  private long pollsInTenMinutes() {
+    int before = venue.air.said.size();
+    venue.pass(600_000);
+    return venue.air.said.stream()
+        .skip(before)
+        .filter(each -> each.item() instanceof Item.VoteQuery)
+        .count();
+  }
+
+  private List<Peer> misleadWithFastPhones(Peer gateway) {
+    Peer ana = new Peer(venue, venue.enrol("ana", Role.ATTENDEE), HOUR);
+    Peer ben = new Peer(venue, venue.enrol("ben", Role.ATTENDEE), HOUR);
+    venue.air.hall(gateway, ana, ben);
+    venue.pass(120_000);
+    return List.of(ana, ben);
+  }
+
   private void assertCarriedJoinLeavesTheOrder(Peer phone, Peer gateway) {
     gateway.publish(phone.device.enrolment());
     gateway.publish(phone.act(new Action.Join()));
@@ -430,7 +482,7 @@ class RoamingOrderTest {
       if (!(venue.air.said.get(next).item() instanceof Item.VoteQuery query)) continue;
       long lie = venue.wallMillis() - HOUR;
       DeviceId whom = requireNonNull(query.to());
-      hear(gateway, whom, new Item.Vote(gateway.device.id(), query.nonce(), lie, true, 0));
+      hear(gateway, whom, new Item.Vote(gateway.device.id(), query.nonce(), lie, Item.Vote.Standing.CONFIRMED, 0));
       asked.add(whom);
     }
 

@@ -322,11 +322,17 @@ public sealed interface Item {
     public static final int NONCE_BYTES = 6;
   }
 
-  /**
-   * @param confirmed whether the sender's venue time is known to agree with somebody else's
-   */
-  record Vote(@Nullable DeviceId to, long nonce, long millis, boolean confirmed, long seal)
-      implements Addressed {}
+  record Vote(@Nullable DeviceId to, long nonce, long millis, Standing standing, long seal)
+      implements Addressed {
+    /** What has borne out the sender's venue time. The ordinal is sent. */
+    public enum Standing {
+      UNCONFIRMED,
+      /** It comes from the home server, directly or by the sealed answers of gateways. */
+      CONFIRMED,
+      /** It agrees with that of neighbours, who may share an error. */
+      PROVISIONAL
+    }
+  }
 
   /** One host tells another where a room's order clock is, since that is ahead of the venue's. */
   record RoomTime(@Nullable DeviceId to, EventId room, long millis, long seal)

@@ -2,6 +2,8 @@ package harbor.sync.frame;
 
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
+import harbor.room.wire.Malformed;
+import harbor.room.wire.Flaw;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ final class TimeCodec {
                   to,
                   in.fixed(NONCE_BYTES),
                   in.fixed(CLOCK_BYTES),
-                  in.bool(),
+                  standing(in),
                   in.fixed(SEAL_BYTES));
           case ROOM_TIME_QUERY -> new Item.RoomTimeQuery(to, EventId.read(in));
           case ROOM_TIME_ANSWER ->
@@ -56,6 +58,13 @@ final class TimeCodec {
     return item;
   }
 
+  private static Item.Vote.Standing standing(WireReader in) {
+    Item.Vote.Standing[] all = Item.Vote.Standing.values();
+    int ordinal = in.u8();
+    Malformed.unless(ordinal < all.length, Flaw.OUT_OF_RANGE);
+    return all[ordinal];
+  }
+
   static Item.Extension wrap(Item.VoteQuery query) {
     return new Item.Extension(
         VOTE_QUERY, head(query.to()).fixed(NONCE_BYTES, query.nonce()).toBytes());
@@ -63,8 +72,8 @@ final class TimeCodec {
 
   static Item.Extension wrap(Item.Vote vote) {
     WireWriter out = head(vote.to()).fixed(NONCE_BYTES, vote.nonce());
-    out.fixed(CLOCK_BYTES, vote.millis()).bool(vote.confirmed()).fixed(SEAL_BYTES, vote.seal());
-    return new Item.Extension(VOTE, out.toBytes());
+    out.fixed(CLOCK_BYTES, vote.millis()).u8(vote.standing().ordinal());
+    return new Item.Extension(VOTE, out.fixed(SEAL_BYTES, vote.seal()).toBytes());
   }
 
   static Item.Extension wrap(Item.RoomTime time) {
