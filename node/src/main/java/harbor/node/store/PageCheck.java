@@ -11,7 +11,8 @@ import java.util.stream.LongStream;
 /**
  * Notices an event that a damaged index has left out of a page of a room's history. It counts the
  * page against the times of the room's events, which it reads once, from another index, and then
- * keeps in memory at 8 bytes each.
+ * keeps in memory at 8 bytes each. A page in the order of arrival is compared in the same way with
+ * the arrival numbers, which are counted against that other index when they are read.
  */
 final class PageCheck {
   /** The sender is asked for so that they are read from {@code events_by_sender}. */
@@ -19,35 +20,59 @@ final class PageCheck {
 
   private static final String COUNT_AT = "SELECT COUNT(*) FROM events WHERE room = ? AND time = ?";
 
+  private static final String ARRIVALS =
+      "SELECT arrival FROM events WHERE room = ? AND arrival IS NOT NULL";
+
   private final CommitGroup group;
-  private final Map<EventId, Times> byRoom = new HashMap<>();
+  private final Map<EventId, Numbers> byRoom = new HashMap<>();
+  private final Map<EventId, Numbers> arrivalsByRoom = new HashMap<>();
 
   PageCheck(CommitGroup group) {
     this.group = group;
   }
 
-  void placed(Placed placed) {
-    Times times = byRoom.get(placed.room());
+  void placed(Placed placed, long arrival) {
+    Numbers times = byRoom.get(placed.room());
     if (times != null) times.add(placed.time());
+    Numbers arrivals = arrivalsByRoom.get(placed.room());
+    if (arrivals != null) arrivals.add(arrival);
   }
 
   /**
    * @param page must hold every event that is strictly between the two times
    */
   void check(EventId room, long earliest, long latest, List<Placed> page) {
-    Times known = byRoom.get(room);
+    Numbers known = byRoom.get(room);
     if (known != null && agrees(known, room, earliest, latest, page)) return;
     // Only what the disk says now is proof: a rollback leaves the memory out of date.
-    LongStream.Builder read = LongStream.builder();
-    group.visit(TIMES, row -> read.add(row.number(0)), (Object) room.toBytes());
-    Times times = new Times(read.build().sorted().toArray());
+    Numbers times = read(TIMES, room);
     if (!agrees(times, room, earliest, latest, page)) {
       throw group.damaged("two indexes disagree on a room's events");
     }
     if (times.size > 0) byRoom.put(room, times);
   }
 
-  private boolean agrees(Times times, EventId room, long earliest, long latest, List<Placed> page) {
+  /**
+   * @param page must be the room's first arrival numbers after that one, up to the limit
+   */
+  void checkArrivals(EventId room, long after, int limit, long[] page) {
+    Numbers known = arrivalsByRoom.get(room);
+    if (known != null && Arrays.equals(page, known.after(after, limit))) return;
+    Numbers arrivals = read(ARRIVALS, room);
+    if (arrivals.size != read(TIMES, room).size
+        || !Arrays.equals(page, arrivals.after(after, limit))) {
+      throw group.damaged("two indexes disagree on a room's events");
+    }
+    if (arrivals.size > 0) arrivalsByRoom.put(room, arrivals);
+  }
+
+  private Numbers read(String sql, EventId room) {
+    LongStream.Builder read = LongStream.builder();
+    group.visit(sql, row -> read.add(row.number(0)), (Object) room.toBytes());
+    return new Numbers(read.build().sorted().toArray());
+  }
+
+  private boolean agrees(Numbers times, EventId room, long earliest, long latest, List<Placed> page) {
     int between = 0;
     int atEarliest = 0;
     int atLatest = 0;
@@ -62,7 +87,7 @@ final class PageCheck {
   }
 
   /** Of the events that share the time of one of its ends, a page may hold only some. */
-  private boolean agreesAt(Times times, EventId room, long time, int inPage) {
+  private boolean agreesAt(Numbers times, EventId room, long time, int inPage) {
     int expected = times.countUpTo(time) - times.countBefore(time);
     return inPage == expected
         || group
@@ -70,11 +95,12 @@ final class PageCheck {
             .contains((long) expected);
   }
 
-  private static final class Times {
+  /** Times or arrival numbers, in order. */
+  private static final class Numbers {
     private long[] ascending;
     private int size;
 
-    Times(long[] ascending) {
+    Numbers(long[] ascending) {
       this.ascending = ascending;
       this.size = ascending.length;
     }
@@ -84,6 +110,11 @@ final class PageCheck {
       int at = countUpTo(time);
       System.arraycopy(ascending, at, ascending, at + 1, size++ - at);
       ascending[at] = time;
+    }
+
+    long[] after(long time, int limit) {
+      int from = countUpTo(time);
+      return Arrays.copyOfRange(ascending, from, from + Math.min(limit, size - from));
     }
 
     int countUpTo(long time) {

@@ -114,7 +114,7 @@ final class SqlEventStore implements EventStore {
         arrival);
     latestArrival = arrival;
     if (arrivalNumbers != null) arrivalNumbers.add(arrival);
-    if (pageCheck != null) pageCheck.placed(placed);
+    if (pageCheck != null) pageCheck.placed(placed, arrival);
   }
 
   /** For an event that was not held before. */
@@ -417,12 +417,20 @@ final class SqlEventStore implements EventStore {
 
   @Override
   public List<EventId> arrivedAfter(EventId room, long number, int limit) {
-    return group.list(
-        "SELECT id FROM events WHERE room = ? AND arrival > ? ORDER BY arrival LIMIT ?",
-        row -> EventRows.id(row, 0),
+    List<EventId> ids = new ArrayList<>();
+    LongStream.Builder numbers = LongStream.builder();
+    group.visit(
+        "SELECT id, arrival FROM events WHERE room = ? AND arrival > ? ORDER BY arrival LIMIT ?",
+        row -> {
+          ids.add(EventRows.id(row, 0));
+          numbers.add(row.number(1));
+        },
         room.toBytes(),
         number,
         limit);
+    if (pageCheck != null && limit > 0)
+      pageCheck.checkArrivals(room, number, limit, numbers.build().toArray());
+    return ids;
   }
 
   private List<Placed> select(String sql, Object... arguments) {

@@ -5,6 +5,8 @@ import static harbor.node.store.Samples.HALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.store.StorageException.Reason;
+import harbor.room.event.EventId;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
@@ -94,6 +96,19 @@ public abstract class DamagedIndexContract {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, Integer.MAX_VALUE})
+  void norDoItsArrivals(int limit) {
+    try (Store store = Sqlite.open(driver(), file, Sqlite.NO_QUOTA)) {
+      assertThat(countArrivals(store.events(), limit)).isEqualTo(EVENTS);
+      store.events().putPlaced(at(5, EVENTS));
+      assertThat(countArrivals(store.events(), limit)).isEqualTo(EVENTS + 1);
+      store.rollback();
+      store.events().putPlaced(at(900, 0));
+      assertThat(countArrivals(store.events(), limit)).isEqualTo(EVENTS);
+    }
+  }
+
   /** Opened past the check of a start, as if the damage had come since. */
   Store runningWithAnEntryLostFrom(String index) throws IOException {
     long[] root = {0};
@@ -123,6 +138,16 @@ public abstract class DamagedIndexContract {
           forwards ? events.pageAfter(HALL, from, limit) : events.pageBefore(HALL, from, limit);
       all.addAll(page);
       if (page.size() < limit) return all;
+    }
+  }
+
+  private static int countArrivals(EventStore events, int limit) {
+    int count = 0;
+    for (long from = ArrivalOrder.START; ; ) {
+      List<EventId> page = events.arrivedAfter(HALL, from, limit);
+      count += page.size();
+      if (page.size() < limit) return count;
+      from = events.arrivalOf(page.get(limit - 1));
     }
   }
 

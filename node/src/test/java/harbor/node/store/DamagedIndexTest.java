@@ -38,12 +38,23 @@ class DamagedIndexTest extends DamagedIndexContract {
   }
 
   @Test
-  @ExpectedToFail("N75: only a room's history is checked as it is read")
   void whatHasArrivedIsNeverServedWithAGap() throws IOException {
     try (Store store = runningWithAnEntryLostFrom("events_by_room_arrival")) {
       assertFails(
           Reason.DAMAGED,
           () -> store.events().arrivedAfter(Samples.HALL, ArrivalOrder.START, EVENTS));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("N75: only a room's history and its arrivals are checked as they are read")
+  void anEventThatIsHeldIsNeverSaidToBeMissing() throws IOException {
+    try (Store store = runningWithAnEntryLostFrom("events_by_id")) {
+      assertFails(
+          Reason.DAMAGED,
+          () -> {
+            for (int i = 0; i < EVENTS + 2; i++) store.events().held(Ledger.event(i).id());
+          });
     }
   }
 }
