@@ -19,8 +19,8 @@ import java.util.Map;
  * no one clock decides. A phone takes any neighbour's word, which anyone in range can forge, and so
  * never goes beyond its wall clock for it. If that word is later, it polls as a gateway does. So
  * does a phone that is asked for the time before anybody has confirmed its own. Phones may share an
- * error, so a confirmed gateway's sealed answer overrules whatever they have agreed on. They may have
- * misled that gateway too, so a time is provisional until it goes back to the home server.
+ * error, so a confirmed gateway's sealed answer overrules whatever they have agreed on. They may
+ * have misled that gateway too, so a time is provisional until it goes back to the home server.
  */
 final class VenueClock implements TimeExchange.Source {
   /** A smaller error is left alone: nobody moves from one host to another so fast. */
@@ -260,8 +260,7 @@ final class VenueClock implements TimeExchange.Source {
     Vote vote =
         new Vote(millis - elapsedMillis(), millis + roundTripMillis - elapsedMillis(), weight);
     votes.remove(user);
-    boolean decides =
-        weight.decides() || votes.values().stream().anyMatch(vote::agreesWith);
+    boolean decides = weight.decides() || votes.values().stream().anyMatch(vote::agreesWith);
     // As a live event does. But others have told a phone that seems slow not to trust its clock.
     if (wasAsked && !seemsSlow) decides |= isWithin(wall, millis, roundTripMillis);
     votes.put(user, vote);

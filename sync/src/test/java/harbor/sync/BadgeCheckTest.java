@@ -44,7 +44,9 @@ class BadgeCheckTest {
 
   @Test
   void aPhoneThatOnlyReadsFindsOutAStrangerAndTakesTheTrueGatewayBack() {
-    pass(240, vote -> new Item.Vote(null, vote.nonce(), vote.millis(), vote.standing(), vote.seal() ^ 1));
+    pass(
+        240,
+        vote -> new Item.Vote(null, vote.nonce(), vote.millis(), vote.standing(), vote.seal() ^ 1));
     assertThat(wifi.verdicts).containsExactly(false);
 
     pass(60, vote -> vote);

@@ -72,7 +72,8 @@ final class PageCheck {
     return new Numbers(read.build().sorted().toArray());
   }
 
-  private boolean agrees(Numbers times, EventId room, long earliest, long latest, List<Placed> page) {
+  private boolean agrees(
+      Numbers times, EventId room, long earliest, long latest, List<Placed> page) {
     int between = 0;
     int atEarliest = 0;
     int atLatest = 0;

@@ -115,7 +115,8 @@ public final class Salvage {
   }
 
   private Finds finds() throws IOException {
-    return new Finds(new ArrayList<>(events.values()), new ArrayList<>(own.values()), hasAllOwn(), owners);
+    return new Finds(
+        new ArrayList<>(events.values()), new ArrayList<>(own.values()), hasAllOwn(), owners);
   }
 
   /** Their numbers have no gaps, and the page with the last one is whole and ends its table. */

@@ -482,7 +482,10 @@ class RoamingOrderTest {
       if (!(venue.air.said.get(next).item() instanceof Item.VoteQuery query)) continue;
       long lie = venue.wallMillis() - HOUR;
       DeviceId whom = requireNonNull(query.to());
-      hear(gateway, whom, new Item.Vote(gateway.device.id(), query.nonce(), lie, Item.Vote.Standing.CONFIRMED, 0));
+      hear(
+          gateway,
+          whom,
+          new Item.Vote(gateway.device.id(), query.nonce(), lie, Item.Vote.Standing.CONFIRMED, 0));
       asked.add(whom);
     }
 

@@ -2,8 +2,8 @@ package harbor.sync.frame;
 
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
-import harbor.room.wire.Malformed;
 import harbor.room.wire.Flaw;
+import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
