@@ -1,10 +1,9 @@
 # M84. After a restart, a bot missed the messages of a room that its user had since left
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** a tester of the clients
-- **Test:** `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`; expected to fail: `soIsWhoeverDeclines`
+- **Test:** `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`, `soIsWhoeverDeclines`, `FormerMemberTest.anInvitationThatComesToNothingTakesNothingAwayAndShowsNothingNew`, `SdkGapsIT.whoeverDeclinesToComeBackIsShownWhatCameBeforeTheKick`
 - **Cost:** after a lost disk, a stock client is also given the rooms that its user has left, whole
-- **Known issue:** if a bot is away while its user is put out of a room and invited back, and the invitation is then declined or taken back, the bot never hears the messages from before. The node has them.
 
 **How it showed.** Thirty messages came while a bot was away, its user left the room, and the node restarted. The bot heard 19 of them.
 
@@ -14,4 +13,4 @@
 
 **Review.** A tester found that a user who was kicked and invited back still missed messages, with no restart. The room now stays behind until the invitation is answered: `whoeverIsPutOutAndInvitedBackIsGivenWhatCameBeforeOnJoining`.
 
-**What is left.** A tester found that nothing is given if that invitation is declined or taken back, since `RoomView.departure` stops at an invitation. By the code, that also takes a private room's history from whoever declines. Left to try: look past it.
+A tester then found that nothing was given if that invitation was declined or taken back, since `RoomView.departure` stopped at an invitation. That also took a private room's history from whoever declined. It now looks past invitations, to the event that ended the last stay. Nothing after that event is shown, and whoever never joined still reads nothing.

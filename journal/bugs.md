@@ -93,7 +93,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M80](bug-m80-reading-empties-threads.md) | One late message emptied every thread in matrix-js-sdk, and a restart made it throw | fixed | `StockSyncTest.aReadingsTokensCanBeConvertedForThreads` | A forward reading from a token takes one more request, for an empty last page; a backward page from an expired sync token starts at the room's end, where it was refused |
 | [M82](bug-m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
 | [M83](bug-m83-withdrawn-state-stays.md) | A topic that a ban had withdrawn stayed in stock clients | fixed | `StockSyncTest.withdrawnStateThatNothingReplacesIsEmptied` | None measured |
-| [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | **partly fixed** | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`; expected to fail: `soIsWhoeverDeclines` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
+| [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | fixed | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`, `soIsWhoeverDeclines`, `FormerMemberTest.anInvitationThatComesToNothingTakesNothingAwayAndShowsNothingNew`, `SdkGapsIT.whoeverDeclinesToComeBackIsShownWhatCameBeforeTheKick` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
 | [M85](bug-m85-search-misses-other-alphabets.md) | Search missed words by their case or accents in several languages | fixed | `SearchTest.doesSoInOtherLanguages` | None measured |
 | [M86](bug-m86-sdk-ranks-edits-by-their-clocks.md) | matrix-js-sdk showed an older edit if that came from a device with a fast clock | fixed | `StockSyncTest.theLastEditHasTheLatestTimeWhateverItsClockSaid`, `inTheHistoryTheBundledEditOutranksTheOthers`, `editsThatComeTogetherRankAmongThemselves` | An edit's time can differ from its sender's clock in a stock client's sync, and in the copy that is bundled with its message; an edited message takes one more look-up |
 | [M87](bug-m87-bot-misses-messages-across-an-upgrade.md) | A bot missed late messages for good across an upgrade from schema 5 | fixed | `StockSyncTest.aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack`, `OldHistoryContract.itsPlacedEventsGetArrivalNumbers` | The upgrade from schema 5 rewrites every event's row, and so needs free space for a copy of them; each stock client is then given its rooms whole once, so a bot hears old messages again |

@@ -8,6 +8,8 @@ import harbor.room.event.JoinRule;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ana has been kicked from a private room, and reads it as it was then. */
 class FormerMemberTest {
@@ -48,6 +50,28 @@ class FormerMemberTest {
     ben.tells(phone);
 
     assertThat(allThatAnaReads()).contains("redacted_because").doesNotContain("tulip", "violet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInvitationThatComesToNothingTakesNothingAwayAndShowsNothingNew(boolean declines) {
+    ben.tells(phone);
+    String since = ana.get("/sync").path("next_batch").asText();
+    ben.does(room, new Action.Edit(Ids.parseEvent(code), "the password is tulip"));
+    ben.does(room, new Action.Configure("topic", "tulip"));
+    ben.does(room, new Action.Configure("topic", "Lunch"));
+    ben.does(room, new Action.Invite(phone.user()));
+    String later = ben.says(room, "it is still tulip");
+    if (!declines) ben.does(room, new Action.Kick(phone.user()));
+    ben.tells(phone);
+    if (declines) ana.post("/rooms/" + room + "/leave", "{}");
+
+    assertThat(allThatAnaReads()).contains("violet").doesNotContain("tulip");
+    assertThat(ana.get("/rooms/" + room + "/state").toString()).doesNotContain("tulip");
+    assertThat(ana.call("GET", "/rooms/" + room + "/event/" + later, "").status()).isEqualTo(404);
+    assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
+    phone.restart();
+    assertThat(ana.get("/sync?since=" + since).toString()).doesNotContain("tulip");
   }
 
   private String allThatAnaReads() {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -337,7 +338,6 @@ class StockSyncTest {
   }
 
   @Test
-  @ExpectedToFail("The end of a user's stay is not looked for behind an invitation")
   void soIsWhoeverDeclines() {
     List<String> said = IntStream.range(0, 30).mapToObj(i -> "m" + i).toList();
     for (String text : said) ben.says(room, text);
@@ -352,6 +352,27 @@ class StockSyncTest {
     for (JsonNode sync : drain())
       heard.addAll(bodies(sync.at("/rooms/leave").path(room).at("/timeline/events")));
     assertThat(heard).containsAll(said);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void soIsWhoeverLosesTheInvitation(boolean seesIt, boolean inAGap) {
+    List<String> said = IntStream.range(0, 60).mapToObj(i -> "m" + i).toList();
+    for (String text : said) ben.says(room, text);
+    ben.does(room, new Action.Kick(phone.user()));
+    ben.says(room, "after the kick");
+    ben.does(room, new Action.Invite(phone.user()));
+    ben.tells(phone);
+    if (seesIt) drain();
+    ben.says(room, "after the invitation");
+    ben.does(room, new Action.Kick(phone.user()));
+    ben.tells(phone);
+    if (inAGap) phone.restart();
+
+    List<String> heard = new ArrayList<>();
+    for (JsonNode sync : drain())
+      heard.addAll(bodies(sync.at("/rooms/leave").path(room).at("/timeline/events")));
+    assertThat(heard).isEqualTo(said);
   }
 
   @Test

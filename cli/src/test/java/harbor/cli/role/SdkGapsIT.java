@@ -1,0 +1,99 @@
+package harbor.cli.role;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What matrix-js-sdk shows after it has been away from its node. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = ThreadMode.SEPARATE_THREAD)
+class SdkGapsIT {
+  private static final String ANA = "@u3:harbor";
+
+  private SmallVenue venue;
+  private RunningNode home;
+  private RunningNode ana;
+  private StallingProxy internet;
+  private StallingProxy door;
+  private StockClient client;
+  private String room;
+
+  @BeforeEach
+  void anaIsInARoomOfTheHomeServers(@TempDir Path folder) throws Exception {
+    client = new StockClient(StockClient.Kind.JS_SDK);
+    venue = new SmallVenue(folder);
+    home = venue.startHome();
+    String creation = "{\"name\": \"Hallway\", \"visibility\": \"public\"}";
+    room = home.call("POST", "v3/createRoom", creation).path("room_id").asText().substring(1, 41);
+    internet = new StallingProxy(SmallVenue.portOf(home));
+    ana = venue.start(SmallVenue.ANA + " --home 127.0.0.1:" + internet.port());
+    door = new StallingProxy(URI.create(ana.url()).getPort());
+    ana.join(room);
+    awaitAna(home, "join");
+    home.say(room, "First");
+    ana.awaitTexts(room, "First");
+  }
+
+  @AfterEach
+  void stopAll() throws Exception {
+    venue.killAll();
+    internet.close();
+    door.close();
+    client.stop();
+  }
+
+  @Test
+  void whoeverDeclinesToComeBackIsShownWhatCameBeforeTheKick() throws Exception {
+    logIn("");
+    door.cut();
+    home.say(room, "Before");
+    moderateAna("kick");
+    home.say(room, "After");
+    moderateAna("invite");
+    awaitAna(ana, "invite");
+    door.mend();
+    client.awaits("rooms", List.of());
+
+    ana.call("POST", path("leave"), "{}");
+
+    client.awaits("shown", List.of("First", "Before"));
+  }
+
+  private void logIn(String timelines) throws Exception {
+    logIn(timelines, "First");
+  }
+
+  private void logIn(String timelines, String shown) throws Exception {
+    client.does("useToken", "http://127.0.0.1:" + door.port(), ANA, ana.password(), timelines);
+    client.does("join", RunningNode.id(room));
+    Shell.await("the room is shown", () -> client.does("shown").contains(shown));
+  }
+
+  private void moderateAna(String verb) throws Exception {
+    String body = "{\"user_id\": \"" + ANA + "\"}";
+    Shell.await("the home server acts", () -> !home.call("POST", path(verb), body).has("errcode"));
+  }
+
+  private void awaitAna(RunningNode node, String membership) throws Exception {
+    Shell.await(
+        "Ana's membership is " + membership,
+        () -> {
+          JsonNode member = node.call("GET", path("state/m.room.member/" + ANA), "");
+          return member.path("membership").asText().equals(membership);
+        });
+  }
+
+  private String path(String end) {
+    return "v3/rooms/" + RunningNode.id(room) + "/" + end;
+  }
+}
