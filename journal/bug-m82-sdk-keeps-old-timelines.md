@@ -4,7 +4,7 @@
 - **Found by:** a tester of the clients
 - **Test:** `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace`
 - **Cost:** after a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again
-- **Known issue:** a program that starts matrix-js-sdk with `timelineSupport` keeps a late message at the bottom, and can fail to show it after a second late message, a node's lost disk, or a gap in which its user left and joined again. In any program, a late reply in a thread can be out of place or missing, and scrolling that thread can throw. The node has it. Call `client.setCanResetTimelineCallback(() => true)`, or start the client afresh.
+- **Known issue:** a program that starts matrix-js-sdk with `timelineSupport` keeps a late message at the bottom, and can fail to show it after a second late message or a node's lost disk, or if it came while the client had its user out of the room. In any program, a late reply in a thread can be out of place or missing, and scrolling that thread can throw. The node has it. Call `client.setCanResetTimelineCallback(() => true)`, or start the client afresh.
 
 **How it showed.** A message that belonged second of 48 stayed at the bottom. If it reached the node during a restart, it was never shown.
 
@@ -20,4 +20,6 @@ No acceptable fix is known for the rest. A node cannot tell this client from one
 
 **Review.** In the audit's seed 76001, this fix gave a room that was new to the client with a hole in it, until the next sync. Where the user's join is new, the reading now comes at once, as before: `itIsReadAtOnceHoweverMuchHasComeWithTheJoin`.
 
-**What is left.** That exception takes any new join for a first one. So if the user leaves and joins again during a gap, a late message is again never shown, as a tester found. Left to try: keep the exception to a first join.
+That exception at first took any new join for a first one. So if the user left and joined again during a gap, a late message was again never shown, as a tester found. It now holds only if the user was out of the room at the client's token: `norIsItIfTheUserLeftAndJoinedAgainInThatGap`, and with the SDK `SdkGapsIT.withTimelinesALateMessageIsShownThoughItsReaderLeftAndJoinedAgain`.
+
+**What is left.** The cases above that have no acceptable fix. A client that has seen its user leave is one of them: it lacks what was said meanwhile, so it must read the room at once, or it would show a hole.

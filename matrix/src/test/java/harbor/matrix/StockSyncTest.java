@@ -159,6 +159,33 @@ class StockSyncTest {
   }
 
   @Test
+  void norIsItIfTheUserLeftAndJoinedAgainInThatGap() {
+    benSaysTheLastWord();
+    ana.post("/rooms/" + room + "/leave", "{}");
+    ana.post("/join/" + room, "");
+    phone.restart();
+    cy.says(room, "late");
+    cy.tells(phone);
+
+    JsonNode news = sync(0);
+    assertThat(news.path("limited").asBoolean()).isFalse();
+    assertThat(bodies(news.path("events"))).containsExactly("late");
+    assertReading(sync(0));
+  }
+
+  /** What was said before its token, while its user was out, would be missing until the reading. */
+  @Test
+  void aClientThatHasSeenItsUserLeaveReadsAtOnceWhenTheyJoinAgain() {
+    ana.post("/rooms/" + room + "/leave", "{}");
+    benSaysTheLastWord();
+    cy.says(room, "late");
+    cy.tells(phone);
+    ana.post("/join/" + room, "");
+
+    assertReading(sync(0));
+  }
+
+  @Test
   void aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack() {
     for (int i = 0; i < 100; i++) benSaysTheLastWord();
     cy.says(room, "late");

@@ -69,6 +69,42 @@ class SdkGapsIT {
     client.awaits("shown", List.of("First", "Before"));
   }
 
+  @Test
+  void withTimelinesALateMessageIsShownThoughItsReaderLeftAndJoinedAgain() throws Exception {
+    logIn("kept");
+    try (StallingProxy line = new StallingProxy(SmallVenue.portOf(home))) {
+      RunningNode ben = venue.start(SmallVenue.BEN + " --home 127.0.0.1:" + line.port());
+      ben.join(room);
+      ben.say(room, "Hello");
+      client.awaits("shown", List.of("First", "Hello"));
+      line.cut();
+      ben.say(room, "Late");
+      for (int i = 1; i <= 45; i++) home.say(room, "Line " + i);
+      Shell.await("the talk is shown", () -> client.does("shown").contains("Line 45"));
+      client.does("everything");
+
+      door.cut();
+      ana.call("POST", path("leave"), "{}");
+      ana.join(room);
+      line.mend();
+      Shell.await("the node has the late message", () -> ana.texts(room).contains("Late"));
+      restartAna();
+      door.mend();
+
+      Shell.await("the room is read again", () -> !client.does("shown").contains("Line 20"));
+      assertThat(client.does("everything")).contains("Late");
+    }
+  }
+
+  private void restartAna() throws Exception {
+    int port = URI.create(ana.url()).getPort();
+    ana.stop();
+    ana =
+        venue.start(
+            SmallVenue.ANA + " --home 127.0.0.1:" + internet.port() + " --api-port " + port);
+    ana.url();
+  }
+
   private void logIn(String timelines) throws Exception {
     logIn(timelines, "First");
   }

@@ -626,8 +626,9 @@ final class StockClientAdapter {
    * knows of a lost disk cannot be told.
    */
   private boolean mayHideALateEvent(EventId room, long from) {
-    // Whoever has only just joined lacks the older events too, and must not wait for the reading.
-    if (from == ArrivalOrder.START || isNew(ownMembership(room))) return false;
+    if (from == ArrivalOrder.START) return false;
+    // Whoever was out of the room lacks older events too, and must not wait for the reading.
+    if (isNew(ownMembership(room)) && !view(room(room)).wasJoinedAt(from)) return false;
     List<EventId> ids = arrivals.arrivedAfter(room, from, LOOKED_AT_MAX + 1);
     if (ids.size() > LOOKED_AT_MAX) return true;
     RoomView view = view(room(room)).filtered(query.filter().timeline());
