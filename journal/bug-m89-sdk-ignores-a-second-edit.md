@@ -1,10 +1,9 @@
 # M89. After a reading, matrix-js-sdk did not show a further edit of an edited message
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** a tester of the fixes
-- **Test:** `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore`; expected to fail: `aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline`
-- **Cost:** a stock client that has read any room again also reads a room again when a message there is edited twice, or an edit is deleted; the new text shows up to 30 s late
-- **Known issue:** matrix-js-sdk can go on showing an older text when a message is edited a second time, or an edit is deleted, if it has missed some of the room's talk or has started since the first edit. The app is not affected. Start the client afresh.
+- **Test:** `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore`, `aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline`, `aDeletedEditIsAlwaysFollowedByAReading`, and with the SDK `SdkGapsIT`
+- **Cost:** a stock client reads a room again when an edit there is deleted or withdrawn, and, once it has had a reading or a gap in any room, when a message is edited twice; the new text shows up to 30 s late
 
 **How it showed.** A message had been edited, and the node then restarted. The client scrolled back to it, and it was edited again. The SDK still showed the first edit 35 s later.
 
@@ -12,4 +11,4 @@
 
 **Fix.** The sync token says whether the client has had a reading. If so, such an edit calls for another, and the new copy takes its text from the bundled edit.
 
-**What is left.** A tester found that an ordinary limited timeline has the same effect as a reading, and is not noted in the token. Also, a client that first saw the message with its last edit bundled shows the original text when that edit is deleted. Left to try: note every limited timeline, and ask for a reading after every deleted edit.
+**Review.** A tester found that an ordinary limited timeline has the same effect as a reading, so the token now notes that too. Also, a client that first saw the message with its last edit bundled showed the original text when that edit was deleted. A reading now follows every edit that is deleted or withdrawn. More readings give [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) more occasions.

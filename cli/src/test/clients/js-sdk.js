@@ -1,5 +1,5 @@
 // matrix-js-sdk as a puppet. What it shows is the SDK's own live timeline, as in Element.
-import { createClient } from "matrix-js-sdk";
+import { createClient, Filter } from "matrix-js-sdk";
 import { logger } from "matrix-js-sdk/lib/logger.js";
 import { obey } from "./puppet.js";
 
@@ -38,11 +38,13 @@ await obey({
     if (crypto) await client.getCrypto().userHasCrossSigningKeys(userId, true);
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
-  /** @param timelines "kept" or "resettable" for timelineSupport */
+  /** @param timelines "kept" or "resettable" for timelineSupport, or "short" for ten events a sync */
   async useToken(baseUrl, userId, accessToken, timelines) {
-    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken, timelineSupport: !!timelines });
+    const timelineSupport = timelines === "kept" || timelines === "resettable";
+    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken, timelineSupport });
     if (timelines === "resettable") client.setCanResetTimelineCallback(() => true);
-    await client.startClient();
+    const short = Filter.fromJson(userId, undefined, { room: { timeline: { limit: 10 } } });
+    await client.startClient(timelines === "short" ? { filter: short } : {});
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
   directory: async () => (await client.publicRooms()).chunk.map((each) => each.name),

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is made up for a client that does not know the extensions, and that no other gets it. */
 class StockSyncTest {
@@ -403,7 +402,6 @@ class StockSyncTest {
   }
 
   @Test
-  @ExpectedToFail("Only a reading is noted in the token")
   void aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline() {
     String message = benSaysTheLastWord();
     benEdits(message, 10_000);
@@ -418,6 +416,37 @@ class StockSyncTest {
     benEdits(message, 11_000);
     sync(0);
 
+    assertReading(sync(PAST_THE_QUIET_MILLIS));
+  }
+
+  @Test
+  void aDeletedEditIsAlwaysFollowedByAReading() {
+    String message = benSaysTheLastWord();
+    benEdits(message, 10_000);
+    String last = benEdits(message, 11_000);
+    since = "";
+    sync(0);
+    ben.does(room, new Action.Redact(Ids.parseEvent(last), ""));
+    ben.tells(phone);
+
+    assertThat(types(sync(0))).containsExactly("m.room.redaction");
+    assertReading(sync(PAST_THE_QUIET_MILLIS));
+  }
+
+  @Test
+  void soIsAWithdrawnOne() {
+    String message = cy.says(room, "first");
+    cy.does(room, new Action.Edit(Ids.parseEvent(message), "second"));
+    ben.hears(cy);
+    cy.does(room, new Action.Edit(Ids.parseEvent(message), "third"));
+    cy.tells(phone);
+    since = "";
+    sync(0);
+    ben.setClock(System.currentTimeMillis() + 10_000);
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.tells(phone);
+
+    assertThat(types(sync(0))).endsWith("m.room.member", "m.room.redaction");
     assertReading(sync(PAST_THE_QUIET_MILLIS));
   }
 

@@ -96,6 +96,53 @@ class SdkGapsIT {
     }
   }
 
+  @Test
+  void aSecondEditIsShownAfterALimitedTimeline() throws Exception {
+    String first = lastEvent(home);
+    logIn("short");
+    edit(first, "Second");
+    Shell.await("the edit is shown", () -> client.does("shown").contains("Second"));
+    door.cut();
+    for (int i = 1; i <= 30; i++) home.say(room, "Line " + i);
+    Shell.await("the node has the talk", () -> ana.texts(room).contains("Line 30"));
+    door.mend();
+    Shell.await("the talk is shown", () -> client.does("shown").contains("Line 30"));
+    assertThat(client.does("shown")).doesNotContain("Second");
+    assertThat(client.does("scrollBack")).contains("Second");
+
+    edit(first, "Third");
+
+    Shell.await("the last edit is shown", () -> client.does("scrollBack").contains("Third"));
+  }
+
+  @Test
+  void anEarlierEditIsShownWhenTheOneThatCameBundledIsDeleted() throws Exception {
+    String first = lastEvent(home);
+    edit(first, "Second");
+    String last = edit(first, "Third");
+    Shell.await("the node has both edits", () -> ana.texts(room).size() == 3);
+    logIn("", "Third");
+
+    home.call("PUT", path("redact/" + last + "/undo"), "{}");
+
+    Shell.await("the first edit is shown", () -> client.does("scrollBack").contains("Second"));
+  }
+
+  private String edit(String message, String text) throws Exception {
+    String content =
+        """
+        {"msgtype": "m.text", "body": "* %1$s",
+         "m.new_content": {"msgtype": "m.text", "body": "%1$s"},
+         "m.relates_to": {"rel_type": "m.replace", "event_id": "%2$s"}}""";
+    String path = path("send/m.room.message/" + UUID.randomUUID());
+    return home.call("PUT", path, content.formatted(text, message)).path("event_id").asText();
+  }
+
+  private String lastEvent(RunningNode node) throws Exception {
+    return node.call("GET", path("messages?dir=b&limit=1"), "").at("/chunk/0/event_id").asText();
+  }
+
+
   private void restartAna() throws Exception {
     int port = URI.create(ana.url()).getPort();
     ana.stop();

@@ -59,7 +59,7 @@ final class StockClientAdapter {
   /** How many of a room's arrivals are looked at when a gap is found. A user has many rooms. */
   private static final int LOOKED_AT_MAX = 64;
 
-  /** In the token of a client that has been told to read some room again. */
+  /** In the token of a client that has read some room again, or has had a gap in a timeline. */
   private static final String HAS_READ = ".q";
 
   private static final char BEHIND = 'r';
@@ -206,15 +206,19 @@ final class StockClientAdapter {
     next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk()).onto(next);
     next = RoomPositions.onto(RoomPositions.onto(next, BEHIND, behind), SEARCHING, searching);
     if (!behind.isEmpty() || !searching.isEmpty()) next = GapStarts.onto(next, gapStarts);
-    return batch.withRooms(given).withSynthetics(withReadingsNoted(next), synthetics);
+    return batch.withRooms(given).withSynthetics(withReadingsNoted(next, given), synthetics);
   }
 
   private boolean hasReadAgain() {
     return query.since() != null && query.since().contains(HAS_READ);
   }
 
-  private String withReadingsNoted(String next) {
-    boolean reads = synthetics.stream().anyMatch(SyntheticEvent.Reread.class::isInstance);
+  /** Any limited timeline makes matrix-js-sdk start the room afresh, as a reading does. */
+  private String withReadingsNoted(String next, List<RoomBatch> given) {
+    boolean reads =
+        synthetics.stream().anyMatch(SyntheticEvent.Reread.class::isInstance)
+            || given.stream()
+                .anyMatch(news -> news.membership() == Membership.JOINED && hasGap(news));
     return (reads || hasReadAgain()) && !next.contains(HAS_READ) ? next + HAS_READ : next;
   }
 
@@ -400,7 +404,7 @@ final class StockClientAdapter {
       else addReload(room);
     }
     String next = ReloadSchedule.mendedAt(nowMillis).onto(requireNonNull(query.since()));
-    return Batch.ofOnly(ends, waiting.status()).withSynthetics(withReadingsNoted(next), synthetics);
+    return Batch.ofOnly(ends, waiting.status()).withSynthetics(withReadingsNoted(next, List.of()), synthetics);
   }
 
   /** The token comes from the client, so it may name anything. */
@@ -586,17 +590,24 @@ final class StockClientAdapter {
     return !news.returned().isEmpty()
         || !news.withdrawn().keySet().stream().allMatch(this::isRedactable)
         || comesLate(news)
-        || (hasReadAgain() && news.timeline().stream().anyMatch(this::changesAnEdit));
+        || takesAnEditBack(news)
+        || (hasReadAgain() && news.timeline().stream().anyMatch(this::isAFurtherEdit));
+  }
+
+  /** matrix-js-sdk never goes back to an edit before the one that came bundled with a message. */
+  private boolean takesAnEditBack(RoomBatch news) {
+    List<EventId> gone = new ArrayList<>(news.withdrawn().keySet());
+    for (ClientEvent line : news.timeline())
+      if (line.placed().kind() == Kind.REDACTION) gone.add(requireNonNull(line.placed().target()));
+    return gone.stream().anyMatch(id -> placed(id).kind() == Kind.EDIT);
   }
 
   /**
-   * After a reading, matrix-js-sdk applies such a change to the copy of the message that it had
+   * After a reading, matrix-js-sdk applies such an edit to the copy of the message that it had
    * before. Only a new copy has the right text.
    */
-  private boolean changesAnEdit(ClientEvent line) {
+  private boolean isAFurtherEdit(ClientEvent line) {
     Placed placed = line.placed();
-    if (placed.kind() == Kind.REDACTION)
-      return placed(requireNonNull(placed.target())).kind() == Kind.EDIT;
     return placed.kind() == Kind.EDIT
         && room(placed.room()).editsOf(requireNonNull(placed.target())).size() > 1;
   }
