@@ -245,6 +245,38 @@ class StockGapTest {
     assertThat(screen.marks(message)).isFalse();
   }
 
+  /** The ban withdraws the message, since it had not left. The client shows it all the same. */
+  @Test
+  void soItDoesAfterABan() {
+    String message = ana.say(room, "said alone");
+    screen.syncUntilSilent();
+    ben.does(room, new Action.Ban(phone.user()));
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    assertThat(screen.marks(message)).isTrue();
+    phone.restartWithAllDelivered();
+
+    screen.sync();
+    assertThat(screen.marks(message)).isFalse();
+  }
+
+  @Test
+  void soItDoesIfTheBanKeptAnEarlierMessage() {
+    ana.say(room, "kept");
+    ben.hears(phone, room);
+    phone.restartWithAllDelivered();
+    String message = ana.say(room, "said alone");
+    screen.syncUntilSilent();
+    ben.does(room, new Action.Ban(phone.user()));
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    assertThat(screen.marks(message)).isTrue();
+    phone.restartWithAllDelivered();
+
+    screen.sync();
+    assertThat(screen.marks(message)).isFalse();
+  }
+
   @Test
   void everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince() {
     for (int i = 0; i < 2_100; i++) ben.says(room, "talk");

@@ -138,6 +138,28 @@ class SdkGapsIT {
     return home.call("PUT", path, content.formatted(text, message)).path("event_id").asText();
   }
 
+  @Test
+  void aMarkComesOffAfterABanAndARestart() throws Exception {
+    logIn("");
+    internet.cut();
+    client.does("send", "Anyone?");
+    client.awaits("shown", List.of("First", "Anyone? [\u26a0 only on this device]"));
+    String message = lastEvent(ana);
+    door.cut();
+    moderateAna("ban");
+    internet.mend();
+    Shell.await(
+        "the node knows of the ban",
+        () -> ana.call("GET", "v3/joined_rooms", "").path("joined_rooms").isEmpty());
+    Shell.await(
+        "the message has left",
+        () -> !ana.call("GET", path("event/" + message), "").toString().contains("only_on_this"));
+    restartAna();
+    door.mend();
+
+    client.awaits("shown", List.of("First", "Anyone?"));
+  }
+
   private String lastEvent(RunningNode node) throws Exception {
     return node.call("GET", path("messages?dir=b&limit=1"), "").at("/chunk/0/event_id").asText();
   }

@@ -696,8 +696,7 @@ final class StockClientAdapter {
     if (roomsWithUnsent == null) {
       roomsWithUnsent = new HashSet<>();
       for (Placed each : replica.listMessagesOnlyHere()) {
-        if (isOwnMessage(each) && replica.history().verdict(each).isAccepted())
-          roomsWithUnsent.add(each.room());
+        if (isOwnMessage(each) && mayBeShown(each)) roomsWithUnsent.add(each.room());
       }
     }
     return roomsWithUnsent.contains(room.id());
@@ -711,9 +710,14 @@ final class StockClientAdapter {
   private List<Placed> recentOwnMessages(Room room) {
     List<Placed> own = new ArrayList<>();
     for (Placed each : replica.history().lastOfSender(room.id(), query.user(), RECENT)) {
-      if (isOwnMessage(each) && replica.history().verdict(each).isAccepted()) own.add(each);
+      if (isOwnMessage(each) && mayBeShown(each)) own.add(each);
     }
     return own;
+  }
+
+  /** A client is told of withdrawals only in the rooms that its user is in. */
+  private boolean mayBeShown(Placed message) {
+    return replica.history().verdict(message).isAccepted() || !isJoined(room(message.room()));
   }
 
   private boolean isOwnMessage(Placed placed) {
