@@ -247,6 +247,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [W72](bug-w72-large-sync-never-ends-on-a-thin-line.md) | On a thin line, an open page stopped receiving once a large backlog had come | fixed | "a sync that takes 100 s on a thin line is read to its end", in `roaming.test.ts`; `HttpLimitsTest.aClientThatKeepsReadingIsNot`, `aLargeAnswerIsCompressedForAClientThatTakesThat` | A node compresses answers of 128 KiB or more; a slow reader can hold its response for longer, within the same bound on all of them together |
 | [W80](bug-w80-trickling-host-holds-a-page.md) | A host that trickled its answers kept a page from every other host | fixed | in `roaming.test.ts`, "a host that trickles its answer to a sign-in keeps the page from no other", "a host that trickles its fitness does not keep the page at an unfit one" and "a gateway that loses power 4 s into a large answer is left within 6 s" | While probes wait behind a large answer, a page sends one every 3 s, where it sent one every 5 s |
 | [W81](bug-w81-kill-brings-back-a-refusal.md) | A killed browser called a message "Not sent" that had been sent at a second try | fixed | "a kill does not bring back the refusal of what was sent at a second try", in `outbox.test.ts` | A message that was refused and then sent leaves its id in IndexedDB |
+| [W82](bug-w82-search-does-not-mark-what-it-found.md) | The app did not mark some words that a search had found | fixed | `search.test.ts` | None measured |
 | [W86](bug-w86-late-edit-misses-a-quote.md) | A pin or a quote kept the old text of a message that was edited or deleted across a split | fixed | `ModerationIT.andItChangesWhenAnEditComesLate` | None measured |
 | [W87](bug-w87-killed-browser-forgets-a-withdrawn-message.md) | After a killed browser, its user's withdrawn message vanished without a word | fixed | `roaming.test.ts`: "a browser that has lost its shelf still asks why a safe message is gone" | One request for each of the last 200 own messages that the loaded history lacks |
 | [W88](bug-w88-reload-forgets-what-a-ban-must-keep.md) | After a reload, a browser's ban withdrew messages that its moderator had seen | fixed | `MovingIT.itWaitsForThemAfterAReloadToo`, `intents.test.ts`: "what one page has shown is kept by a cut on the next…" | Up to 25 kB of the browser's storage for each room, and a few more tips in a cut |

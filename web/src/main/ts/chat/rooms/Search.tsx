@@ -119,7 +119,7 @@ function Result({ session, hit: { room, message }, term, named }: ResultProps) {
 
 /** The text from a little before the first word found, with the words marked. */
 function Excerpt({ text, term }: { text: string; term: string }) {
-  const words = plain(term).split(/\s+/);
+  const words = plain(term).trim().split(/\s+/);
   const pieces = text.split(/(\s+)/);
   const isFound = (piece: string) => words.some((word) => plain(piece).includes(word));
   let from = Math.max(0, pieces.findIndex(isFound));

@@ -2,12 +2,16 @@ import type { Signal } from "@preact/signals";
 import { useEffect, useRef } from "preact/hooks";
 import { Icon } from "./Icon";
 
-/** Text as it is compared: without case or accents. */
+const ACCENTS = /[\u0300-\u036f\u0591-\u05bd\u05bf\u05c1\u05c2\u05c7\u0640\u064b-\u065f\u0670]/g;
+const UNSTROKED: Record<string, string> = { đ: "d", ħ: "h", ł: "l", ø: "o", ŧ: "t" };
+
+/** Text without case or accents. It must find all that the node does by its class `Folding`. */
 export const plain = (text: string) =>
   text
     .toLowerCase()
     .normalize("NFD")
-    .replace(/[\u0300-\u036f]/g, "");
+    .replace(ACCENTS, "")
+    .replace(/\P{ASCII}/gu, (letter) => UNSTROKED[letter] ?? letter.toUpperCase().toLowerCase());
 
 interface Props {
   label: string;

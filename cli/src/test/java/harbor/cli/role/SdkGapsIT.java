@@ -164,7 +164,6 @@ class SdkGapsIT {
     return node.call("GET", path("messages?dir=b&limit=1"), "").at("/chunk/0/event_id").asText();
   }
 
-
   private void restartAna() throws Exception {
     int port = URI.create(ana.url()).getPort();
     ana.stop();

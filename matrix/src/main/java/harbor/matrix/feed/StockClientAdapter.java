@@ -404,7 +404,8 @@ final class StockClientAdapter {
       else addReload(room);
     }
     String next = ReloadSchedule.mendedAt(nowMillis).onto(requireNonNull(query.since()));
-    return Batch.ofOnly(ends, waiting.status()).withSynthetics(withReadingsNoted(next, List.of()), synthetics);
+    return Batch.ofOnly(ends, waiting.status())
+        .withSynthetics(withReadingsNoted(next, List.of()), synthetics);
   }
 
   /** The token comes from the client, so it may name anything. */
