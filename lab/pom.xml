@@ -10,6 +10,11 @@
   <artifactId>harbor-lab</artifactId>
   <description>Scenarios, the emulated air, the simulator, the checker and benchmarks.</description>
 
+  <properties>
+    <!-- On a busy machine each test JVM's heap grows to a quarter of all memory, and eight run at once. -->
+    <argLine>-Xmx6g</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>chat.harbor</groupId>
