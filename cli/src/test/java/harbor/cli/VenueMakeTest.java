@@ -432,6 +432,25 @@ class VenueMakeTest {
     assertThat(topicAt(data)).isEqualTo("Soup");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfThatNodesClockIsAhead(boolean promotes) throws Exception {
+    make(0);
+    Path data = desk.resolve("elsewhere");
+    setTopicInTheApp(data, promotes, 600_000);
+    replace(conf, "Who is eating where", "Soup");
+    make(0);
+    assertThat(topicAt(data)).isEqualTo("From the app");
+
+    venue(0, "make", conf.toString(), csv.toString(), "--history=" + data);
+    assertThat(topicAt(data)).isEqualTo("Soup");
+
+    setTopicInTheApp(data, false, 600_000);
+    assertThat(venue(0, "make", conf.toString(), csv.toString(), "--history=" + data))
+        .contains("'Lunch' keeps the topic that was set in the app");
+    assertThat(topicAt(data)).isEqualTo("From the app");
+  }
+
   @Test
   void aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone() throws Exception {
     make(0);

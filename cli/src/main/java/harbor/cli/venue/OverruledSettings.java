@@ -36,13 +36,13 @@ record OverruledSettings(VenueFolder venue, Set<Event> earlier, Consumer<String>
   /** Goes by the given node, or else by those that were started in the venue's folder. */
   void repeatAll(Path folder, @Nullable Path data) throws IOException, Refused {
     if (data != null) {
-      repeatFor(data);
+      repeatFor(data, true);
       return;
     }
     boolean checked = false;
     for (Path each : dataFoldersIn(folder.resolve("setup"))) {
       try {
-        repeatFor(each);
+        repeatFor(each, false);
         // One that is stopped or out of touch may lack the app's changes.
         checked |= LagFile.read(each) == LagFile.Lag.LEVEL;
       } catch (IOException | StorageException e) {
@@ -72,7 +72,7 @@ record OverruledSettings(VenueFolder venue, Set<Event> earlier, Consumer<String>
         && room.settings().values().stream().anyMatch(each -> !earlier.contains(each.event()));
   }
 
-  private void repeatFor(Path data) throws IOException, Refused {
+  private void repeatFor(Path data, boolean isNamed) throws IOException, Refused {
     if (!DataFolder.venueOf(data).key().equals(venue.venue().key()))
       throw new IOException(data + " belongs to another venue");
     // The folder's events are tried out on a copy, and a snapshot of PostgreSQL takes none.
@@ -83,7 +83,12 @@ record OverruledSettings(VenueFolder venue, Set<Event> earlier, Consumer<String>
       venue.events().forEach(history::add);
       for (Room own : venue.rooms()) {
         for (Placed wanted : own.settings().values()) {
-          if (isOverruled(wanted, requireNonNull(history.room(own.id())))) repeat(wanted, history);
+          Placed rival = rivalOf(wanted, requireNonNull(history.room(own.id())));
+          if (rival == null) continue;
+          // A clock that is ahead makes an earlier change look later. The order of arrival shows that.
+          boolean cameFirst = node.store().arrivalOf(rival.id()) < node.store().arrivalOf(wanted.id());
+          if (isNewer(wanted, rival) || (isNamed && cameFirst)) repeat(wanted, history);
+          else if (isNamed) noteThatItStays(rival, own);
         }
       }
     }
@@ -102,11 +107,22 @@ record OverruledSettings(VenueFolder venue, Set<Event> earlier, Consumer<String>
     venue.add(repeated);
   }
 
-  /** A change in the app that followed the file's is meant to stay. */
-  private boolean isOverruled(Placed wanted, Room room) {
+  /** The setting that is in force instead of the wanted one, if it has another value. */
+  private static @Nullable Placed rivalOf(Placed wanted, Room room) {
     Setting setting = (Setting) wanted.roomEvent().body();
-    Placed inForce = room.settings().get(setting.key());
-    if (inForce == null || setting.value().equals(room.setting(setting.key()))) return false;
-    return !earlier.contains(wanted.event()) || inForce.time() < wanted.time();
+    boolean isInForce = setting.value().equals(room.setting(setting.key()));
+    return isInForce ? null : room.settings().get(setting.key());
+  }
+
+  /** A change in the app that followed the file's is meant to stay. */
+  private boolean isNewer(Placed wanted, Placed rival) {
+    return !earlier.contains(wanted.event()) || rival.time() < wanted.time();
+  }
+
+  private void noteThatItStays(Placed rival, Room own) {
+    String key = ((Setting) rival.roomEvent().body()).key();
+    notes.accept(
+        "'%s' keeps the %s that was set in the app, which reached that node after the file's."
+            .formatted(own.setting(Setting.NAME), key));
   }
 }
