@@ -221,6 +221,19 @@ class VenueMakeTest {
   }
 
   @Test
+  void aServersFolderHasAnAsciiNameThatIsItsOwn() throws Exception {
+    Files.writeString(conf, "name = Fest\ngateways = Großer Saal, Süd, Sud, 东厅, 西厅");
+    make(0);
+
+    assertThat(fest.resolve("setup").toFile().list())
+        .hasSize(5)
+        .allMatch(name -> name.matches("gateway(-[a-z0-9]+)+"))
+        .contains("gateway-sud")
+        .anyMatch(name -> name.startsWith("gateway-grosser-saal-"));
+    assertThat(make(0)).contains("(0 new), 11 badges (0 new)");
+  }
+
+  @Test
   void withoutANameTheGatewaysKnowEachOtherByNumber() throws Exception {
     make(0);
 

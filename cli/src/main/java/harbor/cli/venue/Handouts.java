@@ -13,6 +13,7 @@ import harbor.room.identity.PrintedBadge;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -75,12 +76,23 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
   }
 
   private Path setUp(Holder server, PrintedBadge badge) throws IOException {
-    Path setup = folder.resolve("setup").resolve(server.key());
+    Path setup = setupOf(server);
     write(setup.resolve(StartScript.BADGE), plan.codeWithGateways(badge) + "\n");
     PrivateFiles.write(setup.resolve(StartScript.EVENTS), Files.readAllBytes(venue.eventsFile()));
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
     return setup;
+  }
+
+  /** Earlier builds named the folder by the key, and a server may be running from that one. */
+  private Path setupOf(Holder server) {
+    Path all = folder.resolve("setup");
+    try {
+      Path older = all.resolve(server.key());
+      return Files.isDirectory(older) ? older : all.resolve(server.folderName());
+    } catch (InvalidPathException beyondTheLocale) {
+      return all.resolve(server.folderName());
+    }
   }
 
   private String row(Holder holder, PrintedBadge badge) {

@@ -1,7 +1,11 @@
 package harbor.cli.venue.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harbor.room.identity.Role;
+import java.text.Normalizer;
 import java.util.Locale;
+import java.util.zip.CRC32;
 
 /**
  * A person or a machine that is to have a badge.
@@ -21,6 +25,20 @@ public record Holder(Place place, Role role, String name, String surname, String
       case GATEWAY -> "gateway-" + folded(name).replaceAll("[^\\p{L}\\p{N}]+", "-");
       case ATTENDEE, ORGANISER -> "person " + folded(email.isEmpty() ? name : email);
     };
+  }
+
+  /**
+   * The name of a server's set-up folder. It is ASCII, since systemd escapes all else, and Java
+   * without a locale cannot open it. A checksum keeps apart the names that this makes alike.
+   */
+  public String folderName() {
+    String key = key();
+    if (key.matches("[a-z0-9-]*")) return key;
+    CRC32 checksum = new CRC32();
+    checksum.update(key.getBytes(UTF_8));
+    String letters =
+        Normalizer.normalize(key.replace("ß", "ss"), Normalizer.Form.NFD).replaceAll("\\p{M}", "");
+    return "%s-%08x".formatted(letters, checksum.getValue()).replaceAll("[^a-z0-9]+", "-");
   }
 
   public boolean isPerson() {
