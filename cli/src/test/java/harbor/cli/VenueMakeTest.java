@@ -465,6 +465,40 @@ class VenueMakeTest {
   }
 
   @Test
+  void aRunThatCannotAffordNewLevelsStillMakesBadgesRoomsAndTopics() throws Exception {
+    assertThat(addOrganisersBeyondTheAllowance()).contains("Promote the newcomers in the app");
+    assertThat(fest.resolve("badges.csv")).content().contains(",Late 7,");
+
+    Files.writeString(conf, "topic = Soup\n[room Jobs]\n", StandardOpenOption.APPEND);
+    assertThat(make(0)).contains("(1 new)");
+    assertThat(room(node(), "R39").setting("topic")).isEqualTo("Soup");
+  }
+
+  @Test
+  @ExpectedToFail("N118: the founder's badge has an allowance like any organiser's")
+  void anyNumberOfRunsCanAddAnOrganiser() throws Exception {
+    addOrganisersBeyondTheAllowance();
+
+    assertThat(room(node(), "R39").levels().users()).hasSize(508);
+  }
+
+  /** Returns what the last run said. So many organisers make each change of levels heavy. */
+  private String addOrganisersBeyondTheAllowance() throws IOException {
+    StringBuilder rooms = new StringBuilder("name = Fest\nhome = a.example\n");
+    for (int i = 0; i < 40; i++) rooms.append("[room R").append(i).append("]\n");
+    Files.writeString(conf, rooms);
+    StringBuilder people = new StringBuilder("name,role\n");
+    for (int i = 0; i < 500; i++) people.append("Early ").append(i).append(",organiser\n");
+    Files.writeString(csv, people);
+    String said = make(0);
+    for (int i = 0; i < 8; i++) {
+      Files.writeString(csv, "Late " + i + ",organiser\n", StandardOpenOption.APPEND);
+      said = make(0);
+    }
+    return said;
+  }
+
+  @Test
   void aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone() throws Exception {
     make(0);
     setTopicInTheApp(fest.resolve("setup/home/data"), false, 0);

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 
 /** Signs just the events that bring a venue's rooms to what its file says. */
 record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes) {
+  /** Levels can be changed in the app too, so they leave this much for new rooms and settings. */
+  private static final long RESERVED_WEIGHT = 4 << 20;
+
   /** Returns how many rooms are new. Nothing is kept before the venue is saved. */
   int follow(Plan whole) throws IOException {
     List<Room> unlisted = new ArrayList<>(venue.rooms());
@@ -30,13 +33,19 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
         update(room, plan);
         if (plan.isAnnouncements()) describeVenue(room, whole);
       } catch (Refused | Malformed e) {
-        throw plan.place().mistake("this room cannot be made: " + e.getMessage());
+        throw plan.place().mistake("this room cannot be made or changed: " + reasonFor(e));
       }
     }
     for (Room room : unlisted) {
       notes.accept("The room '" + room.setting(Setting.NAME) + "' is not listed, but it stays.");
     }
     return venue.rooms().size() - before;
+  }
+
+  private static String reasonFor(Exception failure) {
+    return failure instanceof Refused refusal && refusal.reason() == Refused.Reason.ALLOWANCE_SPENT
+        ? "the venue's folder has signed all that it may. Undo the change here, and make it in the app"
+        : String.valueOf(failure.getMessage());
   }
 
   /** Everyone is in the announcements, so that is where the apps learn of the venue. */
@@ -63,16 +72,25 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
     set(room, Setting.TOPIC, plan.topic());
     List<UserId> moderators = moderatorsOf(plan);
     PowerLevels levels = RoomKind.raise(room.levels(), venue.organisers(), moderators);
-    if (!levels.equals(room.levels())) {
-      venue.act(room.id(), new Action.SetPower(levels));
-      notes.accept("'" + plan.name() + "' has new levels.");
-    }
+    if (!levels.equals(room.levels())) setLevels(room, plan, levels);
     Set<UserId> revoked = venue.revokedBadges();
     for (UserId user : levels.users().keySet()) {
       if (levels.of(user) != RoomKind.MODERATOR_LEVEL) continue;
       if (moderators.contains(user) || revoked.contains(user)) continue;
       notes.accept(user + " still moderates '" + plan.name() + "': demote them in the app.");
     }
+  }
+
+  private void setLevels(Room room, RoomPlan plan, PowerLevels levels) throws Refused {
+    if (venue.allowanceLeft() < RESERVED_WEIGHT) {
+      notes.accept(
+          ("'%s' keeps its levels, since the venue's folder has changed as many as it may."
+                  + " Promote the newcomers in the app.")
+              .formatted(plan.name()));
+      return;
+    }
+    venue.act(room.id(), new Action.SetPower(levels));
+    notes.accept("'" + plan.name() + "' has new levels.");
   }
 
   private void set(Room room, String key, String value) throws Refused {

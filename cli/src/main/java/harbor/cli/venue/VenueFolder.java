@@ -20,6 +20,8 @@ import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
+import harbor.room.limit.Accounts;
+import harbor.room.limit.Allowance;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +53,7 @@ final class VenueFolder implements Closeable {
   private final SigningKey organiser;
   private final List<Event> events;
   private final Set<EventId> newRooms = new HashSet<>();
+  private final MemoryEventStore store = new MemoryEventStore();
   private final History history;
   private Register register;
 
@@ -102,7 +105,7 @@ final class VenueFolder implements Closeable {
       lock.close();
       throw e;
     }
-    history = new History(venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
+    history = new History(venue(), store, Notary.PLAIN, new History.Observer() {});
     events().forEach(history::add);
   }
 
@@ -129,6 +132,11 @@ final class VenueFolder implements Closeable {
 
   History history() {
     return history;
+  }
+
+  /** The {@link Event#weight} that the founder may still sign. */
+  long allowanceLeft() {
+    return new Accounts(Allowance.USUAL, store).honestShareLeft(FOUNDER);
   }
 
   Path eventsFile() {
