@@ -85,8 +85,10 @@ record OverruledSettings(VenueFolder venue, Set<Event> earlier, Consumer<String>
         for (Placed wanted : own.settings().values()) {
           Placed rival = rivalOf(wanted, requireNonNull(history.room(own.id())));
           if (rival == null) continue;
-          // A clock that is ahead makes an earlier change look later. The order of arrival shows that.
-          boolean cameFirst = node.store().arrivalOf(rival.id()) < node.store().arrivalOf(wanted.id());
+          // A clock that is ahead makes an earlier change look later. The order of arrival shows
+          // that.
+          boolean cameFirst =
+              node.store().arrivalOf(rival.id()) < node.store().arrivalOf(wanted.id());
           if (isNewer(wanted, rival) || (isNamed && cameFirst)) repeat(wanted, history);
           else if (isNamed) noteThatItStays(rival, own);
         }

@@ -15,6 +15,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
+import harbor.room.event.RoomEvent;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -315,6 +316,14 @@ class ConcurrentLevelsTest extends Story {
     undoModsDemotionInTheOlderForm();
 
     assertThat(hall.room.levels()).isEqualTo(levels.with(ben.user(), 50).with(mod.user(), 0));
+  }
+
+  @Test
+  @ExpectedToFail("N119: a build that knows only the older form takes the new one for malformed")
+  void aBuildThatDoesNotMergeCanReadANewChange() throws Refused {
+    RoomEvent change = (RoomEvent) hall.setLevel(admin, ben, 50);
+
+    assertThat(((Body.SetPower) change.body()).replaced()).as("what follows the cut").isNull();
   }
 
   @Test
