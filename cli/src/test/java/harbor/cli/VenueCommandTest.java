@@ -27,6 +27,8 @@ import harbor.room.state.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -143,8 +145,46 @@ class VenueCommandTest {
     Event join = nodeWith(ana).compose(ana, hall, new Action.Join(), 0);
     fillData(ana, List.of(ana.enrolment(), join));
     new LagFile(data).say(LagFile.Lag.LEVEL);
+    hearAnotherNode();
 
     assertThat(venue(1, "revoke", "u1", "--history=" + data)).contains("waits for some");
+  }
+
+  @Test
+  void norByOneThatHasHeardNobodySinceTheCommandBegan() throws Exception {
+    Device ana = enrol("Ana");
+    EventId hall = EventId.parse(venue(0, "room", "Hall"));
+    History east = nodeWith(ana);
+    List<Event> held = new ArrayList<>(Bundle.read(folder.resolve("venue.events")).events());
+    held.add(ana.enrolment());
+    act(east, ana, hall, new Action.Join(), held);
+    fillData(ana, held);
+    new LagFile(data).say(LagFile.Lag.LEVEL);
+    act(east, ana, hall, new Action.Post("While the desk was off the Wi-Fi", null), held);
+    StringWriter said =
+        new StringWriter() {
+          /** The Wi-Fi comes back once the command says that it waits. */
+          @Override
+          public void flush() {
+            if (!toString().strip().endsWith("half a minute or more.")) return;
+            try {
+              fillData(ana, held);
+              hearAnotherNode();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+
+    Harbor.commandLine()
+        .setOut(new PrintWriter(said))
+        .execute("venue", "revoke", folder.toString(), "u1", "--history=" + data);
+
+    assertThat(said.toString()).contains("holds 1 messages of u1");
+  }
+
+  private void hearAnotherNode() throws IOException {
+    Files.write(data.resolve("heard"), ByteBuffer.allocate(8).putLong(Long.MAX_VALUE).array());
   }
 
   @Test
@@ -164,6 +204,7 @@ class VenueCommandTest {
     act(east, ana, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL), held);
     fillData(ana, held);
     new LagFile(data).say(LagFile.Lag.LEVEL);
+    hearAnotherNode();
     Event later = east.compose(ana, hall, new Action.Post("Still here", null), 0);
 
     venue(0, "revoke", "u1", "--history=" + data);
@@ -189,7 +230,7 @@ class VenueCommandTest {
   private void fillData(Device device, List<Event> events) throws IOException {
     try (DataFolder node = new DataFolder(data);
         Store store = node.openStore(Sqlite.NO_QUOTA)) {
-      node.enrol(device);
+      if (node.device() == null) node.enrol(device);
       History history =
           new History(device.venue(), store.events(), Notary.PLAIN, new History.Observer() {});
       events.forEach(history::add);

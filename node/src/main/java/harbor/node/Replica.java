@@ -27,6 +27,7 @@ import harbor.sync.link.Power;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -118,6 +119,11 @@ public final class Replica {
   /** Whether it has company, and has had time to hear what it missed while it had none. */
   public boolean isInTouch() {
     return !hasOverslept() && contact.isEstablished();
+  }
+
+  /** When it last heard another node, by {@link Clock#steadyMillis}. */
+  public OptionalLong lastHeardAt() {
+    return sync.lastHeardAt();
   }
 
   private boolean hasOverslept() {

@@ -620,6 +620,14 @@ public final class Sync {
     return gatherer.reconciler.isTakingStock();
   }
 
+  /** When any neighbour's frame last came, on a lane that is still open. */
+  public OptionalLong lastHeardAt() {
+    return lanes().stream()
+        .filter(lane -> lane.crowd.lastHeard() != null)
+        .mapToLong(lane -> local.timers.now() - lane.silentMillis())
+        .max();
+  }
+
   public int neighbourCount() {
     return census.count();
   }

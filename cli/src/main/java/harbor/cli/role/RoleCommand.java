@@ -7,6 +7,7 @@ import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
+import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
 import harbor.node.link.Network;
 import harbor.node.link.badge.BadgeLink;
@@ -24,6 +25,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -194,6 +196,7 @@ abstract class RoleCommand implements Callable<Integer> {
           new Importer(unsent, device.venue(), node, end, Replica::restoreUnsent);
       Path carried = data.resolve(DataFolder.RESTORED_CARRIED);
       Importer carriedRestorer = new Importer(carried, device.venue(), node, end, Replica::adopt);
+      HeardFile heard = new HeardFile(data, Clock.SYSTEM);
       try (LagFile lag = new LagFile(data)) {
         lag.say(lagOf(node));
         if (!end.isDone()) announce(facts, device);
@@ -203,6 +206,7 @@ abstract class RoleCommand implements Callable<Integer> {
           carriedRestorer.consume();
           restorer.consume();
           lag.say(lagOf(node));
+          heard.say(lastHeardBy(node));
         }
       }
     }
@@ -240,6 +244,13 @@ abstract class RoleCommand implements Callable<Integer> {
     return node.ask(LagFile.Lag::of)
         .completeOnTimeout(LagFile.Lag.BEHIND, POLL_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(died -> LagFile.Lag.BEHIND)
+        .join();
+  }
+
+  private static OptionalLong lastHeardBy(Node node) {
+    return node.ask(Replica::lastHeardAt)
+        .completeOnTimeout(OptionalLong.empty(), POLL_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(died -> OptionalLong.empty())
         .join();
   }
 

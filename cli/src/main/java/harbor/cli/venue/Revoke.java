@@ -1,5 +1,7 @@
 package harbor.cli.venue;
 
+import harbor.node.Clock;
+import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
 import harbor.room.History;
 import harbor.room.event.Cut;
@@ -8,6 +10,7 @@ import harbor.room.event.Revocation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +29,11 @@ import picocli.CommandLine.Parameters;
     })
 final class Revoke extends Chore {
   private static final Pattern TARGET = Pattern.compile("u?(\\d{1,9})(?:\\.([0-9a-f]{1,6}))?");
+
+  /** A minute in which to hear another node, and the time that a frame takes to settle. */
+  private static final long WAIT_MILLIS_MAX = 95_000;
+
+  private static final long POLL_MILLIS = 250;
 
   @Parameters(
       index = "1",
@@ -83,6 +91,7 @@ final class Revoke extends Chore {
   private Cut cutFrom(
       Path data, VenueFolder venue, UserId user, @Nullable DeviceId device, PrintWriter out)
       throws IOException {
+    boolean isSilent = !force && LagFile.read(data) == LagFile.Lag.LEVEL && !hearsOthers(data, out);
     // Read before the copy is made: a catch-up that ends meanwhile must not vouch for the copy.
     LagFile.Lag lag = LagFile.read(data);
     try (NodeHistory node = new NodeHistory(data, venue.venue())) {
@@ -96,6 +105,9 @@ final class Revoke extends Chore {
                 + ": try another, or --keep-nothing");
       }
       String doubt = doubtAbout(node, lag, user);
+      if (doubt == null && isSilent) {
+        doubt = "has heard no other node for a minute (if the venue is just quiet, post something while this waits)";
+      }
       if (doubt != null && !force) {
         throw new IOException(
             ("the node in %s %s. Whatever it lacks of %s would be withdrawn for good:"
@@ -110,6 +122,29 @@ final class Revoke extends Chore {
       // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
       venue.carry(node.needsNotAtHome(cut.tips()));
       return cut;
+    }
+  }
+
+  /**
+   * Waits until the node has heard another since now, and is still level. One that has lost its
+   * network takes itself for level until it forgets its neighbours.
+   */
+  private static boolean hearsOthers(Path data, PrintWriter out) throws IOException {
+    long beganAt = Clock.SYSTEM.wallMillis();
+    long deadline = Clock.SYSTEM.steadyMillis() + WAIT_MILLIS_MAX;
+    out.println("Waiting for that node to hear from another. That takes half a minute or more.");
+    out.flush();
+    while (true) {
+      boolean hasHeard = HeardFile.hasHeardSince(data, beganAt);
+      LagFile.Lag lag = LagFile.read(data);
+      if (hasHeard && lag == LagFile.Lag.LEVEL) return true;
+      if (lag == LagFile.Lag.STOPPED || Clock.SYSTEM.steadyMillis() >= deadline) return hasHeard;
+      try {
+        Thread.sleep(POLL_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("nothing was revoked");
+      }
     }
   }
 
