@@ -135,6 +135,14 @@ class ExportTest {
     assertThat(desk.resolve("a.txt")).content().contains("Warning: 1 events");
   }
 
+  @Test
+  void soDoesOneThatHasYetToTakeInARestore() throws Exception {
+    fillANode();
+    Files.createFile(desk.resolve("data").resolve(DataFolder.RESTORED));
+
+    assertThat(export(0, "Lobby", "a.txt")).contains("still catching up");
+  }
+
   /** A standby's folder, or one that was restored, has no word of a running node. */
   @Test
   void soDoesAStoreThatHasYetToGetItsHistoryBack() throws Exception {

@@ -106,7 +106,8 @@ final class Revoke extends Chore {
       }
       String doubt = doubtAbout(node, lag, user);
       if (doubt == null && isSilent) {
-        doubt = "has heard no other node for a minute (if the venue is just quiet, post something while this waits)";
+        doubt =
+            "has heard no other node for a minute (if the venue is just quiet, post something while this waits)";
       }
       if (doubt != null && !force) {
         throw new IOException(

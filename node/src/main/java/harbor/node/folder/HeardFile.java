@@ -57,7 +57,8 @@ public final class HeardFile {
    * @param lastHeardAt on the steady clock; empty if the node has heard nobody, or cannot say
    */
   public void say(OptionalLong lastHeardAt) {
-    if (lastHeardAt.isPresent() && (heardAt.isEmpty() || lastHeardAt.getAsLong() > heardAt.getLast())) {
+    if (lastHeardAt.isPresent()
+        && (heardAt.isEmpty() || lastHeardAt.getAsLong() > heardAt.getLast())) {
       heardAt.add(lastHeardAt.getAsLong());
     }
     long now = clock.steadyMillis();

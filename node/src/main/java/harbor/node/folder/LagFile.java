@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class LagFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LagFile.class);
   private static final String NAME = "behind";
+  private static final List<String> RESTORED =
+      List.of(DataFolder.RESTORED, DataFolder.RESTORED_UNSENT, DataFolder.RESTORED_CARRIED);
 
   /** A node that lost its power cannot say that it has stopped, so a running one says it again. */
   private static final long REPEAT_MILLIS = 10_000;
@@ -61,8 +64,11 @@ public final class LagFile implements AutoCloseable {
     file = data.resolve(NAME);
   }
 
-  /** A node that was behind when it stopped is still behind. */
+  /**
+   * A node that was behind when it stopped is still behind. So is one with a restore to take in.
+   */
   public static Lag read(Path data) throws IOException {
+    for (String restored : RESTORED) if (Files.exists(data.resolve(restored))) return Lag.BEHIND;
     Path file = data.resolve(NAME);
     if (!Files.exists(file)) return Lag.STOPPED;
     long ageMillis = System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis();
