@@ -312,6 +312,21 @@ class StockSyncTest {
     assertThat(topicsIn(drain())).containsExactly("Lunch");
   }
 
+  /** matrix-js-sdk applies no event of a timeline that it has already scrolled back to. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stateThatAClientMayHaveJustReadIsGivenAsStateToo(boolean talkGoesOn) {
+    benSaysTheLastWord();
+    phone.restart();
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall B"));
+    ben.tells(phone);
+    assertReading(sync(0));
+    if (talkGoesOn) ben.says(room, "more");
+    ben.tells(phone);
+
+    assertThat(topicsIn(drain())).containsExactly("Hall B");
+  }
+
   @Test
   void whoeverIsPutOutAndInvitedBackIsGivenWhatCameBeforeOnJoining() {
     List<String> said = IntStream.range(0, 60).mapToObj(i -> "m" + i).toList();

@@ -181,8 +181,9 @@ final class RoomReader {
       ClientEvent winner = slot == null ? null : state.get(slot);
       if (winner != null && winner.id().equals(line.id()) && membership != Membership.INVITED) {
         won.add(slot);
-        // A stock client ignores an event in the timeline that it knows, though it was withdrawn.
-        if (!query.isStock() || !returned.contains(line.id())) state.remove(slot);
+        // A stock client ignores an event in the timeline that it knows, though it has only
+        // scrolled back to it, or the event was withdrawn.
+        if (!query.isStock() || query.since() == null) state.remove(slot);
         timeline.addFirst(winner);
       } else {
         (slot == null || won.contains(slot) ? timeline : superseded).addFirst(line);
