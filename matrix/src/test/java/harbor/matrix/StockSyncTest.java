@@ -327,6 +327,43 @@ class StockSyncTest {
     assertThat(topicsIn(drain())).containsExactly("Hall B");
   }
 
+  /** matrix-js-sdk would apply a join that is new to it, and then ignore the ban that it knows. */
+  @Test
+  void whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart() {
+    ben.does(room, new Action.Ban(phone.user()));
+    ben.tells(phone);
+    drain();
+    phone.restart();
+
+    JsonNode left = drain().get(0).at("/rooms/leave").path(room);
+    assertThat(left.path("timeline").findValuesAsText("membership")).doesNotContain("join");
+    assertThat(left.path("state").findValuesAsText("membership")).contains("ban");
+  }
+
+  /** The client may know the second topic and the ban, and so apply only what came before them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theStateIsGivenOnceMoreAfterATimelineThatMayHaveSetItBack(boolean lazy) {
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall A"));
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall B"));
+    ben.does(room, new Action.Ban(cy.user()));
+    ben.tells(phone);
+    ana.say(room, "marked, so the reading waits");
+    drain();
+    phone.wipe();
+    ben.tells(phone);
+    String filter = Client.encode("{'room': {'state': {'lazy_load_members': " + lazy + "}}}");
+
+    List<JsonNode> syncs = drain("&filter=" + filter);
+    assertThat(joined(syncs.get(0), room).path("timeline").findValuesAsText("topic"))
+        .contains("Hall A");
+    List<JsonNode> later = syncs.subList(1, syncs.size());
+    assertThat(topicsIn(later)).containsExactly("Hall B");
+    assertThat(later)
+        .flatMap(sync -> joined(sync, room).path("state").findValuesAsText("membership"))
+        .contains("ban");
+  }
+
   @Test
   void whoeverIsPutOutAndInvitedBackIsGivenWhatCameBeforeOnJoining() {
     List<String> said = IntStream.range(0, 60).mapToObj(i -> "m" + i).toList();
@@ -467,9 +504,13 @@ class StockSyncTest {
 
   /** Every sync until one has no rooms. */
   private List<JsonNode> drain() {
+    return drain("");
+  }
+
+  private List<JsonNode> drain(String options) {
     List<JsonNode> syncs = new ArrayList<>();
     while (true) {
-      JsonNode sync = ana.get("/sync?timeout=0&since=" + since);
+      JsonNode sync = ana.get("/sync?timeout=0&since=" + since + options);
       since = sync.path("next_batch").asText();
       if (sync.path("rooms").valueStream().allMatch(JsonNode::isEmpty)) return syncs;
       assertThat(syncs).hasSizeLessThan(20);

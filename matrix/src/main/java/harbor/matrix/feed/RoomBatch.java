@@ -98,6 +98,21 @@ public record RoomBatch(
         summary);
   }
 
+  RoomBatch with(List<ClientEvent> state, List<ClientEvent> timeline) {
+    return new RoomBatch(
+        id,
+        membership,
+        state,
+        wholeState,
+        timeline,
+        limited,
+        earlier,
+        superseded,
+        withdrawn,
+        returned,
+        summary);
+  }
+
   boolean isEmpty() {
     return state.isEmpty() && timeline.isEmpty() && superseded.isEmpty() && withdrawn.isEmpty();
   }

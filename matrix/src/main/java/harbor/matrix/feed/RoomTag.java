@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** What a stock client's token remembers of a room, and so what outlasts a restart of the node. */
 enum RoomTag {
   /** The client holds the mark of an unsent message there. */
-  MARKED('a');
+  MARKED('a', 64),
+
+  /** The last sync may have set the client's state there back. */
+  SET_BACK('b', 4);
 
   static final int ROOM_DIGITS = 8;
 
@@ -19,12 +22,12 @@ enum RoomTag {
    */
   static final String ANY = "z";
 
-  private static final int LISTED_MAX = 64;
-
+  private final int listedMax;
   private final String prefix;
   private final Pattern pattern;
 
-  RoomTag(char digit) {
+  RoomTag(char digit, int listedMax) {
+    this.listedMax = listedMax;
     this.prefix = "." + digit;
     this.pattern =
         Pattern.compile(Pattern.quote(prefix) + "(z|[0-9a-f]{" + ROOM_DIGITS + "})(?![0-9a-f])");
@@ -43,7 +46,7 @@ enum RoomTag {
   }
 
   String onto(String token, Set<String> names) {
-    if (names.size() > LISTED_MAX || names.contains(ANY)) return token + prefix + ANY;
+    if (names.size() > listedMax || names.contains(ANY)) return token + prefix + ANY;
     StringBuilder text = new StringBuilder(token);
     for (String name : names) text.append(prefix).append(name);
     return text.toString();

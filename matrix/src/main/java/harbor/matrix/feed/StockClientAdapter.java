@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +156,7 @@ final class StockClientAdapter {
         if (leftInAGap(news) || isInvitedBack(news))
           owed.merge(id, lastArrivalGiven(id), Math::min);
         if (owed.containsKey(id) && hasLeft(room(id))) newsOfOwed.put(id, news);
-        else given.add(news);
+        else given.add(withoutOldState(news));
         continue;
       }
       addWithdrawals(news);
@@ -198,11 +200,12 @@ final class StockClientAdapter {
       }
     }
     unmarkInFormerRooms(batch, given);
+    restate(given);
     synthetics.removeIf(synthetic -> !isWanted(synthetic));
     for (RoomBatch news : given) rankEdits(news);
     noteMarks();
     String next = OwedMarks.onto(reloads.onto(batch.next()), owedMarks);
-    next = RoomTag.MARKED.onto(next, marked);
+    next = RoomTag.SET_BACK.onto(RoomTag.MARKED.onto(next, marked), setBackBy(given));
     next = new ArrivalCursor(arrivals.latestArrival(), cursor.followedOtherDisk()).onto(next);
     next = RoomPositions.onto(RoomPositions.onto(next, BEHIND, behind), SEARCHING, searching);
     if (!behind.isEmpty() || !searching.isEmpty()) next = GapStarts.onto(next, gapStarts);
@@ -220,6 +223,58 @@ final class StockClientAdapter {
             || given.stream()
                 .anyMatch(news -> news.membership() == Membership.JOINED && hasGap(news));
     return (reads || hasReadAgain()) && !next.contains(HAS_READ) ? next + HAS_READ : next;
+  }
+
+  /** In a former room matrix-js-sdk heeds no gap, and takes an old join for a new one. */
+  private RoomBatch withoutOldState(RoomBatch news) {
+    if (query.since() == null || !news.limited()) return news;
+    List<ClientEvent> lines = new ArrayList<>(news.timeline());
+    lines.removeIf(line -> line.slot() != null && !isNew(line.placed()));
+    return news.with(news.state(), lines);
+  }
+
+  /**
+   * The rooms whose timeline has a state event and then its successor, which the client may know.
+   * matrix-js-sdk then applies only the first, unless a limited timeline makes it drop both.
+   */
+  private Set<String> setBackBy(List<RoomBatch> given) {
+    Set<String> names = new TreeSet<>();
+    for (RoomBatch news : given) {
+      boolean mayRepeat =
+          query.since() != null && (news.wholeState() || cursor.followedOtherDisk());
+      if (!mayRepeat || (news.limited() && news.membership() == Membership.JOINED)) continue;
+      Set<StateKey> slots = new HashSet<>();
+      for (ClientEvent line : news.timeline())
+        if (line.slot() != null && !slots.add(line.slot())) names.add(RoomTag.nameOf(news.id()));
+    }
+    return names;
+  }
+
+  /** Gives the state once more where the last sync {@linkplain #setBackBy may have set it back}. */
+  private void restate(List<RoomBatch> given) {
+    Set<String> names = RoomTag.SET_BACK.in(query.since());
+    if (names.isEmpty()) return;
+    for (EventId id : replica.history().roomsConcerning(query.user())) {
+      boolean isNamed = names.contains(RoomTag.ANY) || names.contains(RoomTag.nameOf(id));
+      if (!isNamed || !query.filter().rooms().passesRoom(id) || isInvited(room(id))) continue;
+      RoomView view = isJoined(room(id)) ? view(room(id)) : view(room(id)).asDeparted();
+      Map<StateKey, ClientEvent> state = new LinkedHashMap<>();
+      for (ClientEvent event : view.state()) {
+        // Most of a large room's state is first joins, which have replaced nothing.
+        boolean isFirstJoin = event.placed().kind() == Kind.JOIN && event.previous() == null;
+        if (!isFirstJoin && query.filter().state().passes(event))
+          state.put(requireNonNull(event.slot()), event);
+      }
+      if (state.isEmpty()) continue;
+      RoomBatch news =
+          given.stream()
+              .filter(each -> each.id().equals(id))
+              .findFirst()
+              .orElse(RoomBatch.empty(id, room(id).membership(query.user())));
+      for (ClientEvent event : news.state()) state.put(requireNonNull(event.slot()), event);
+      given.removeIf(each -> each.id().equals(id));
+      given.add(news.with(new ArrayList<>(state.values()), news.timeline()));
+    }
   }
 
   /** A client can still show a room that its user is out of, with the marks that it has there. */
