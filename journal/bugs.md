@@ -103,6 +103,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | fixed | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom`, `soItDoesAfterABan`, `SdkGapsIT.aMarkComesOffAfterABanAndARestart` | A sync lists such a room under `leave` once more |
 | [M92](bug-m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | After its first sync, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |
 | [M93](bug-m93-replay-sets-the-state-back.md) | A repeated timeline set matrix-js-sdk's state back | fixed | `StockSyncTest.whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart`, `theStateIsGivenOnceMoreAfterATimelineThatMayHaveSetItBack` | After a catch-up in which one piece of state changed twice, a stock client is given the room's state, without first joins, in one more sync; the SDK can show the older state until then |
+| [M100](bug-m100-failed-request-is-closed-in-silence.md) | A request that failed could be closed with no answer and nothing in the log | fixed | `ConnectionTest`; no test forces the race | None measured |
 | [N1](bug-n1-thin-line-never-catches-up.md) | On a thin internet line, a gateway that was behind never caught up | fixed | `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | A stalled stream is given up after 4.5 s and four round trips, which is 12.5 s at a round trip of 2 s, and the former 6.5 s up to 0.5 s; after 24.5 s if no pong has come yet. Frames on streams have at most 4,000 bytes, not 16,000 |
 | [N2 (T4)](bug-n2-t4-long-round-trip-never-connects.md) | At a round trip of 2.6 s, or of 2 s with TLS 1.2, the home server was never reached | fixed | `HomeDiallerTest.aSlowAttemptSucceedsAfterTheNextHasBegunAndEndsIt`, `HomeListenerTest.aHandshakeMayTakeLongerThanTheLongestRoundTrip`, `BluetoothTest.aDialThatConnectsLateStillHasTimeForItsGreeting`, `UnevenLinksTest.aGatewayCatchesUpOverASlowLine` | Up to six attempts at once for each address, where there was one; "no answer" is logged after 30 s, not 5 s; a caller that has begun a handshake may hold it for 20 s, not 5 s, with the same bound of 500 at once |
 | [N4](bug-n4-takeover-leaves-locks.md) | A standby could take over and then never write | fixed | `LeaseTest.norIfTheLeaseRunsOutInTheMiddleOfItsClaim` | None measured |

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Iterator;
 import java.util.List;
@@ -38,6 +40,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final Routes routes;
   private final RateLimit requests;
   private final IdleConnections idle;
+  private final FailureLog failures;
   private final long maxWaitMillis;
   private @Nullable Future<?> deadline;
   // Set while a request is under way.
@@ -50,12 +53,14 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
       Routes routes,
       RateLimit requests,
       IdleConnections idle,
+      FailureLog failures,
       long maxWaitMillis) {
     this.channel = channel;
     this.peer = peer;
     this.routes = routes;
     this.requests = requests;
     this.idle = idle;
+    this.failures = failures;
     this.maxWaitMillis = maxWaitMillis;
   }
 
@@ -68,6 +73,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     if (hungUp != null) {
       // No Matrix client pipelines, and one that does must be ready to send again (RFC 9112).
+      failures.note("Closed a connection on which a request came before the last was answered");
       channel.close();
       return;
     }
@@ -78,19 +84,29 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     try {
       CompletableFuture<Routes.Answer> answered = answer(request, hungUp);
       work = answered;
-      answered
-          .handleAsync(
-              (answer, failure) ->
-                  failure == null ? answer.respond(headers) : Responses.of(failure),
-              channel.eventLoop())
-          .whenComplete(
-              (response, failure) -> {
-                if (failure == null) send(response, keepAlive);
-                else channel.close();
-              });
+      // In one stage. A second could be run by the thread that completed the answer.
+      answered.whenCompleteAsync(
+          (answer, failure) -> send(respond(answer, failure, headers), keepAlive),
+          channel.eventLoop());
     } catch (RuntimeException e) {
       send(Responses.of(e), keepAlive);
+    } catch (Error e) {
+      send(failed(e), keepAlive);
     }
+  }
+
+  private FullHttpResponse respond(
+      Routes.Answer answer, @Nullable Throwable failure, HttpHeaders asked) {
+    try {
+      return failure == null ? answer.respond(asked) : Responses.of(failure);
+    } catch (RuntimeException | Error e) {
+      return failed(e);
+    }
+  }
+
+  private FullHttpResponse failed(Throwable failure) {
+    failures.note("A client's request failed", failure);
+    return Responses.of(Responses.unknownFailure());
   }
 
   /** Work goes on after its client has hung up, and must still count against the limits. */
@@ -209,6 +225,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    boolean isOrdinary = cause instanceof IOException || cause instanceof DecoderException;
+    if (!isOrdinary) failures.note("Closed a client's connection", cause);
     channel.close();
   }
 }

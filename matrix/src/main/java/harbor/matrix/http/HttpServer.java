@@ -24,10 +24,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves routes on one address, within limits. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if a close fails.
 public final class HttpServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+
   private final ChannelGroup connections;
   private final Channel listening;
 
@@ -85,6 +89,7 @@ public final class HttpServer implements AutoCloseable {
         new ConnectionCounter(TURNED_AWAY_MAX, TURNED_AWAY_MAX / 2);
     private final IdleConnections idle = new IdleConnections();
     private final StrangersQueue handshakes = new StrangersQueue("harbor-handshakes");
+    private final FailureLog failures = new FailureLog(LOG::warn, Clock.SYSTEM::steadyMillis);
     private final Backlog backlog;
     private final RateLimit requests;
 
@@ -145,7 +150,7 @@ public final class HttpServer implements AutoCloseable {
 
     private ChannelHandler serve(Channel channel, InetAddress peer) {
       Connection connection =
-          new Connection(channel, peer, routes, requests, idle, limits.maxWaitMillis());
+          new Connection(channel, peer, routes, requests, idle, failures, limits.maxWaitMillis());
       connection.whenDone(() -> served.release(peer));
       return connection;
     }

@@ -140,6 +140,10 @@ final class Responses {
     }
     // The request is never logged: it has the token, and what the user wrote.
     LOG.error("A client's request failed", failure);
+    return unknownFailure();
+  }
+
+  static MatrixError unknownFailure() {
     return new MatrixError(500, "M_UNKNOWN", "Something went wrong on this node.");
   }
 }
