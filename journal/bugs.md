@@ -183,6 +183,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P39](bug-p39-salvage-trusts-a-broken-log.md) | After one bad sector in the log, a salvaged message was still said to have left | fixed | `SalvageTest.norIfASectorOfTheLogIsLost` | As for [P36](bug-p36-salvaged-message-is-said-to-have-left.md), also where the log is broken |
 | [P40](bug-p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
 | [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode`, `aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn` | If the damage has hit the first row of another node's store, that store is taken for the node's own |
+| [P46](bug-p46-full-node-says-only-on-this-device.md) | A full node says "only on this device" of messages that have left | **open** | expected to fail: `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas` | None, since nothing is changed |
 | [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |

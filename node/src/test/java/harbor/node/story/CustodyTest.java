@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CustodyTest {
   private final Conference venue = new Conference(7);
@@ -61,6 +62,37 @@ class CustodyTest {
     venue.meet(ana, ben);
     ana.restart();
     assertThat(ana.deliveryOf(note)).isEqualTo(REACHED_HOME);
+  }
+
+  @Test
+  @ExpectedToFail("P46: a delivery state is shown only once it is stored")
+  void aFullNodeSaysThatAMessageHasLeftOnceItHas() {
+    Event note = leavesAFullNode();
+
+    assertThat(ana.deliveryOf(note)).isEqualTo(LEFT_THIS_DEVICE);
+  }
+
+  @Test
+  void aFullNodesStateDoesNotGoBackAtARestartAndMovesOnOnceThereIsRoom() {
+    Event note = leavesAFullNode();
+    Delivery shown = ana.deliveryOf(note);
+    ana.restart();
+    assertThat(ana.deliveryOf(note)).isEqualTo(shown);
+
+    ana.disk.setFull(false);
+    venue.within(60_000, () -> ana.deliveryOf(note) == LEFT_THIS_DEVICE);
+  }
+
+  private Event leavesAFullNode() {
+    // She needs his enrolment to check his receipt.
+    venue.meet(ana, ben);
+    Event note = ana.post("Said with the last of the room");
+    ana.disk.setFull(true);
+    ana.ask(new Action.Post("Refused", null), null);
+    venue.air.hall(ana, ben);
+    venue.within(180_000, () -> ben.shows(note));
+    venue.pass(120_000);
+    return note;
   }
 
   @Test
