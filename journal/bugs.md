@@ -272,6 +272,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [X31](bug-x31-old-pushes-are-sent-again.md) | Two phones that lost sight of each other on Wi-Fi sent each other events of long ago again | fixed | `PartnerTest.aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber` | None measured |
 | [X32](bug-x32-slow-phones-all-become-hubs.md) | Phones that were short of processor time all became hubs, and kept each other too busy to recover | fixed | `OverrunTest`, `LinkQueueTest.itTellsOnceThatItHasDroppedFrames` | For 20 s after it has kept dropping broadcasts unread, a node takes no office, gives way to a hub of a greater name, and as a leaf may wait 20 s to send |
 | [X40](bug-x40-made-up-crowd-outlasts-its-forger.md) | A made-up crowd keeps two rooms apart for minutes after its forger has stopped | fixed | `BlockadeTest.twoRoomsThatTouchThroughSilentLeavesAgreeSoonAfterACrowdWasMadeUp`, `soTheyDoIfOnlyThoseTwoLeavesHeardItsForger` | A leaf that forgets true names by mistake sends more beacons until it has heard them again; by reckoning, forged repeats can make a crowd of 300 send three or four times its budget of beacons; no change of format |
+| [X41](bug-x41-two-venues-keep-each-other-catching-up.md) | Two venues on one Wi-Fi whose keys begin alike kept each other catching up | fixed | `OtherVenuesTest` | A new kind of packet on the local network, which older builds ignore. Only beside such a venue: a roll call every few seconds, and a beacon from each talking node every 5 s at most. A forger of addresses can cost a node its multicast to another for about two minutes at a time |
 | [Y1](bug-y1-busy-venue-never-repairs.md) | While the venue was busy, a missed message was never repaired | fixed | `BusyVenueTest.whatEachSideMissedComesWhileTheTalkGoesOn` | Three new wire items, which earlier versions skip; about 15 bytes a second for each phone under heavy talk; 4 bytes of memory for each event of a compared room |
 | [Y2](bug-y2-backlog-jams-the-floor.md) | When the talk eased, the withheld backlog jammed the floor | fixed | `BusyVenueTest.theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd` | In a crowd, rooms that a phone has not joined come at as little as 6,000 bytes a second for all radios in range, and the home server's receipts at 10,000, so both can lag by minutes or more |
 | [Y3](bug-y3-request-storm-on-guest-wifi.md) | On guest Wi-Fi the internet's return started a storm of requests | fixed | `FedPhoneTest.anEventThatIsLateDoesNotStartAComparisonOfEverything` | None measured |

@@ -6,6 +6,7 @@ import harbor.node.link.lan.Packet.Kind;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
+import harbor.sync.frame.Frame;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -33,6 +34,8 @@ public final class Lan {
   private final Clock clock;
   private final Link multicast = new Wifi(Link.Mode.BROADCAST);
   private final Link unicast = new Wifi(Link.Mode.UNICAST);
+  private final Wire wire;
+  private final OtherVenues otherVenues;
   private final Neighbourhood neighbourhood;
 
   public Lan(
@@ -51,9 +54,9 @@ public final class Lan {
     Role role = device.enrolment().badge().role();
     Peers.Capacity capacity =
         role == Role.GATEWAY || role == Role.HOME ? Peers.Capacity.SERVER : Peers.Capacity.PHONE;
-    neighbourhood =
-        new Neighbourhood(
-            self, capacity, new Encoder(network), new Reporter(listener), random, now());
+    wire = new Encoder(network);
+    otherVenues = new OtherVenues(tag, Frame.tagOf(device.venue()), random);
+    neighbourhood = new Neighbourhood(self, capacity, wire, new Reporter(listener), random, now());
   }
 
   /** Where the frame in a datagram begins; or its length, if it belongs to discovery. */
@@ -65,7 +68,10 @@ public final class Lan {
   /** Whether a datagram is of a kind that is sent by multicast or broadcast. */
   public static boolean isForAll(byte[] datagram) {
     Kind kind = Packet.kindOf(datagram);
-    return kind == Kind.GROUP_FRAME || kind == Kind.BEACON || kind == Kind.ANNOUNCE;
+    return kind == Kind.GROUP_FRAME
+        || kind == Kind.BEACON
+        || kind == Kind.ANNOUNCE
+        || kind == Kind.ROLL_CALL;
   }
 
   public List<Link> links() {
@@ -75,6 +81,7 @@ public final class Lan {
   /** Call this every {@link #TICK_MILLIS}. */
   public void tick() {
     neighbourhood.tick(now());
+    if (otherVenues.tick(now())) wire.multicast(Kind.ROLL_CALL, new byte[0]);
   }
 
   /** Replaces the addresses to ask whether or not they are discovered, such as the gateways'. */
@@ -98,6 +105,7 @@ public final class Lan {
    * @param forAll whether it came by multicast or broadcast
    */
   public void received(InetSocketAddress from, byte[] datagram, boolean forAll) {
+    if (!otherVenues.admits(from, datagram, now())) return;
     try {
       Packet packet = Packet.decode(tag, datagram);
       if (forAll) neighbourhood.heardInCommon(from, packet, now());
@@ -158,6 +166,8 @@ public final class Lan {
 
     @Override
     public void multicast(Kind kind, byte[] body) {
+      if (kind == Kind.GROUP_FRAME && otherVenues.takeBeacon(now()))
+        multicast(Kind.BEACON, new byte[0]);
       network.multicast(new Packet(kind, self, body).encode(tag));
     }
 

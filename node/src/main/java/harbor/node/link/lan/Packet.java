@@ -48,7 +48,9 @@ record Packet(Kind kind, int sender, byte[] body) {
     /** To a peer, about the size of datagrams: see {@link PathMtu}. */
     SIZE,
     /** Part of a frame for one peer: see {@link Fragmenter}. */
-    FRAGMENT;
+    FRAGMENT,
+    /** Empty, by multicast, for nodes of any venue: see {@link OtherVenues}. */
+    ROLL_CALL;
 
     boolean isFrame() {
       return this == GROUP_FRAME || this == PEER_FRAME;
@@ -64,6 +66,13 @@ record Packet(Kind kind, int sender, byte[] body) {
   static @Nullable Kind kindOf(byte[] datagram) {
     int ordinal = datagram.length == 0 ? -1 : datagram[0];
     return ordinal >= 0 && ordinal < KINDS.length ? KINDS[ordinal] : null;
+  }
+
+  /** The datagram must be as long as a header, and not a frame. */
+  static int tagIn(byte[] datagram) {
+    WireReader in = new WireReader(datagram);
+    in.u8();
+    return (int) in.fixed(4);
   }
 
   static Packet decode(int tag, byte[] bytes) {
