@@ -12,5 +12,7 @@
 **Fix.** Where there is no room for all, a change of levels first names the acts that it could undo: those of the users whom it lowers, and those that the new levels would not allow.
 If even these do not fit, the node refuses the change, and says to change one person's level first. That change names 16 of the acts, and the next attempt follows them by way of it. A browser's draft is refused in the same way.
 
-**What is left.** One person's own acts can be more than fit, if she has used 17 devices at once or a modified client. Those stop no change, and the ones that are left unnamed may be undone.
+Whoever has more than four concurrent acts of her own has used five devices at once, or a modified client. Her acts are named last and stop no change, so some of them may be undone.
 That is on purpose: otherwise a hostile moderator could put off her own demotion for ever, by forking her chain.
+
+**Review.** A tester found that one of her unnamed forks could hide an honest ban that it followed, and that with just 16 forks at a time she could have a change refused again and again. Her acts now stand for no other, and the threshold is four and not 16: `norIfOneOfHerForksFollowsThatBan`, `norIfSheHasJustAsManyForksAsFit`.

@@ -12,3 +12,5 @@
 **Fix.** A new gateway keeps the home server's count too, and a cut waits until that is met, or for 15 minutes without a catch-up from the home server. A catch-up can begin before any count has come, which the first rerun showed, so its beginning stands for a count. The tester's script then kept all 900, in three runs, and in one with a restart.
 
 A phone that is set up anew is a new device, and most new phones replace nothing. Its cuts wait in its first 15 minutes, while it has fewer events than the home server has counted. Its status is as before, and a restart ends that wait.
+
+**Review.** A tester found that the first fix also held up bans at a gateway that had been set up offline, and lacked nothing, until it had uploaded its own backlog. A new gateway now keeps only a count that exceeds its own (`RecoveryTest.butOneThatWasSetUpOfflineDoesNotWaitForItsOwnUpload`). One that is behind, or restored, and also has much to upload still waits for that.

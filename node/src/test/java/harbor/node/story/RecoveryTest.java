@@ -275,6 +275,26 @@ class RecoveryTest {
     assertThat(gateway.held()).containsAll(ben.held());
   }
 
+  @Test
+  void butOneThatWasSetUpOfflineDoesNotWaitForItsOwnUpload() {
+    Peer home = venue.home();
+    Peer gateway = venue.gateway("gateway");
+    Device guest = venue.enrol("guest", Role.ATTENDEE);
+    gateway.publish(guest.enrolment());
+    venue.pass(15_000);
+    ask(gateway, guest, new Action.Join());
+    Random noise = new Random(1);
+    for (int i = 0; i < 300; i++)
+      ask(gateway, guest, new Action.Post(new BigInteger(6_000, noise).toString(36), null));
+    venue.internet.throttle(gateway, 16_000);
+    venue.internet.connect(gateway);
+    // Any guest may have to wait a minute at a node that has not met another before.
+    venue.pass(65_000);
+
+    assertThat(ask(gateway, venue.organiser, new Action.Ban(guest.user())).refusals).isEmpty();
+    assertThat(home.held()).as("still uploading").hasSizeBetween(5, 250);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, -600000, 0", "true, 0, 600000", "false, -600000, 0", "false, 0, 600000"})
   void aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay(

@@ -175,6 +175,34 @@ class SeniorityTest extends Story {
     assertThat(garden.room.levels().of(mod.user())).isZero();
   }
 
+  @Test
+  void norIfOneOfHerForksFollowsThatBan() throws Refused {
+    Site before = hall.split();
+    RoomEvent ban = concurrentBans(hall, 1).get(0);
+    List<RoomEvent> forks = new ArrayList<>(List.of(forkOfModIn(hall)));
+    for (int i = 0; i < 40; i++) forks.add(forkOfModIn(before));
+    forks.forEach(hall::add);
+
+    hall.act(admin, raiseOfTheRightToBan());
+
+    assertThat(hall.verdict(ban)).isEqualTo(Verdict.ACCEPTED);
+  }
+
+  @Test
+  void norIfSheHasJustAsManyForksAsFit() throws Refused {
+    Site before = hall.split();
+    RoomEvent ban = concurrentBans(hall, 1).get(0);
+    for (int i = 0; i < Citations.AFTER_MAX; i++) hall.add(forkOfModIn(before));
+
+    hall.act(admin, raiseOfTheRightToBan());
+
+    assertThat(hall.verdict(ban)).isEqualTo(Verdict.ACCEPTED);
+  }
+
+  private RoomEvent forkOfModIn(Site site) throws Refused {
+    return site.split().act(mod, new Action.Ban(conference.attendee("Victim").user()));
+  }
+
   private Action raiseOfTheRightToBan() {
     return new Action.SetPower(hall.room.levels().requiring(Right.BAN, 100));
   }
