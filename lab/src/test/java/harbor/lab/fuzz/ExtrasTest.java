@@ -43,12 +43,21 @@ class ExtrasTest {
   @Test
   @ExpectedToFail("When nobody talks, this floor carries more than its limit")
   void aFloorWithWalkersAndPocketsFallsQuiet() {
+    assertThat(findingsOnAFloorWithWalkersAndPockets()).isEmpty();
+  }
+
+  @Test
+  void thatFloorKeepsEveryOtherPromise() {
+    assertThat(findingsOnAFloorWithWalkersAndPockets()).allMatch(each -> each.contains("idle"));
+  }
+
+  /** It falls quiet on two in three draws of its losses. */
+  private static List<String> findingsOnAFloorWithWalkersAndPockets() {
     Set<Extra> extras = EnumSet.of(Extra.CONNECTIONS, Extra.WALKERS, Extra.POCKETS);
     Scenario floor = Scenario.parse(Generator.scenario(923_820, extras));
-    assertThat(Trial.findings(floor)).isEmpty();
-    // It falls quiet on two in three draws of its losses.
-    for (int seed = 1; seed <= 16; seed++)
-      assertThat(Trial.findings(floor.withSeed(seed))).isEmpty();
+    List<String> findings = new ArrayList<>(Trial.findings(floor));
+    for (int seed = 1; seed <= 16; seed++) findings.addAll(Trial.findings(floor.withSeed(seed)));
+    return findings;
   }
 
   @Test
