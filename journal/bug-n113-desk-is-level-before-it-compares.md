@@ -9,4 +9,4 @@
 
 **Cause.** It was a hole in the fix of [N7](bug-n7-revoke-trusts-a-node-that-is-behind.md). A node counted as up to date as soon as a stream was open, though nothing had been heard on it.
 
-**Fix.** After being alone or asleep, a node counts as alone until it has compared its events with a neighbour's (`Contact`). A hub is given no digests, so a minute in company does too. The tester's script then kept all 21 messages, in three runs of three.
+**Fix.** After being alone or asleep, a node counts as alone until it has compared its events with a neighbour's (`Contact`). A hub is given no digests, so a minute in company does too. The tester's script then kept all 21 messages, in three runs of three. The opposite case, where company has just gone, is [N120](bug-n120-desk-off-the-wifi-is-level.md).

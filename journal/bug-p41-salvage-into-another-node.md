@@ -12,3 +12,5 @@
 **Fix.** A store counts as the node's own if it lies in the node's folder, or records an event that this device signed there. The unsent events of any other are taken in as carried ones.
 
 **Review.** A tester found that this fix took a gateway's own store for another node's if it lay outside the folder, since a gateway's own device has usually signed nothing. Its guests' unsent messages came back without their mark. A node stores its own enrolment before anything else, so a store now also counts as the node's own unless its first row is another device's enrolment. If that row cannot be read, nothing says whose the store is, and a needless mark is the lesser error: it goes with the first receipt.
+
+By the code, a gateway whose store began as a copy of another node's is still taken for that node, if the store is moved out of its folder. Rename a damaged store within the folder, as docs/links.md shows.
