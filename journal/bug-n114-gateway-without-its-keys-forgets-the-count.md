@@ -14,3 +14,5 @@
 A phone that is set up anew is a new device, and most new phones replace nothing. Its cuts wait in its first 15 minutes, while it has fewer events than the home server has counted. Its status is as before, and a restart ends that wait.
 
 **Review.** A tester found that the first fix also held up bans at a gateway that had been set up offline, and lacked nothing, until it had uploaded its own backlog. A new gateway now keeps only a count that exceeds its own (`RecoveryTest.butOneThatWasSetUpOfflineDoesNotWaitForItsOwnUpload`). One that is behind, or restored, and also has much to upload still waits for that.
+
+**Review.** A second tester found that this let a gateway that was both ahead and behind forget the count. It now keeps it if a catch-up from the home server stops for 10 s with events missing (`aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails`).

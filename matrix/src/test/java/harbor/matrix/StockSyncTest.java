@@ -472,7 +472,7 @@ class StockSyncTest {
   }
 
   @Test
-  void aDeletedEditIsAlwaysFollowedByAReading() {
+  void aDeletedSecondEditIsFollowedByAReading() {
     String message = benSaysTheLastWord();
     benEdits(message, 10_000);
     String last = benEdits(message, 11_000);
@@ -500,6 +500,28 @@ class StockSyncTest {
 
     assertThat(types(sync(0))).endsWith("m.room.member", "m.room.redaction");
     assertReading(sync(PAST_THE_QUIET_MILLIS));
+  }
+
+  @Test
+  void butNotAMessagesOnlyEdit() {
+    String edit = benEdits(benSaysTheLastWord(), 10_000);
+    since = "";
+    sync(0);
+    ben.does(room, new Action.Redact(Ids.parseEvent(edit), ""));
+    ben.tells(phone);
+
+    assertThat(types(sync(0))).containsExactly("m.room.redaction");
+    assertThat(sync(PAST_THE_QUIET_MILLIS).findValuesAsText("limited")).doesNotContain("true");
+  }
+
+  /** matrix-js-sdk applies the state first, so it would see the change, undo it and see it again. */
+  @Test
+  void withNoGapAChangeOfStateIsGivenOnce() {
+    benSaysTheLastWord();
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall B"));
+    ben.tells(phone);
+
+    assertThat(joined(drain().get(0), room).findValuesAsText("topic")).containsExactly("Hall B");
   }
 
   /** Every sync until one has no rooms. */

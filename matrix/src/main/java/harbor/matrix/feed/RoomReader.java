@@ -48,6 +48,7 @@ final class RoomReader {
   private final Set<StateKey> slots = new LinkedHashSet<>();
   private final Set<UserId> people = new LinkedHashSet<>();
   private boolean wholeState;
+  private boolean followsAReading;
 
   RoomReader(RoomView view, SyncQuery query, TimelineBudget budget) {
 
@@ -55,6 +56,13 @@ final class RoomReader {
     this.query = query;
     this.budget = budget;
     this.wholeState = query.fullState();
+    this.followsAReading = StockClientAdapter.isReading(query.since());
+  }
+
+  /** The client may have scrolled back to these events already. */
+  RoomReader afterAReading() {
+    followsAReading = true;
+    return this;
   }
 
   void note(FeedItem.Touched news) {
@@ -183,7 +191,8 @@ final class RoomReader {
         won.add(slot);
         // A stock client ignores an event in the timeline that it knows, though it has only
         // scrolled back to it, or the event was withdrawn.
-        if (!query.isStock() || query.since() == null) state.remove(slot);
+        boolean mayBeKnown = followsAReading || returned.contains(line.id()) || (limited && query.since() != null && membership != Membership.JOINED);
+        if (!query.isStock() || !mayBeKnown) state.remove(slot);
         timeline.addFirst(winner);
       } else {
         (slot == null || won.contains(slot) ? timeline : superseded).addFirst(line);

@@ -64,6 +64,9 @@ final class StockClientAdapter {
   /** In the token of a client that has read some room again, or has had a gap in a timeline. */
   private static final String HAS_READ = ".q";
 
+  /** Only in the token that comes with a reading. */
+  private static final String IS_READING = ".j";
+
   private static final char BEHIND = 'r';
   private static final char SEARCHING = 'w';
 
@@ -111,6 +114,11 @@ final class StockClientAdapter {
     return cursor != null && arrivals.hasArrival(cursor.number())
         ? cursor
         : new ArrivalCursor(ArrivalOrder.START, true);
+  }
+
+  /** Whether the client may be scrolling through the news that was held back for a reading. */
+  static boolean isReading(@Nullable String token) {
+    return token != null && token.contains(IS_READING);
   }
 
   /** Whether the next sync has work to do, even if there is no news. */
@@ -373,7 +381,7 @@ final class StockClientAdapter {
     if (!isLast) leaveBehind(room.id(), arrivals.arrivalOf(arrived.get(count - 1)));
     List<EventId> ids = new ArrayList<>(arrived.subList(0, count));
     if (news != null) for (ClientEvent line : news.timeline()) ids.add(line.id());
-    RoomReader reader = new RoomReader(view, query, budget);
+    RoomReader reader = new RoomReader(view, query, budget).afterAReading();
     if (!isJoined(room)) return isLast ? reader.endWith(ids) : reader.only(ids);
 
     if (lastVenueSanction() > from
@@ -459,6 +467,7 @@ final class StockClientAdapter {
       else addReload(room);
     }
     String next = ReloadSchedule.mendedAt(nowMillis).onto(requireNonNull(query.since()));
+    if (!isReading(next)) next += IS_READING;
     return Batch.ofOnly(ends, waiting.status())
         .withSynthetics(withReadingsNoted(next, List.of()), synthetics);
   }
@@ -650,12 +659,18 @@ final class StockClientAdapter {
         || (hasReadAgain() && news.timeline().stream().anyMatch(this::isAFurtherEdit));
   }
 
-  /** matrix-js-sdk never goes back to an edit before the one that came bundled with a message. */
+  /** matrix-js-sdk never goes back to an edit before the one that came bundled with a message. It does go back to the message itself, unless it has read the room again. */
   private boolean takesAnEditBack(RoomBatch news) {
     List<EventId> gone = new ArrayList<>(news.withdrawn().keySet());
     for (ClientEvent line : news.timeline())
       if (line.placed().kind() == Kind.REDACTION) gone.add(requireNonNull(line.placed().target()));
-    return gone.stream().anyMatch(id -> placed(id).kind() == Kind.EDIT);
+    return gone.stream()
+        .map(this::placed)
+        .filter(each -> each.kind() == Kind.EDIT)
+        .anyMatch(
+            edit ->
+                hasReadAgain()
+                    || room(edit.room()).editsOf(requireNonNull(edit.target())).stream().anyMatch(other -> !other.equals(edit.id())));
   }
 
   /**

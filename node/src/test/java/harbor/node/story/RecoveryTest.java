@@ -279,13 +279,7 @@ class RecoveryTest {
   void butOneThatWasSetUpOfflineDoesNotWaitForItsOwnUpload() {
     Peer home = venue.home();
     Peer gateway = venue.gateway("gateway");
-    Device guest = venue.enrol("guest", Role.ATTENDEE);
-    gateway.publish(guest.enrolment());
-    venue.pass(15_000);
-    ask(gateway, guest, new Action.Join());
-    Random noise = new Random(1);
-    for (int i = 0; i < 300; i++)
-      ask(gateway, guest, new Action.Post(new BigInteger(6_000, noise).toString(36), null));
+    Device guest = guestWhoTalksOffline(gateway, 300);
     venue.internet.throttle(gateway, 16_000);
     venue.internet.connect(gateway);
     // Any guest may have to wait a minute at a node that has not met another before.
@@ -340,6 +334,36 @@ class RecoveryTest {
     }
 
     venue.within(60_000, () -> Lag.of(desk.replica()) == Lag.LEVEL);
+  }
+
+  @Test
+  void aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails() {
+    Peer home = homeWithBensTalk();
+    Peer gateway = venue.gateway("gateway");
+    Device guest = guestWhoTalksOffline(gateway, 500);
+    int own = gateway.held().size();
+    venue.internet.connect(gateway);
+    while (gateway.held().size() < own + 20) venue.pass(1);
+    home.switchOff();
+    venue.internet.stall();
+
+    venue.pass(300_000);
+
+    assertThat(gateway.held()).hasSizeLessThan(own + 200);
+    assertThat(gateway.replica().status().catchingUp()).isTrue();
+    assertThat(ask(gateway, venue.organiser, new Action.Ban(guest.user())).refusal())
+        .isEqualTo(Refused.Reason.CATCHING_UP);
+  }
+
+  private Device guestWhoTalksOffline(Peer gateway, int count) {
+    Device guest = venue.enrol("guest", Role.ATTENDEE);
+    gateway.publish(guest.enrolment());
+    venue.pass(15_000);
+    ask(gateway, guest, new Action.Join());
+    Random noise = new Random(1);
+    for (int i = 0; i < count; i++)
+      ask(gateway, guest, new Action.Post(new BigInteger(6_000, noise).toString(36), null));
+    return guest;
   }
 
   private Peer homeWithBensTalk() {
