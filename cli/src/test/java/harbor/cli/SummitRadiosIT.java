@@ -24,7 +24,6 @@ class SummitRadiosIT {
 
   private static final Path OUT = Path.of("target/summit-radios");
   private static final String LATE = "BROKEN: caught_up ";
-  private static final String VIEWS = "BROKEN: the same views ";
   private static final Map<String, Process> RUNS = new HashMap<>();
 
   @BeforeAll
@@ -53,15 +52,8 @@ class SummitRadiosIT {
   }
 
   @Test
-  void connectionsAloneKeepThemButForOneView() throws Exception {
-    assertThat(brokenIn("summit-links"))
-        .allMatch(line -> line.startsWith(LATE) || line.startsWith(VIEWS + "(1)"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "One phone is still catching up", withExceptions = AssertionError.class)
-  void connectionsAloneEndWithTheSameViews() throws Exception {
-    assertThat(brokenIn("summit-links")).noneMatch(line -> line.startsWith(VIEWS));
+  void connectionsAloneKeepThemAndEndWithTheSameViews() throws Exception {
+    assertThat(brokenIn("summit-links")).allMatch(line -> line.startsWith(LATE));
   }
 
   /** One test for both, since {@code summit-floor} does on some seeds. */

@@ -44,6 +44,11 @@ final class PathDelay {
   private double learntDeviationMillis;
   private double millis;
 
+  /** How much the delays of two frames in a row differ, on average. A queue changes more slowly. */
+  private double jitterMillis;
+
+  private long lastFrameMillis;
+
   /** More that is set apart on trial, since a tolerable delay may as well be others' queue. */
   private double trialMillis;
 
@@ -94,11 +99,14 @@ final class PathDelay {
   }
 
   /**
+   * @param frameMillis the delay of the latest frame alone
    * @param delayMillis how much later than the quickest ever the frames now come
    * @param pressing this node sends as fast as it may, and fast enough to keep a queue standing
+   * @param lossy a queue that is taken for the path would overflow, and drop frames, unseen
    * @return whether what seemed a queue has just proved to be the path
    */
-  boolean note(long delayMillis, double aimMillis, boolean pressing) {
+  boolean note(
+      long frameMillis, long delayMillis, double aimMillis, boolean pressing, boolean lossy) {
     double tolerated = millis + AIMS_TOLERATED * aimMillis;
     if (meanMillis < tolerated) toleratedAt = timers.now();
     if (pressing || meanMillis < tolerated) easedAt = timers.now();
@@ -110,6 +118,11 @@ final class PathDelay {
     justEased = latelyMillis < tolerated;
     notedAt = timers.now();
     deviationMillis += (Math.abs(delayMillis - meanMillis) - deviationMillis) * weight;
+    jitterMillis += (Math.abs(frameMillis - lastFrameMillis) - jitterMillis) * weight;
+    lastFrameMillis = frameMillis;
+    // What drains is a queue, even if others fill it again before the mean has become tolerable.
+    if (lossy && meanMillis - latelyMillis > Math.max(jitterMillis, meanMillis / 3))
+      easedAt = timers.now();
     lowerToLongestOfWindow(delayMillis);
     if (latelyMillis > millis() + deviationMillis / 2 + RISE_SHARE * aimMillis) trialMillis = 0;
     // A queue comes and goes, which a path does not.
@@ -121,8 +134,9 @@ final class PathDelay {
     // Where frames are few, a window takes minutes to fill.
     if (meanMillis < millis / 4) millis = 0;
 
-    // A queue that overflows is always about as long.
-    boolean mayOverflow = meanMillis > LONG_DELAY_MILLIS && deviationMillis < meanMillis / 5;
+    // A queue that overflows is about as long for one frame as for the next.
+    boolean steady = deviationMillis < meanMillis / 5 || (lossy && jitterMillis < meanMillis / 3);
+    boolean mayOverflow = meanMillis > LONG_DELAY_MILLIS && steady;
     long patience = mayOverflow ? LONG_DELAY_PATIENCE_MILLIS : PATIENCE_MILLIS;
     if (timers.since(easedAt) < patience || delayMillis < tolerated) return false;
     // A delay that has grown again may be a queue that was let grow. Added to step by step, it

@@ -233,7 +233,8 @@ public final class SharedChannel {
     if (!check.isDisputed()) undisputedRate = rate;
     boolean limited = timers.since(limitedAt) < 2 * stepMillis();
     boolean pressing = limited && rate > HARMLESS_RATE;
-    if (pathDelay.note(delayMillis, aimMillis(), pressing)) undoCuts();
+    if (pathDelay.note(millis, delayMillis, aimMillis(), pressing, !lane.link.isLossless()))
+      undoCuts();
     boolean held = timers.since(spareHeldAt) < 2 * stepMillis();
     boolean starved = held || (limited && spare && rate < STARVED_RATE);
     if (starved && pathDelay.tryIfStarved()) slowStart = true;

@@ -159,6 +159,28 @@ class SharedChannelTest {
     assertThat(sender.share()).isGreaterThan(0.12);
   }
 
+  /** Taken for the path, it would hide an overflow from all who hold back, and so keep it up. */
+  @ParameterizedTest
+  @CsvSource({"0, 1900, 5", "0, 1100, 10", "900, 2000, 2"})
+  void aQueueThatOthersKeepFillingIsNotTakenForThePath(int shortest, int longest, int swings) {
+    roundTripMillis = 2_000;
+    jitterMillis = 200;
+    Sender sender = new Sender(Link.Medium.BLUETOOTH);
+    sender.idle = true;
+    run(60);
+    for (int swing = 0; swing < swings; swing++) {
+      for (int percent : new int[] {0, 0, 25, 50, 75}) hold(shortest, longest, percent, 1);
+      hold(shortest, longest, 100, 15);
+      assertThat(sender.channel.isCongested()).as("swing %d", swing).isTrue();
+      for (int percent : new int[] {75, 50, 25, 0, 0}) hold(shortest, longest, percent, 1);
+    }
+  }
+
+  private void hold(int shortest, int longest, int percent, int seconds) {
+    addedMillis = shortest + (longest - shortest) * percent / 100;
+    run(seconds);
+  }
+
   @Test
   void onePeerInThreeThatFeignsAQueueSlowsNobody() {
     Sender sender = new Sender(Link.Medium.WIFI);
