@@ -67,18 +67,28 @@ final class PeerSendQueue {
     int room = Topics.roomOf(arrival.event());
     // A rush stays in order behind what is left of it.
     boolean bulk = arrival.bulk() || (!calm && arrival.from() != null && hasBacklogOf(room));
-    if (!bulk && isFeed() && isWanted(room)) hurryNeedsOf(arrival.event(), NEEDS_HURRIED_MAX);
+    if (!bulk && isFeed() && isWanted(room) && !holdsNeedsUntilTalkGoes())
+      hurryNeedsOf(arrival.event(), NEEDS_HURRIED_MAX);
     boolean prompt = !bulk && isWanted(room) && !arrears.hasTalkOf(room) && hasRoom();
     boolean admitted =
         !lane.channel.isCongested()
             || scheduler.hasBacklogToCut()
             || lane.channel.waitMillis() == 0;
     if (lane.isStream() || (prompt && (arrival.from() == null || (calm && admitted)))) {
+      if (prompt && holdsNeedsUntilTalkGoes()) hurryNeedsOf(arrival.event(), NEEDS_HURRIED_MAX);
       push(arrival, claimed, vital && !lane.channel.isFull(), preface);
     } else {
       if (!preface.isEmpty()) prefaces.put(arrival.event().id().hint(), preface);
       owe(arrival.event(), bulk);
     }
+  }
+
+  /**
+   * Otherwise the backlog follows the talk's pace and not the channel's. Where frames can be lost,
+   * that overflows the channel, and all that is dropped must be sent again.
+   */
+  private boolean holdsNeedsUntilTalkGoes() {
+    return isFeed() && !lane.link.isLossless();
   }
 
   /** Talk that overtakes a backlog cannot be shown without its author's earlier events. */
@@ -208,6 +218,7 @@ final class PeerSendQueue {
         || lane.isStillDelivering(debt.hint())) return 0;
     int bytes = 0;
     for (Event event : local.withHint(debt.hint())) {
+      if (rank == Arrears.TALK && holdsNeedsUntilTalkGoes()) hurryNeedsOf(event, NEEDS_HURRIED_MAX);
       // A tree passes on only what comes as news.
       // What has waited for spare air is no news, and must not be taken for a new flood.
       boolean stale =

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -43,6 +44,7 @@ class CrowdedFeedTest {
   private int radiosInRange = 20;
   private OptionalInt partition = OptionalInt.of(1);
   private Link.Reliance reliance = Link.Reliance.USUAL;
+  private boolean lossless = true;
   private int clock;
   private int sentBytes;
 
@@ -71,6 +73,57 @@ class CrowdedFeedTest {
     bytesPerSecond(5, 400);
     for (int i = 0; i < 1_000; i++) first.queue.owe(store(WANTED), true);
     for (int round = 0; round < 3; round++) assertThat(bytesPerSecond(10, 400)).isGreaterThan(100);
+  }
+
+  @Test
+  void whatTalkNeedsKeepsToTheRateOfACongestedChannel() {
+    lossless = false;
+    talkOnACongestedChannel();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-y107-lossless-connections-overrun-the-channel.md")
+  void soItDoesOnConnectionsThatLoseNothing() {
+    talkOnACongestedChannel();
+  }
+
+  private void talkOnACongestedChannel() {
+    radiosInRange = 2;
+    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    bytesPerSecond(30, 0);
+    bytesPerSecond(20, 1_900);
+    assertThat(channel.isCongested()).isTrue();
+    Event last = store(WANTED);
+    int bytesOfTalk = 0;
+    int bytesSent = 0;
+    for (int second = 0; second < 30; second++) {
+      for (int i = 0; i < 20; i++) {
+        last = store(WANTED, last);
+        bytesOfTalk += last.bytes().length;
+        hearTalk(last);
+      }
+      bytesSent += bytesPerSecond(1, 1_900);
+    }
+    assertThat(bytesSent).isPositive().isLessThan(bytesOfTalk / 5);
+  }
+
+  @Test
+  void talkStillTakesWhatItNeedsAheadOfABacklog() {
+    lossless = false;
+    oweABacklog();
+    for (int i = 0; i < 1_000; i++) first.queue.owe(store(WANTED), true);
+    // The first has to wait its turn, since its room is in a rush.
+    for (boolean calm : new boolean[] {false, true}) {
+      Event needed = store(WANTED);
+      first.queue.owe(needed, true);
+      Event talk = store(WANTED, needed);
+      if (calm) hearTalk(talk);
+      else first.queue.owe(talk, false);
+      bytesPerSecond(2, 0);
+      assertThat(first.queue.hasBacklogOf(WANTED.hint())).isTrue();
+      for (Event event : List.of(needed, talk))
+        assertThat(first.lane.ledger.wasAiredWithin(5_000, event.id().hint())).isTrue();
+    }
   }
 
   /** The delay is near the aim, so the channel seems to be in full use for as long as it lasts. */
@@ -170,11 +223,22 @@ class CrowdedFeedTest {
     return bench.hear(partner.lane, Bench.device((int) partner.lane.peer), items);
   }
 
+  private void hearTalk(Event event) {
+    Arrival arrival = new Arrival(event, speak(second), false, false, 1);
+    first.queue.add(arrival, List.of(), true, false, false);
+  }
+
   private Event store(EventId room) {
+    return store(room, null);
+  }
+
+  private Event store(EventId room, @Nullable Event previous) {
     Body body = new Body.Message("hello");
+    int sequence = previous == null ? 0 : 1;
+    EventId after = previous == null ? null : previous.id();
     Event event =
         Samples.BEN.sign(
-            new Draft(room, 0, null, ++clock, null, Citations.INHERITED, List.of(), body));
+            new Draft(room, sequence, after, ++clock, null, Citations.INHERITED, List.of(), body));
     bench.shelf.add(event);
     bench.local.held.add(event, false);
     return event;
@@ -221,7 +285,7 @@ class CrowdedFeedTest {
 
     @Override
     public boolean isLossless() {
-      return true;
+      return lossless;
     }
 
     @Override
