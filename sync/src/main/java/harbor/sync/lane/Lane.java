@@ -686,9 +686,18 @@ public final class Lane {
     ledger.close();
   }
 
+  /**
+   * The requests that a full channel has held back all come when it has drained. Where frames can
+   * be lost, answering them at once would overflow it again, and cut the rates of all who keep
+   * them.
+   */
+  private boolean answersKeepToTheRate() {
+    return channel.isFull() || (!link.isLossless() && channel.wasLatelyFull());
+  }
+
   private void flush() {
     while (open) {
-      long yieldMillis = hasBacklog() && channel.isFull() ? channel.waitMillis() : 0;
+      long yieldMillis = hasBacklog() && answersKeepToTheRate() ? channel.waitMillis() : 0;
       if (yieldMillis > 0) flush.after(yieldMillis);
       if (yieldMillis == 0 && hasBacklog() && outbox.queuedBytes(Priority.BULK) < room) {
         Objects.requireNonNull(backlog).refill();

@@ -65,6 +65,9 @@ public final class SharedChannel {
 
   private static final long BURST_MILLIS = 100;
 
+  /** On a long path, rates that an overflow has cut take about this long to fill the channel. */
+  private static final long FULL_MEMORY_MILLIS = 60_000;
+
   private record Sample(long queueMillis, long atMillis) {}
 
   private final Timers timers;
@@ -122,6 +125,10 @@ public final class SharedChannel {
   /** Whether a queue has been standing, so that what is late is most likely waiting its turn. */
   public boolean isFull() {
     return timers.since(fullAt) < 5_000 + 5 * roundTripMillis();
+  }
+
+  boolean wasLatelyFull() {
+    return timers.since(fullAt) < FULL_MEMORY_MILLIS;
   }
 
   /** Whether frames have just shown that the queue is short. */

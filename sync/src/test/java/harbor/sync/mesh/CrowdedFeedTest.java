@@ -47,6 +47,7 @@ class CrowdedFeedTest {
   private boolean lossless = true;
   private int clock;
   private int sentBytes;
+  private int answeredBytes;
 
   @Test
   void aChildGetsItsWholeShare() {
@@ -105,6 +106,23 @@ class CrowdedFeedTest {
       bytesSent += bytesPerSecond(1, 1_900);
     }
     assertThat(bytesSent).isPositive().isLessThan(bytesOfTalk / 5);
+  }
+
+  @Test
+  void answersDoNotRushIntoAChannelThatHasJustDrained() {
+    lossless = false;
+    bytesPerSecond(30, 0);
+    bytesPerSecond(15, 1_900);
+    bytesPerSecond(20, 0);
+    assertThat(channel.isFull()).isFalse();
+    second.lane.drain(new EndlessAnswers());
+    bytesPerSecond(5, 0);
+    assertThat(answeredBytes / 5).isPositive().isLessThan(1_000);
+
+    bytesPerSecond(40, 0);
+    answeredBytes = 0;
+    bytesPerSecond(5, 0);
+    assertThat(answeredBytes / 5).isGreaterThan(1_000);
   }
 
   @Test
@@ -258,6 +276,7 @@ class CrowdedFeedTest {
 
     @Override
     public void refill() {
+      answeredBytes += 50 * Integer.BYTES;
       second.lane.send(Priority.BULK, new Item.Have(Item.Tone.BULK, Collections.nCopies(50, 1)));
     }
   }
