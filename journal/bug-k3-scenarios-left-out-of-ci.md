@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemButForOneView`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`
+- **Test:** `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`
 - **Cost:** `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests
 - **Known issue:** `summit-floor`, `summit-links` and `keynote-hall` catch up later than their scenarios allow, and so do `real-phones` and `hall` on some seeds. While everyone changes rooms in `changeover`, some seeds miss the 80% in time for single rooms, and for announcements, which can then take 30 s. `keynote-hall` takes over five times the message bytes, where its scenario allows three, and on some seeds one room of `guest-wifi` has a little under 90% in time. Nothing is lost. CI does not run `summit-10k`.
 
@@ -10,7 +10,7 @@
 
 **Cause.** They were left out because they failed, or were slow.
 
-**Fix.** `packed`, `hall` and `guest-wifi` are gated in full. `changeover` is gated but for each room's own share. `real-phones` and `keynote-hall` are gated but for catching up, airtime and each room's share. `summit-floor` and `summit-links` are gated but for catching up, and for [one view](bug-y93-summit-on-connections-ends-unfinished.md) in the latter. Three tests expect those limits to fail.
+**Fix.** `packed`, `hall` and `guest-wifi` are gated in full. `changeover` is gated but for each room's own share. `real-phones` and `keynote-hall` are gated but for catching up, airtime and each room's share. `summit-floor` and `summit-links` are gated but for catching up. Two tests expect those limits to fail.
 
 | | Caught up | Its limit | The scenario's end | Processor time | Memory |
 | --- | --- | --- | --- | --- | --- |

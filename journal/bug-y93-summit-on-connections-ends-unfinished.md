@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** a run of `SummitRadiosIT`
-- **Test:** `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`; expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews`
-- **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later
-- **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can still lack messages of its own rooms over seven minutes after hundreds have posted at once. It is still receiving them then. Joining the Wi-Fi avoids it.
+- **Test:** `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants`
+- **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it
+- **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can lack messages of its own rooms for about four minutes after hundreds have posted at once. Jams that made it over seven minutes have been mended, but few runs confirm that. Joining the Wi-Fi avoids it.
 
 **How it showed.** On the usual seed at `52c2f07d`, one phone of 3,000 lacked some announcements at the end, 440 s after the keynote. It was still receiving them. All other views were the same.
 
@@ -14,9 +14,27 @@
 3. Answers to requests keep to the same rate, and could take all of it before `Scheduler` had a turn. The phone then shunned its silent feeder, and began again with another.
 
 **Fix.** While a queue stands, unwanted rooms give up at least a tenth of their rate each second. A rate under 1,000 bytes a second grows by 25% a step if wanted events wait. Those take turns with answers.
-That seed now ends with the same views, and has caught up after 245 s. So does seed 2, after 298 s.
+That seed then ended with the same views, and had caught up after 245 s. So did seed 2, after 298 s.
 The scenario's own limit of 240 s is [another matter](bug-k3-scenarios-left-out-of-ci.md).
 
 **Not kept.** A larger step for fairness holds a queue standing. Growing by 25% up to 1,000 bytes a second *for each peer* caught up sooner still, but made talk wait a second longer in `BasinTest`'s rush.
 
-**What is left.** After other changes to sync, at `6b53d01d`, the usual seed again ended with one phone short of announcements. It was another phone of the same session, `h2s7`, which had 12 of the 14 phones that were last to show a message. That phone had shown something in every 40 s. Its cell carried 150 to 250 kB/s from 200 s to 560 s. So the two good runs were partly chance, and why that one session stays jammed has not been traced.
+**The jam.** Those two runs were partly chance. At `6b53d01d` a phone of the session `h2s7` again ended short, and its cell was offered 150 to 250 kB/s from 200 s to 560 s, where it carries 125.
+A trace showed mostly first copies of events, with a queue that always overflowed. Eight other cells jammed for a while. There were three more causes, each found once the one before was mended.
+1. A queue that swung between empty and overflowing never had a tolerable mean, and its swings passed for jitter. Within 4 s, 38 of the 70 phones took it for a path of 2 s, though it had been empty 15 s before. They then saw no queue, and sped up.
+2. Each new message took up to three earlier ones out of a child's backlog and sent them at once, even when the message itself had to wait. Feeders whose rate was 100 bytes a second thus sent 10,000 to 25,000.
+3. Answers to requests kept to the rate only while the channel was full. Each time it had drained they overflowed it again, which cut the feeders' rates to a few hundred. This was traced in one hall with thinner channels. The whole venue showed like swings in five cells.
+
+**Its fix.** All three changes are for connections that can lose frames. [The others are as they were](bug-y107-lossless-connections-overrun-the-channel.md).
+1. `PathDelay` measures jitter from one frame to the next. A delay that falls by more than that, and by a third, is a queue, and the wait starts again. A long delay with little such jitter needs 60 s.
+2. What talk needs is hurried only when the talk is sent.
+3. Answers keep to the rate for a minute after the channel was full.
+
+| Changes, made on `3a5e613d` or just before | Usual seed | Seed 2 |
+| --- | --- | --- |
+| The first | A whole hall jammed for a minute. The run was stopped | Not run |
+| The first two | Caught up after 251 s, but one phone ended short in a session's room | Same views, 244 s |
+| All three | Same views, 230 s, and no cell jammed | Not run |
+
+**What is left.** The three together have had one whole run, so other seeds must confirm them. The channels are still nearly full at the end, with rooms that phones only carry, and still overflow for seconds at a time.
+The jam began when the wells of one hall disagreed on their Wi-Fi network's name, and so made crossings to each other, which carry everything. Why they disagreed was not traced.

@@ -23,7 +23,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [H11](bug-h11-wrong-clock-pins-notifications.md) | A clock that was ahead pinned the choice of notifications | fixed | `session.test.ts`: "a choice of notifications is later than the last" | None measured |
 | [K1 (R5, R6)](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) | A badge could erase other people's messages, and undo its own bans, by overdrawing its allowance | fixed | `RetentionTest` in `room` and in `node`, `LateFloodTest`, `OverdraftTest`, `AllowanceTest.anOverdrawnBadgeLosesAllThatNobodyRetainsButAReplyStays`, `OldHistoryContract` | A hostile badge can add three allowances to a disk, not one, and a staff badge more; ten hostile badges took 103 MiB of heap, where they took 56; schema 7 adds a row for each event that cites another badge; the rules of placing change, so nodes must be upgraded together |
 | [K2 (R8)](bug-k2-r8-reply-before-its-target.md) | Any member could put a reply before the message that it answers | fixed | `AnswersTest`, and `Promises.followsWhatItAnswers` in `ConvergenceTest` | A change of protocol: such events are rejected, and a message in a thread waits for the thread's root. No event's bytes change |
-| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemButForOneView`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
+| [K3](bug-k3-scenarios-left-out-of-ci.md) | CI left out nine of the 34 scenarios | **partly fixed** | `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits` | `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests |
 | [K4 (Y8)](bug-k4-y8-pocket-without-connections.md) | A phone in a pocket that had no connections did not catch up, and did not pass events on | fixed | `PocketsWithoutConnectionsTest`, `SleeperTest`, `ExtrasTest.venuesWithOneExtraKeepEveryPromise` | A new item on the wire (extension kind 4); what is meant for such a phone takes ten times the air, up to 80% of the sender's pace; a stranger can claim that too, until a reserve is spent |
 | [K5 (P3, R6)](bug-k5-p3-r6-venue-ban-erases-bystanders.md) | A ban from the venue erased other people's messages | fixed | `VenueBanTest.whatOthersSaidInHisRoomStays`, `VenueBanTest.theTalkOfThoseWhomHeInvitedStays`, `LateFloodTest` | A ban from the venue now has a cut, of 20 bytes for each tip, and is refused for a while after a lost disk, as other bans are; nodes must be upgraded together to agree |
 | [K6](bug-k6-refusals-without-end.md) | A node that had lost its disk could refuse all writes for as long as it was alone | fixed | `BoundedWaitTest`, above all `underRandomFaultsNoRunRefusesForLongerThanTheBoundAndNobodysOrderBreaks` | A device whose own events are not back within the bound now forks its chain, which changes no order; a wiped moderator who is alone for 15 minutes can ban, and so withdraw what she had seen |
@@ -307,8 +307,9 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y90](bug-y90-carried-room-waits-for-its-turn.md) | Under heavy talk, one missed event of a room that a phone only carries can stay missing for minutes | **partly fixed** | `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix`, `andOnTheOneThatStillMisses` | In a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one |
 | [Y91](bug-y91-overrun-relays-take-no-office.md) | Phones that drop a frame now and then take no office, even where nobody else can relay | **partly fixed** | `OverrunRowTest.soItDoesThoughEachDropsAFrameNowAndThen`, `soItDoesThoughEachDropsAFrameEverySecond`; expected to fail: `soItDoesThoughEachAlsoHearsFourWhoCannotRelay` | A node that is short of processor time notices that 2 s later; four or five very slow phones in one cell take up to 30% longer to catch up |
 | [Y92](bug-y92-crowd-without-gateway-keeps-to-connections.md) | After heavy talk, a crowd that has lost its gateway sends its own talk over connections, and fills the channel | fixed | `BusyVenueTest.soDoesOneThatHasLostItsGateway` | Such a crowd returns to the broadcasts for lighter talk, and its hubs may then broadcast some of the backlog |
-| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `CrowdedFeedTest.endlessAnswersToOnePeerDoNotStopWhatAnotherWants`, `SharedChannelTest.onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`; expected to fail: `SummitRadiosIT.connectionsAloneEndWithTheSameViews` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later |
+| [Y93](bug-y93-summit-on-connections-ends-unfinished.md) | In `summit-links` one phone is still catching up on the announcements when the scenario ends | **partly fixed** | `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants` | Answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it |
 | [Y99](bug-y99-lone-phone-waits-out-a-hung-dial.md) | A phone with no neighbour waited ten seconds for a dial that had hung | fixed | `BluetoothTest.aPhoneWithNoNeighbourGivesUpSoonerButOnlyOnce`, `CrowdTest.aCrowdStaysOneMeshWhilePhonesArriveAndLeave` | On a radio whose dials take over 7 s, a lone phone's first dial is wasted |
 | [Y100](bug-y100-full-peer-waits-for-what-it-dropped.md) | After a moment with a full disk, a phone on a Bluetooth connection showed no new talk for over a minute | fixed | `LosslessConnectionTest.butNotIfThePeerHadNoRoomForIt` | None measured |
 | [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
 | [Y102](bug-y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends over three times the message bytes | **partly fixed** | `FuzzTest.whatOnceFailed`, with `wide-hall-taken-for-a-row`; expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | Talk across six to nine Bluetooth cells in a row misses its 10 s again (K21) |
+| [Y107](bug-y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | **open** | expected to fail: `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing` | None, since nothing was changed |
