@@ -514,7 +514,9 @@ class StockSyncTest {
     assertThat(sync(PAST_THE_QUIET_MILLIS).findValuesAsText("limited")).doesNotContain("true");
   }
 
-  /** matrix-js-sdk applies the state first, so it would see the change, undo it and see it again. */
+  /**
+   * matrix-js-sdk applies the state first, so it would see the change, undo it and see it again.
+   */
   @Test
   void withNoGapAChangeOfStateIsGivenOnce() {
     benSaysTheLastWord();

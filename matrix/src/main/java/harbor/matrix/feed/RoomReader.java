@@ -191,7 +191,10 @@ final class RoomReader {
         won.add(slot);
         // A stock client ignores an event in the timeline that it knows, though it has only
         // scrolled back to it, or the event was withdrawn.
-        boolean mayBeKnown = followsAReading || returned.contains(line.id()) || (limited && query.since() != null && membership != Membership.JOINED);
+        boolean mayBeKnown =
+            followsAReading
+                || returned.contains(line.id())
+                || (limited && query.since() != null && membership != Membership.JOINED);
         if (!query.isStock() || !mayBeKnown) state.remove(slot);
         timeline.addFirst(winner);
       } else {

@@ -659,7 +659,10 @@ final class StockClientAdapter {
         || (hasReadAgain() && news.timeline().stream().anyMatch(this::isAFurtherEdit));
   }
 
-  /** matrix-js-sdk never goes back to an edit before the one that came bundled with a message. It does go back to the message itself, unless it has read the room again. */
+  /**
+   * matrix-js-sdk never goes back to an edit before the one that came bundled with a message. It
+   * does go back to the message itself, unless it has read the room again.
+   */
   private boolean takesAnEditBack(RoomBatch news) {
     List<EventId> gone = new ArrayList<>(news.withdrawn().keySet());
     for (ClientEvent line : news.timeline())
@@ -670,7 +673,8 @@ final class StockClientAdapter {
         .anyMatch(
             edit ->
                 hasReadAgain()
-                    || room(edit.room()).editsOf(requireNonNull(edit.target())).stream().anyMatch(other -> !other.equals(edit.id())));
+                    || room(edit.room()).editsOf(requireNonNull(edit.target())).stream()
+                        .anyMatch(other -> !other.equals(edit.id())));
   }
 
   /**
