@@ -12,3 +12,5 @@
 **Fix.** The folder's name is ASCII (`Holder.folderName`). The key is as it was, so every gateway keeps its badge.
 
 **What is left.** A folder that an earlier build made is still kept up to date under a UTF-8 locale, since a server may run from it. Give its copy an ASCII name for systemd.
+
+A folder that an earlier build made with such a name is kept under a UTF-8 locale. Under any other, `venue make` makes a second folder for that gateway, and updates only that one.
