@@ -12,3 +12,4 @@
 **Fix.** In the sync that follows a reading, and in the catch-up after a gap, the event stays in `state` too. That had been done only for events that came back after a withdrawal. The tester's script passes.
 
 **Review.** The first fix did that in every sync. A tester found that matrix-js-sdk then saw an accepted invitation twice, so that a bot greeted twice: `withNoGapAChangeOfStateIsGivenOnce`. After a gap a bot may still hear a change twice, as it may a message.
+Another tester found that the narrower rule missed a gap that also brings a withdrawn message back: `soItIsIfTheGapAlsoBringsAMessageBack`.

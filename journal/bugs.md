@@ -98,7 +98,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M86](bug-m86-sdk-ranks-edits-by-their-clocks.md) | matrix-js-sdk showed an older edit if that came from a device with a fast clock | fixed | `StockSyncTest.theLastEditHasTheLatestTimeWhateverItsClockSaid`, `inTheHistoryTheBundledEditOutranksTheOthers`, `editsThatComeTogetherRankAmongThemselves` | An edit's time can differ from its sender's clock in a stock client's sync, and in the copy that is bundled with its message; an edited message takes one more look-up |
 | [M87](bug-m87-bot-misses-messages-across-an-upgrade.md) | A bot missed late messages for good across an upgrade from schema 5 | fixed | `StockSyncTest.aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack`, `OldHistoryContract.itsPlacedEventsGetArrivalNumbers` | The upgrade from schema 5 rewrites every event's row, and so needs free space for a copy of them; each stock client is then given its rooms whole once, so a bot hears old messages again |
 | [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) | After a late message, a deleted reaction stays in matrix-js-sdk | **no fix exists** | expected to fail: `SdkLimitsIT.aReactionCanBeDeletedAfterAReading` | None, since nothing was changed |
-| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore`, `aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline`, `aDeletedSecondEditIsFollowedByAReading`, and with the SDK `SdkGapsIT` | A stock client reads a room again when one of several edits there is deleted or withdrawn, and, once it has had a reading or a gap in any room, when a message is edited twice; the new text shows up to 30 s late |
+| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore`, `aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline`, `aDeletedSecondEditIsFollowedByAReading`, and with the SDK `SdkGapsIT` | A stock client reads a room again when an edit there is deleted or withdrawn, and, once it has had a reading or a gap in any room, when a message is edited twice; the new text shows up to 30 s late |
 | [M90](bug-m90-gzip-against-a-clients-wish.md) | A client that ruled gzip out was sent gzip | fixed | `HttpLimitsTest.butNotForOneThatRulesItOut` | None measured |
 | [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | fixed | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom`, `soItDoesAfterABan`, `SdkGapsIT.aMarkComesOffAfterABanAndARestart` | A sync lists such a room under `leave` once more |
 | [M92](bug-m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | Just after a reading or a gap, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |

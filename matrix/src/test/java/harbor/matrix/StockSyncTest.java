@@ -327,6 +327,35 @@ class StockSyncTest {
     assertThat(topicsIn(drain())).containsExactly("Hall B");
   }
 
+  @Test
+  void soItIsIfTheGapAlsoBringsAMessageBack() {
+    Attendee mo = new Attendee(4, "Mo");
+    mo.hears(ben);
+    mo.does(room, new Action.Join());
+    ben.hears(mo);
+    ben.does(room, new Action.SetPower(PowerLevels.USUAL.with(mo.user(), 75)));
+    cy.hears(ben);
+    mo.hears(ben);
+    cy.says(room, "withdrawn for a while");
+    cy.tells(phone);
+    mo.does(room, new Action.Ban(cy.user()));
+    mo.tells(phone);
+    benSaysTheLastWord();
+    drain();
+    phone.restart();
+    ben.does(room, new Action.SetPower(PowerLevels.USUAL));
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall B"));
+    ben.tells(phone);
+
+    List<JsonNode> syncs = drain();
+
+    assertThat(syncs.toString()).contains("withdrawn for a while");
+    for (JsonNode sync : syncs)
+      if (joined(sync, room).path("timeline").findValuesAsText("topic").contains("Hall B"))
+        assertThat(topicsIn(List.of(sync))).containsExactly("Hall B");
+    assertThat(topicsIn(syncs)).contains("Hall B");
+  }
+
   /** matrix-js-sdk would apply a join that is new to it, and then ignore the ban that it knows. */
   @Test
   void whoeverIsBannedIsNotGivenTheirJoinAgainAfterARestart() {
@@ -503,7 +532,7 @@ class StockSyncTest {
   }
 
   @Test
-  void butNotAMessagesOnlyEdit() {
+  void soIsAMessagesOnlyEdit() {
     String edit = benEdits(benSaysTheLastWord(), 10_000);
     since = "";
     sync(0);
@@ -511,7 +540,7 @@ class StockSyncTest {
     ben.tells(phone);
 
     assertThat(types(sync(0))).containsExactly("m.room.redaction");
-    assertThat(sync(PAST_THE_QUIET_MILLIS).findValuesAsText("limited")).doesNotContain("true");
+    assertReading(sync(PAST_THE_QUIET_MILLIS));
   }
 
   /**

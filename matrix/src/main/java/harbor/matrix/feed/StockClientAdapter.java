@@ -598,7 +598,7 @@ final class StockClientAdapter {
       if (news.id().equals(room.id())) for (ClientEvent line : news.timeline()) all.add(line.id());
     }
     given.removeIf(news -> news.id().equals(room.id()));
-    given.add(new RoomReader(view(room), query, new TimelineBudget(1)).only(all));
+    given.add(new RoomReader(view(room), query, new TimelineBudget(1)).afterAReading().only(all));
     reloads = reloads.with(room.id(), nowMillis);
   }
 
@@ -659,22 +659,12 @@ final class StockClientAdapter {
         || (hasReadAgain() && news.timeline().stream().anyMatch(this::isAFurtherEdit));
   }
 
-  /**
-   * matrix-js-sdk never goes back to an edit before the one that came bundled with a message. It
-   * does go back to the message itself, unless it has read the room again.
-   */
+  /** matrix-js-sdk may never go back from an edit that came bundled with its message. */
   private boolean takesAnEditBack(RoomBatch news) {
     List<EventId> gone = new ArrayList<>(news.withdrawn().keySet());
     for (ClientEvent line : news.timeline())
       if (line.placed().kind() == Kind.REDACTION) gone.add(requireNonNull(line.placed().target()));
-    return gone.stream()
-        .map(this::placed)
-        .filter(each -> each.kind() == Kind.EDIT)
-        .anyMatch(
-            edit ->
-                hasReadAgain()
-                    || room(edit.room()).editsOf(requireNonNull(edit.target())).stream()
-                        .anyMatch(other -> !other.equals(edit.id())));
+    return gone.stream().anyMatch(id -> placed(id).kind() == Kind.EDIT);
   }
 
   /**
