@@ -15,4 +15,4 @@ A phone that is set up anew is a new device, and most new phones replace nothing
 
 **Review.** A tester found that the first fix also held up bans at a gateway that had been set up offline, and lacked nothing, until it had uploaded its own backlog. A new gateway now keeps only a count that exceeds its own (`RecoveryTest.butOneThatWasSetUpOfflineDoesNotWaitForItsOwnUpload`). One that is behind, or restored, and also has much to upload still waits for that.
 
-**Review.** A second tester found that this let a gateway that was both ahead and behind forget the count. It now keeps it if a catch-up from the home server stops for 10 s with events missing (`aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails`).
+**Review.** A second tester found that this let a gateway that was both ahead and behind forget the count. It now keeps it if a catch-up from the home server stops for 10 s with events missing (`aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails`). A third tester restarted the gateway within those 10 s, so it also keeps the count as soon as 14 events have come and more are missing. Such a gateway that is restarted before either has no sign that it is behind.

@@ -336,8 +336,9 @@ class RecoveryTest {
     venue.within(60_000, () -> Lag.of(desk.replica()) == Lag.LEVEL);
   }
 
-  @Test
-  void aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatIsAheadAndAlsoBehindWaitsWhenItsLineFails(boolean restartsAtOnce) {
     Peer home = homeWithBensTalk();
     Peer gateway = venue.gateway("gateway");
     Device guest = guestWhoTalksOffline(gateway, 500);
@@ -346,6 +347,8 @@ class RecoveryTest {
     while (gateway.held().size() < own + 20) venue.pass(1);
     home.switchOff();
     venue.internet.stall();
+    venue.pass(1_000);
+    if (restartsAtOnce) gateway.restart();
 
     venue.pass(300_000);
 
