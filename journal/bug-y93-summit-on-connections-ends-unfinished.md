@@ -28,7 +28,7 @@ A trace showed mostly first copies of events, with a queue that always overflowe
 **Its fix.** All three changes are for connections that can lose frames. [The others are as they were](bug-y107-lossless-connections-overrun-the-channel.md).
 1. `PathDelay` measures jitter from one frame to the next. A delay that falls by more than that, and by a third, is a queue, and the wait starts again. A long delay with little such jitter needs 60 s.
 2. What talk needs is hurried only when the talk is sent.
-3. Answers keep to the rate for a minute after the channel was full.
+3. Answers keep to the rate for a minute after the channel was full. That [delays talk after a burst in a small venue](bug-y108-talk-is-late-after-a-burst.md).
 
 | Changes, made on `3a5e613d` or just before | Usual seed | Seed 2 |
 | --- | --- | --- |

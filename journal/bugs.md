@@ -313,3 +313,4 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [Y101](bug-y101-spare-connections-are-given-up.md) | Pocketed phones gave up connections that they could not make again | fixed | `FuzzTest.whatOnceFailed`, with `two-tables` | A connection between two pocketed phones at the very edge of their range again takes air while nobody talks (K9) |
 | [Y102](bug-y102-wide-hall-costs-air.md) | A wide hall of 100 phones sends over three times the message bytes | **partly fixed** | `FuzzTest.whatOnceFailed`, with `wide-hall-taken-for-a-row`; expected to fail: `OpenBugsTest.aWideHallSendsAtMostThreeTimesTheMessageBytes` | Talk across six to nine Bluetooth cells in a row misses its 10 s again (K21) |
 | [Y107](bug-y107-lossless-connections-overrun-the-channel.md) | On connections that lose nothing, a backlog can still outrun the rate of a congested channel | **open** | expected to fail: `CrowdedFeedTest.soItDoesOnConnectionsThatLoseNothing` | None, since nothing was changed |
+| [Y108](bug-y108-talk-is-late-after-a-burst.md) | After a burst on lossy Bluetooth connections, new talk misses its 10 s | **open** | expected to fail: `OpenBugsTest.talkIsInTimeSoonAfterABurstOnLossyConnections` | None, since nothing was changed |

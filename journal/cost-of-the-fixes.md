@@ -1,20 +1,23 @@
 # What the fixes cost in all
 
-`6803a93`, from before [the fixes](bugs.md), and `859c7227` ran in turn, three times each, on a quiet machine with 32 cores. The scenarios were simulated on seed 9001, and repeat exactly.
+`6803a93`, from before [the fixes](bugs.md), and `168abfab` ran in turn, three times each, on a quiet machine with 32 cores. The scenarios were simulated on seed 9001, and repeat exactly.
 The clients are `harbor bench clients --cores 0-3 --seconds 30`.
 
-| | `6803a93` | `859c7227` |
+| | `6803a93` | `168abfab` |
 | --- | --- | --- |
 | `crowd`: p90, airtime, catch-up | 2.41 s, 2.14×, 13.2 s | 2.32 s, 2.20×, 9.8 s |
 | `rejoin`: airtime, catch-up | 3.78×, 14.2 s | 3.53×, 25.6 s |
 | `keynote`: airtime, catch-up | 2.05×, 8.5 s | 2.07×, 10.3 s |
-| Clients: p99 in session rooms, ms | 396, 385, 399 | 442, 568, not recorded |
-| Clients: p99 in the announcements, ms | 409, 482, 735 | 437, 670, 465 |
-| Clients: peak memory, MiB | 389, 390, 385 | 402, 413, 400 |
-| The whole benchmark: processor time, s | 481, 450, 477 | 517, 540, 501 |
-| The whole benchmark: wall time, s | 112, 102, 107 | 145, 138, 125 |
+| Clients: p99 in session rooms, ms | 370, 325, 335 | 509, 371, 406 |
+| Clients: p99 in the announcements, ms | 391, 371, 334 | 498, 350, 436 |
+| Clients: p99 of confirmations, ms | 89, 61, 73 | 240, 79, 93 |
+| Clients: peak memory, MiB | 395, 384, 375 | 401, 402, 397 |
+| Clients: the server's cores | 1.72, 1.59, 1.48 | 1.91, 1.72, 1.71 |
+| Simulating `keynote`: wall time, s | 38, 38, 39 | **92, 82, 108** |
+| The whole benchmark: processor time, s | 455, 434, 426 | 551, 521, 543 |
+| The whole benchmark: wall time, s | 129, 124, 120 | 194, 177, 200 |
 
-Every run kept its promises and met its targets.
+Every run kept its promises and met its targets, and no send was refused. Whether the nodes or the simulator make `keynote` slower to simulate was not traced.
 
 The later catch-up in `rejoin` is chance. On seed 9001 it took 13.8 s at `10a43fb8`, so that commit and `859c7227` were compared on ten seeds. The spread is the same, and the later commit is no slower on average.
 

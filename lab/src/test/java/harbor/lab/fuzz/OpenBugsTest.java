@@ -26,6 +26,14 @@ class OpenBugsTest {
       assertThat(Trial.findings(hall.withSeed(seed))).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Repairs keep to a rate that was cut",
+      withExceptions = AssertionError.class)
+  void talkIsInTimeSoonAfterABurstOnLossyConnections() throws IOException {
+    assertThat(Trial.findings(read("burst-on-connections"))).isEmpty();
+  }
+
   private static Scenario read(String name) throws IOException {
     return Scenario.read(Path.of("src/test/resources/harbor/lab/open", name + ".json.gz"));
   }
