@@ -4,7 +4,7 @@
 - **Found by:** a run of `SummitRadiosIT`
 - **Test:** `SummitRadiosIT.connectionsAloneKeepThemAndEndWithTheSameViews`, `SharedChannelTest.aQueueThatOthersKeepFillingIsNotTakenForThePath`, `onALongPathItStillYieldsHalfWithinAMinute`, `aRateThatAnOverflowHasCutSoonRecoversOnALongPath`, `CrowdedFeedTest.whatTalkNeedsKeepsToTheRateOfACongestedChannel`, `answersDoNotRushIntoAChannelThatHasJustDrained`, `endlessAnswersToOnePeerDoNotStopWhatAnotherWants`
 - **Cost:** answers to requests share the rate with what peers want, and rooms that a phone only carries get less of a full channel. Both come later. On lossy connections, answers keep to the rate for a minute after the channel was full, and a longer path is learnt later if a queue comes and goes on top of it
-- **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can lack messages of its own rooms for about four minutes after hundreds have posted at once. Jams that made it over seven minutes have been mended, but few runs confirm that. Joining the Wi-Fi avoids it.
+- **Known issue:** In a venue of 3,000 whose phones have Bluetooth connections and no broadcasts, a phone can lack messages of its own rooms for four or five minutes after hundreds have posted at once. Jams that made it over seven minutes have been mended, but few runs confirm that. Joining the Wi-Fi avoids it.
 
 **How it showed.** On the usual seed at `52c2f07d`, one phone of 3,000 lacked some announcements at the end, 440 s after the keynote. It was still receiving them. All other views were the same.
 
@@ -36,5 +36,5 @@ A trace showed mostly first copies of events, with a queue that always overflowe
 | The first two | Caught up after 251 s, but one phone ended short in a session's room | Same views, 244 s |
 | All three | Same views, 230 s, and no cell jammed | Not run |
 
-**What is left.** The three together have had one whole run, so other seeds must confirm them. The channels are still nearly full at the end, with rooms that phones only carry, and still overflow for seconds at a time.
+**What is left.** The usual seed has since ended with the same views again, and so has the new seed 9301, which caught up after 298 s. Two seeds are few, and no test that is expected to fail shows this bug any more. The channels are still nearly full at the end, with rooms that phones only carry, and still overflow for seconds at a time.
 The jam began when the wells of one hall disagreed on their Wi-Fi network's name, and so made crossings to each other, which carry everything. Why they disagreed was not traced.

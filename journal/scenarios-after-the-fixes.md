@@ -17,6 +17,6 @@ These 21 held on all five seeds: `corridor`, `crowd`, `crowd-both`, `crowd-links
 | `real-phones` | caught up after 113.0 s, not 90 s | caught up after 163.9 s, not 90 s | caught up after 143.7 s, not 90 s | caught up after 172.3 s, not 90 s | caught up after 136.9 s, not 90 s |
 | `rejoin-bridge` | held | held | held | held | caught up after 90.0 s, not 90 s |
 
-On seed 9305, `crowd-quiet` sent as much at `6803a93`. But `keynote` kept its limit there, and had passed it by `8e0f318d`. Which change did that, or whether it is chance, was not traced.
+On seed 9305, `crowd-quiet` sent as much at `6803a93`. But `keynote` kept its limit there, and exceeded it at `8e0f318d`. Which change did that, or whether it is chance, was not traced.
 
-The Summits ran on their usual seed in `SummitRadiosIT` and `SummitIT`. `summit-floor` caught up after 72.8 s, where 45 s are allowed. `summit-10k` was not run, and no scenario was run as processes at this commit.
+The Summits ran on their usual seed in `SummitRadiosIT` and `SummitIT`. `summit-floor` caught up after 72.8 s, where 45 s are allowed. `summit-links` also ran on seed 9301: it lost nothing, ended with the same views, and caught up after 298.5 s, where 240 s are allowed. `summit-10k` was not run, and no scenario was run as processes at this commit.
