@@ -17,11 +17,11 @@ final class Badges {
   private Badges() {}
 
   static Revocation revocation(UserId user, Cut cut) {
-    return Revocation.ofBadge(ORGANISER, user, cut, 0);
+    return Revocation.ofBadge(ORGANISER, user, Revocation.Reason.STOLEN, cut, 0);
   }
 
   static Revocation revocation(DeviceId device, Cut cut) {
-    return Revocation.ofDevice(ORGANISER, device, cut, 0);
+    return Revocation.ofDevice(ORGANISER, device, Revocation.Reason.STOLEN, cut, 0);
   }
 
   static PrintedBadge printed(int number, Role role, String name) {

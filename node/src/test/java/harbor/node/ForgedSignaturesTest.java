@@ -54,7 +54,12 @@ class ForgedSignaturesTest {
       node.watch(this::noteTurn);
       node.tell(replica -> replica.attach(wifi));
       byte[] model =
-          Revocation.ofBadge(SigningKey.generate(random), device.user(), Cut.KEEPS_NOTHING, 0)
+          Revocation.ofBadge(
+                  SigningKey.generate(random),
+                  device.user(),
+                  Revocation.Reason.STOLEN,
+                  Cut.KEEPS_NOTHING,
+                  0)
               .bytes();
       for (int i = 0; i < FRAMES; i++) node.heard(wifi, Link.EVERYONE, frameOfForgeries(model));
       CompletableFuture<Boolean> floodIsOver = new CompletableFuture<>();

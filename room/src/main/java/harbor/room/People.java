@@ -69,7 +69,7 @@ final class People {
     Placed profile = requireNonNull(kept(profiles, user, this::readProfile)).event();
     if (profile != null) return ((Body.Profile) profile.roomEvent().body()).name();
     Badge badge = badgeOf(user);
-    return badge == null ? null : badge.name();
+    return badge != null && badge.hasName() ? badge.name() : null;
   }
 
   @Nullable Badge badgeOf(UserId user) {

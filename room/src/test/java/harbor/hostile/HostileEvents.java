@@ -87,7 +87,9 @@ public final class HostileEvents {
       if (round == 1) act(staff, EventId.VENUE, new Action.Ban(authors.get(0).user()));
       if (round == 3) overdraw(authors.get(1));
       if (round == 4)
-        add(Revocation.ofBadge(organiser, authors.get(2).user(), Cut.KEEPS_NOTHING, 0));
+        add(
+            Revocation.ofBadge(
+                organiser, authors.get(2).user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0));
       for (int step = 0; step < STEPS_PER_ROUND; step++) {
         if (random.nextBoolean()) act(any(authors), any(rooms), action());
         else forge(any(authors));

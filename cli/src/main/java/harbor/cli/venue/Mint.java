@@ -18,8 +18,7 @@ record Mint(SigningKey organiser) {
 
   PrintedBadge badge(Register.Entry entry) {
     SigningKey secret = new SigningKey(seedOf(entry));
-    Badge badge =
-        Badge.issue(organiser, entry.user(), entry.role(), entry.name(), secret.verifyingKey());
+    Badge badge = Badge.issue(organiser, entry.user(), entry.role(), entry.name(), secret);
     return new PrintedBadge(new Venue(organiser.verifyingKey()), badge, secret);
   }
 

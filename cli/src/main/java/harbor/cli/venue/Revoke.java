@@ -79,8 +79,8 @@ final class Revoke extends Chore {
       long now = System.currentTimeMillis();
       venue.add(
           device == null
-              ? Revocation.ofBadge(venue.organiser(), user, cut, now)
-              : Revocation.ofDevice(venue.organiser(), device, cut, now));
+              ? Revocation.ofBadge(venue.organiser(), user, Revocation.Reason.STOLEN, cut, now)
+              : Revocation.ofDevice(venue.organiser(), device, Revocation.Reason.STOLEN, cut, now));
       venue.save();
       out.printf(
           "Revoked %s. It takes effect once a node imports %s.%n", target, venue.eventsFile());

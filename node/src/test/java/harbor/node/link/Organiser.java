@@ -33,10 +33,10 @@ public final class Organiser {
   }
 
   public Revocation revokeBadgeOf(Device device) {
-    return Revocation.ofBadge(key, device.user(), Cut.KEEPS_NOTHING, 0);
+    return Revocation.ofBadge(key, device.user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0);
   }
 
   public Revocation revoke(Device device) {
-    return Revocation.ofDevice(key, device.id(), Cut.KEEPS_NOTHING, 0);
+    return Revocation.ofDevice(key, device.id(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0);
   }
 }

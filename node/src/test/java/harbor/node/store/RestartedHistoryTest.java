@@ -92,7 +92,9 @@ class RestartedHistoryTest {
       atOnce.forEach(this::tell);
       if (turn == 140) {
         UserId ben = Samples.BEN.user();
-        tell(Revocation.ofBadge(Samples.ORGANISER, ben, steady.cutOf(ben), turn * 10L));
+        tell(
+            Revocation.ofBadge(
+                Samples.ORGANISER, ben, Revocation.Reason.STOLEN, steady.cutOf(ben), turn * 10L));
       }
     }
     return room;

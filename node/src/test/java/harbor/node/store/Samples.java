@@ -69,7 +69,9 @@ final class Samples {
   }
 
   static Placed revocation(UserId user) {
-    return unlinked(Revocation.ofBadge(ORGANISER, user, Cut.KEEPS_NOTHING, 9), EventId.VENUE);
+    return unlinked(
+        Revocation.ofBadge(ORGANISER, user, Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 9),
+        EventId.VENUE);
   }
 
   private static Placed unlinked(Event event, EventId room) {

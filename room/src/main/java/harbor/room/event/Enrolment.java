@@ -7,25 +7,41 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
+import harbor.room.wire.Flaw;
+import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A badge's word that a device key speaks for it. It carries its own proof, and needs nothing. */
+/**
+ * A badge's word that a device key speaks for it. It carries its own proof, and needs nothing.
+ *
+ * <p>The badge's label comes last and is not signed, so the id and the weight are the same without
+ * it.
+ */
 public final class Enrolment extends Event {
+  private static final int HEADER = 0x60;
+
   private final EventId id;
   private final Badge badge;
   private final VerifyingKey deviceKey;
   private final @Nullable EncryptionKey encryptionKey;
   private final DeviceId device;
+  private final int labelAt;
 
   Enrolment(byte[] bytes, WireReader in) {
     super(Kind.ENROLMENT, bytes);
-    badge = Badge.read(in);
-    id = EventId.of(badge.user(), signedContent(), signature());
+    boolean isOld = bytes[0] != HEADER;
+    Badge bare = Badge.readBare(in);
+    Malformed.unless(!isOld || bare.hasOldForm(), Flaw.OUT_OF_RANGE);
     deviceKey = VerifyingKey.read(in);
-    encryptionKey = in.remaining() > 0 ? EncryptionKey.read(in) : null;
+    boolean hasEncryptionKey = isOld ? in.remaining() > 0 : in.bool();
+    encryptionKey = hasEncryptionKey ? EncryptionKey.read(in) : null;
+    labelAt = signatureAt() - in.remaining();
+    badge = bare.hasOldForm() || in.remaining() == 0 ? bare : bare.withLabel(in);
+    id = EventId.of(badge.user(), signedContent(), signature());
     device = DeviceId.of(badge.user(), deviceKey);
   }
 
@@ -35,14 +51,30 @@ public final class Enrolment extends Event {
 
   public static Enrolment sign(
       PrintedBadge printed, VerifyingKey deviceKey, @Nullable EncryptionKey encryptionKey) {
-    WireWriter out = new WireWriter().u8(Kind.ENROLMENT.header());
-    printed.badge().write(out);
-    out.bytes(deviceKey.bytes());
+    WireWriter out = new WireWriter().u8(HEADER);
+    printed.badge().writeBare(out);
+    out.bytes(deviceKey.bytes()).bool(encryptionKey != null);
     if (encryptionKey != null) out.bytes(encryptionKey.bytes());
+    printed.badge().writeLabel(out);
     return (Enrolment) Event.sign(printed.venue(), printed.secret(), out);
   }
 
-  /** Whether the organiser signed the badge, and the badge this. */
+  /** The same event with the name left out, unless its badge has the old form. */
+  public Enrolment withoutLabel() {
+    return (Enrolment) decode(new WireWriter().bytes(signedContent()).bytes(signature()).toBytes());
+  }
+
+  @Override
+  public byte[] signedContent() {
+    return Arrays.copyOf(bytes(), labelAt);
+  }
+
+  @Override
+  int weighedLength() {
+    return labelAt + VerifyingKey.SIGNATURE_BYTES;
+  }
+
+  /** Whether the organiser or a desk signed the badge, and the badge this. */
   public boolean isGenuine(Venue venue) {
     return badge.isIssuedBy(venue) && isSignedBy(venue, badge.key()) && deviceKey.isValid();
   }

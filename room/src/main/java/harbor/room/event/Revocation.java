@@ -1,5 +1,6 @@
 package harbor.room.event;
 
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
@@ -12,51 +13,95 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The organiser's cut, across the venue, of a whole badge or of one of its devices. */
+/** The organiser's cut, across the venue, of one device or of a range of whole badges. */
 public final class Revocation extends Event {
+  /** The order is part of the wire format. */
+  public enum Reason {
+    /** Nobody is thought to have misused it, so a {@code KEEP} can restore its talk. */
+    LOST,
+    STOLEN,
+    /** Its holder has no more right to it. */
+    ENDED
+  }
+
+  private static final int HEADER = 0x61;
+
   private final EventId id;
   private final long clock;
-  private final UserId user;
+  private final @Nullable Reason reason;
   private final @Nullable DeviceId device;
+  private final @Nullable BadgeRange range;
+  private final UserId user;
   private final Cut cut;
 
   Revocation(byte[] bytes, WireReader in) {
     super(Kind.REVOCATION, bytes);
+    boolean isOld = bytes[0] != HEADER;
     id = EventId.of(null, signedContent(), signature());
     clock = in.fixed(CLOCK_BYTES);
+    reason = isOld ? null : in.choice(Reason.values());
     device = in.bool() ? DeviceId.read(in) : null;
-    user = device != null ? device.user() : UserId.read(in);
+    range = device != null || isOld ? null : BadgeRange.read(in);
+    if (device != null) user = device.user();
+    else user = range != null ? range.first() : UserId.read(in);
     cut = Cut.read(in);
   }
 
-  public static Revocation ofBadge(SigningKey organiser, UserId user, Cut cut, long clock) {
-    return sign(organiser, clock, out -> user.write(out.bool(false)), cut);
+  public static Revocation ofBadge(
+      SigningKey organiser, UserId user, Reason reason, Cut cut, long clock) {
+    return ofRange(organiser, new BadgeRange(user, user), reason, cut, clock);
   }
 
-  public static Revocation ofDevice(SigningKey organiser, DeviceId device, Cut cut, long clock) {
-    return sign(organiser, clock, out -> device.write(out.bool(true)), cut);
+  public static Revocation ofRange(
+      SigningKey organiser, BadgeRange range, Reason reason, Cut cut, long clock) {
+    return sign(organiser, clock, reason, out -> range.write(out.bool(false)), cut);
+  }
+
+  public static Revocation ofDevice(
+      SigningKey organiser, DeviceId device, Reason reason, Cut cut, long clock) {
+    return sign(organiser, clock, reason, out -> device.write(out.bool(true)), cut);
   }
 
   private static Revocation sign(
-      SigningKey organiser, long clock, Consumer<WireWriter> whom, Cut cut) {
+      SigningKey organiser, long clock, Reason reason, Consumer<WireWriter> whom, Cut cut) {
     Malformed.unless(0 <= clock && clock <= CLOCK_MAX, Flaw.OUT_OF_RANGE);
-    WireWriter out = new WireWriter().u8(Kind.REVOCATION.header()).fixed(CLOCK_BYTES, clock);
+    WireWriter out = new WireWriter().u8(HEADER).fixed(CLOCK_BYTES, clock).u8(reason.ordinal());
     whom.accept(out);
     cut.write(out);
     return (Revocation) Event.sign(new Venue(organiser.verifyingKey()), organiser, out);
   }
 
   public boolean covers(DeviceId candidate) {
-    return device == null ? user.equals(candidate.user()) : device.equals(candidate);
+    return device == null ? coversBadge(candidate.user()) : device.equals(candidate);
   }
 
+  /** Whether it covers all the devices of this user. */
+  public boolean coversBadge(UserId candidate) {
+    return range != null ? range.contains(candidate) : device == null && user.equals(candidate);
+  }
+
+  /** The first of its {@link #users}. */
   public UserId user() {
     return user;
   }
 
-  /** The one device that is revoked, or null for the whole badge. */
+  public UserId lastUser() {
+    return range == null ? user : range.last();
+  }
+
+  /** Those of whom it covers any device, by number. */
+  public List<UserId> users() {
+    return range == null ? List.of(user) : range.users();
+  }
+
+  /** The one device that is revoked, or null for whole badges. */
   public @Nullable DeviceId device() {
     return device;
+  }
+
+  /** Null in the old form. */
+  public @Nullable Reason reason() {
+    return reason;
   }
 
   public Cut cut() {

@@ -15,7 +15,7 @@ public record PrintedBadge(Venue venue, Badge badge, SigningKey secret) {
   public static PrintedBadge issue(
       SigningKey organiser, UserId user, Role role, String name, Random random) {
     SigningKey secret = SigningKey.generate(random);
-    Badge badge = Badge.issue(organiser, user, role, name, secret.verifyingKey());
+    Badge badge = Badge.issue(organiser, user, role, name, secret);
     return new PrintedBadge(new Venue(organiser.verifyingKey()), badge, secret);
   }
 

@@ -107,6 +107,7 @@ final class Authorization {
 
   private @Nullable Verdict removalCheck(
       Placed placed, @Nullable Placed target, Predicate<Step> counts) {
+    if (graph.isOfficial(placed)) return null;
     Step anchor = walk.footing(graph.membershipOf(placed));
     if (anchor.banned()) return Verdict.BANNED;
     UserId sender = senderOf(placed);
@@ -161,6 +162,7 @@ final class Authorization {
   private boolean cameThroughOpenDoor(Placed join, Predicate<Step> counts) {
     Step rule = walk.footing(graph.ruleOf((Body.Join) join.roomEvent().body()));
     if (StateGraph.ruleSetBy(rule.event()) != JoinRule.PUBLIC) return false;
+    if (graph.isOfficial(join)) return true;
     for (Closing closing : walk.closings()) {
       Step step = closing.step();
       if (step.isAfter(rule) && counts.test(step) && !keeps(closing, join)) return false;
@@ -192,6 +194,7 @@ final class Authorization {
   private @Nullable Verdict levelCheck(
       Placed placed, @Nullable Placed target, Predicate<Step> counts) {
     if (placed.kind() == Kind.REDACTION && shareSender(placed, requireNonNull(target))) return null;
+    if (graph.isOfficial(placed)) return null;
     Levels levels = graph.levelsGrantedBy(walk.standingPower(placed).event());
     long required = requiredUnder(levels, placed);
     if (levels.of(senderOf(placed)) < required && !isLicensed(placed)) {
@@ -276,6 +279,7 @@ final class Authorization {
    * the levels that the event relies on were written without it and still grant what it took.
    */
   private List<Step> demotionsBinding(Placed placed) {
+    if (graph.isOfficial(placed)) return List.of();
     UserId sender = senderOf(placed);
     Step power = walk.standingPower(placed);
     List<Step> all = walk.demotionsOf(sender);

@@ -10,8 +10,9 @@ import java.util.Collections;
  * A standing change of the join rule from {@code PUBLIC} to {@code INVITE}.
  *
  * @param levels those in force at its position
+ * @param rank its sender's level under those
  */
-record Closing(Step step, Levels levels) {
+record Closing(Step step, Levels levels, long rank) {
   /** For a join with no kick, ban or unban behind it. */
   boolean keepsFirstJoin(Placed join, boolean isFresh) {
     UserId user = join.roomEvent().sender();
@@ -28,7 +29,7 @@ record Closing(Step step, Levels levels) {
   }
 
   boolean outranks(UserId user) {
-    return levels.outranks(step.event().roomEvent().sender(), user);
+    return rank > levels.of(user);
   }
 
   private Body.SetJoinRule body() {

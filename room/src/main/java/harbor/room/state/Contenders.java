@@ -61,7 +61,7 @@ final class Contenders {
       if (entitled.contains(other.id())) named.add(graph.levelsGrantedBy(other));
     }
     UserId sender = event.roomEvent().sender();
-    long level = cited.of(sender, named);
+    long level = graph.isOfficial(event) ? Levels.OFFICIAL_LEVEL : cited.of(sender, named);
     return level >= cited.requiredFor(event.roomEvent().body(), named)
         && (event.kind() != Kind.SET_POWER || cited.mayMake(sender, level, graph.changeBy(event)));
   }

@@ -19,19 +19,24 @@ import org.jspecify.annotations.Nullable;
 public final class LevelCitations {
   private final StateGraph graph;
   private final Walk walk;
+  private final Roster roster;
   private final UserId author;
   private final Placed power;
 
   /** Levels that do not list the author, if the power grants only the default. */
   private final @Nullable Placed unlisting;
 
-  LevelCitations(StateGraph graph, Walk walk, UserId author) {
+  LevelCitations(StateGraph graph, Walk walk, Roster roster, UserId author) {
+    this.roster = roster;
     this.graph = graph;
     this.walk = walk;
     this.author = author;
     long level = walk.levels().of(author);
     Placed granting = latest(levels -> levels.of(author) == level);
-    if (walk.levels().singlesOut(author) || isEnough(granting, level)) {
+    if (roster.isOfficial(author)) {
+      power = walk.levelsEvent();
+      unlisting = null;
+    } else if (walk.levels().singlesOut(author) || isEnough(granting, level)) {
       power = granting;
       unlisting = null;
     } else {
@@ -59,6 +64,7 @@ public final class LevelCitations {
   /** The other levels that an event must name in {@code after}. */
   public Set<EventId> after(Body body) {
     Set<EventId> named = new TreeSet<>();
+    if (roster.isOfficial(author)) return named;
     Levels cited = graph.levelsGrantedBy(power);
     long right = walk.levels().rightFor(body);
     if (cited.rightFor(body) > right) named.add(latest(each -> each.rightFor(body) <= right).id());
@@ -80,7 +86,11 @@ public final class LevelCitations {
 
   /** Whether the levels in force allow it. The ones that it cites may be from before a raise. */
   public boolean allow(Body body) {
-    return walk.levels().of(author) >= walk.levels().requiredFor(body);
+    // The ban or kick of an official member might stand, but it would not put them out.
+    if (body instanceof Body.SetMembership change
+        && (change.kind() == Kind.BAN || change.kind() == Kind.KICK)
+        && roster.isOfficial(change.subject())) return false;
+    return roster.isOfficial(author) || walk.levels().of(author) >= walk.levels().requiredFor(body);
   }
 
   private Placed latest(Predicate<Levels> suits) {

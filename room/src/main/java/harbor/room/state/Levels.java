@@ -16,6 +16,9 @@ record Levels(PowerLevels table, UserId creator) {
   static final long NOTHING_REQUIRED = Long.MIN_VALUE;
   private static final long CREATORS_LEVEL = Integer.MAX_VALUE;
 
+  /** The sender's level in an event that rests on an official join, under any levels. */
+  static final long OFFICIAL_LEVEL = CREATORS_LEVEL + 1;
+
   long of(UserId user) {
     return user.equals(creator) ? CREATORS_LEVEL : table.of(user);
   }
@@ -34,10 +37,6 @@ record Levels(PowerLevels table, UserId creator) {
       if (!other.singlesOut(user)) return Math.max(of(user), table.usersDefault());
     }
     return of(user);
-  }
-
-  boolean outranks(UserId one, UserId other) {
-    return of(one) > of(other);
   }
 
   /** The level that an event requires. For a redaction, that of another user's event. */
@@ -96,9 +95,9 @@ record Levels(PowerLevels table, UserId creator) {
     return body instanceof Body.SetMembership change && !singlesOut(change.subject());
   }
 
-  /** Whether this user could give anyone the right to post. */
-  boolean letAppointSpeakers(UserId user) {
-    return of(user) >= Math.max(needed(Right.GOVERN), needed(Right.POST));
+  /** Whether someone of this level could give anyone the right to post. */
+  boolean letAppointSpeakers(long level) {
+    return level >= Math.max(needed(Right.GOVERN), needed(Right.POST));
   }
 
   /** The part of the level rule that is about a change of the levels. */

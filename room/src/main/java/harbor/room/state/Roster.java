@@ -15,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Each user's membership, given a finished walk. One user's events never touch another's. */
 public final class Roster {
+  private final StateGraph graph;
   private final Walk walk;
   private final Revocations revocations;
   // Of the accepted events that count, which are those anchored at or after the last removal.
   private final Map<UserId, Placed> lastOwnAct = new HashMap<>();
   private final Map<UserId, Placed> lastInvitation = new HashMap<>();
+
+  /** Of the accepted official joins and leaves, which count whatever their anchor. */
+  private final Map<UserId, Placed> lastOfficialAct = new HashMap<>();
+
   private int joinedCount;
 
-  Roster(Walk walk, Revocations revocations) {
+  Roster(StateGraph graph, Walk walk, Revocations revocations) {
+    this.graph = graph;
     this.walk = walk;
     this.revocations = revocations;
   }
@@ -31,15 +37,19 @@ public final class Roster {
   void add(Placed event) {
     UserId user = requireNonNull(event.subject());
     Step removal = last(walk.removalsOf(user));
-    if (removal != null && removal.isAfter(walk.footing(event))) return;
+    boolean invites = event.kind() == Kind.INVITE;
     if (membership(user) == Membership.JOINED) joinedCount--;
-    (event.kind() == Kind.INVITE ? lastInvitation : lastOwnAct).merge(user, event, Roster::later);
+    if (removal == null || !removal.isAfter(walk.footing(event)))
+      (invites ? lastInvitation : lastOwnAct).merge(user, event, Roster::later);
+    if (!invites && graph.isOfficial(event)) lastOfficialAct.merge(user, event, Roster::later);
     if (membership(user) == Membership.JOINED) joinedCount++;
   }
 
   public @Nullable Member member(UserId user) {
-    if (walk.isBanned(user)) return new Member(user, Membership.BANNED, walk.banOf(user));
-    Placed since = decidingEvent(user);
+    Placed official = officialJoinOf(user);
+    if (official == null && walk.isBanned(user))
+      return new Member(user, Membership.BANNED, walk.banOf(user));
+    Placed since = official != null ? official : decidingEvent(user);
     if (since == null) return null;
     Membership membership =
         switch (since.kind()) {
@@ -49,6 +59,26 @@ public final class Roster {
         };
     return new Member(
         user, revocations.coverWholeBadge(user) ? Membership.LEFT : membership, since);
+  }
+
+  /** Whether the user is joined by an official join, and so has every right. */
+  public boolean isOfficial(UserId user) {
+    return officialJoinOf(user) != null && !revocations.coverWholeBadge(user);
+  }
+
+  /** Those who {@link #isOfficial are official}, by number. */
+  public Set<UserId> officials() {
+    Set<UserId> users = new TreeSet<>(lastOfficialAct.keySet());
+    users.removeIf(user -> !isOfficial(user));
+    return users;
+  }
+
+  /** The user's last own act that counts, if that is an official join. */
+  private @Nullable Placed officialJoinOf(UserId user) {
+    Placed official = lastOfficialAct.get(user);
+    if (official == null || official.kind() != Kind.JOIN) return null;
+    Placed own = lastOwnAct.get(user);
+    return own == null || own.key().compareTo(official.key()) <= 0 ? official : null;
   }
 
   private @Nullable Placed decidingEvent(UserId user) {

@@ -1,20 +1,25 @@
 package harbor.room.state;
 
 import harbor.room.event.Body;
+import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
+import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A room's state events, and what a citation means: one of the wrong sort counts as absent. */
@@ -22,8 +27,11 @@ final class StateGraph {
   private final Placed creation;
   private final Map<EventId, Placed> events = new LinkedHashMap<>();
   private final Map<EventId, PowerLevels> granted = new HashMap<>();
+  private final Set<EventId> officialJoins = new HashSet<>();
+  private final EventStore store;
 
-  StateGraph(Placed creation, List<Placed> unordered) {
+  StateGraph(Placed creation, List<Placed> unordered, EventStore store) {
+    this.store = store;
     this.creation = creation;
     add(creation);
     Map<EventId, Placed> unadded = new HashMap<>();
@@ -45,6 +53,7 @@ final class StateGraph {
   /** After all that it cites. */
   void add(Placed event) {
     events.put(event.id(), event);
+    if (event.kind() == Kind.JOIN && citesOrganisersEnrolment(event)) officialJoins.add(event.id());
     if (event.kind() == Kind.SET_POWER) {
       PowerLevels earlier = levelsGrantedBy(powerOf(event)).table();
       granted.put(event.id(), changeBy(event).grantedAfter(earlier));
@@ -74,7 +83,35 @@ final class StateGraph {
 
   /** Its sender's, under the levels that it cites. */
   long citedLevel(Placed event) {
-    return levelsGrantedBy(powerOf(event)).of(event.roomEvent().sender());
+    return levelOfSender(event, levelsGrantedBy(powerOf(event)));
+  }
+
+  long levelOfSender(Placed event, Levels levels) {
+    return isOfficial(event) ? Levels.OFFICIAL_LEVEL : levels.of(event.roomEvent().sender());
+  }
+
+  /** Whether it is an organiser's official join, or rests on one. */
+  boolean isOfficial(Placed event) {
+    if (event.kind() == Kind.JOIN) {
+      return contains(event) ? officialJoins.contains(event.id()) : citesOrganisersEnrolment(event);
+    }
+    return officialJoins.contains(event.membership()) && membershipOf(event) != null;
+  }
+
+  /** The enrolment is a need, so every node that has placed the join gives the same answer. */
+  private boolean citesOrganisersEnrolment(Placed join) {
+    EventId cited = join.membership();
+    if (cited == null || hasOldForm(join) || contains(cited)) return false;
+    // Nothing waits for another badge's event once that badge is overdrawn.
+    Placed placed = cited.author().equals(join.id().author()) ? store.placed(cited) : null;
+    return placed != null
+        && placed.event() instanceof Enrolment enrolment
+        && enrolment.device().equals(join.roomEvent().device())
+        && enrolment.badge().role() == Role.ORGANISER;
+  }
+
+  static boolean hasOldForm(Placed event) {
+    return event.event().version() < 3;
   }
 
   @Nullable Placed membershipOf(Placed event) {

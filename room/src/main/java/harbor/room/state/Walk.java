@@ -87,7 +87,7 @@ final class Walk {
       return demoted;
     }
     if (rule() == JoinRule.PUBLIC && StateGraph.ruleSetBy(event) == JoinRule.INVITE) {
-      closings.add(new Closing(step, levels()));
+      closings.add(new Closing(step, levels, graph.levelOfSender(event, levels)));
     }
     ruleEvent = event;
     return Set.of();
@@ -96,12 +96,13 @@ final class Walk {
   /** The level rule for a power event, under the levels so far. */
   boolean allows(Placed event) {
     UserId sender = event.roomEvent().sender();
-    if (levels.of(sender) < levels.requiredFor(event.roomEvent().body())) return false;
+    long level = graph.levelOfSender(event, levels);
+    if (level < levels.requiredFor(event.roomEvent().body())) return false;
     if (event.kind() != Kind.SET_POWER) return true;
     PowerLevels next = levelsWith(event);
     return next != null
         && loweringOnlyTheDemoted(event, next) != null
-        && levels.mayMake(sender, levels.of(sender), new LevelChange(levels.table(), next));
+        && levels.mayMake(sender, level, new LevelChange(levels.table(), next));
   }
 
   /**
@@ -148,17 +149,18 @@ final class Walk {
    * levels that it cites, so it must then outrank them now.
    */
   private Set<UserId> demotedBy(Placed event, PowerLevels next) {
-    UserId author = event.roomEvent().sender();
     Levels now = levels();
+    long rank = graph.levelOfSender(event, now);
     LevelChange change = graph.changeBy(event);
     Set<UserId> meant = graph.levels(change.from()).demotedBy(change.to());
-    meant.removeIf(user -> !now.isLoweredBy(next, user) && !now.outranks(author, user));
+    meant.removeIf(user -> !now.isLoweredBy(next, user) && rank <= now.of(user));
     return meant;
   }
 
   /** For a power event that is overruled by the levels so far. */
   void overrule(Placed event) {
-    if (event.kind() == Kind.SET_POWER && levels().letAppointSpeakers(event.roomEvent().sender())) {
+    if (event.kind() == Kind.SET_POWER
+        && levels.letAppointSpeakers(graph.levelOfSender(event, levels))) {
       nearMisses.add(event.id());
     }
   }

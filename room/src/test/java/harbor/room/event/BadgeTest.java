@@ -7,6 +7,8 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.VerifyingKey;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.bouncycastle.util.encoders.Hex;
@@ -23,10 +25,10 @@ class BadgeTest {
 
   @Test
   void nobodyCanChangeABadgeThroughItsArray() {
-    byte[] signature = badge.signature();
-    Badge copy = new Badge(badge.user(), badge.role(), badge.name(), badge.key(), signature);
+    byte[] bytes = bytesOf(badge);
+    Badge copy = Badge.read(new WireReader(bytes));
 
-    signature[0]++;
+    bytes[bytes.length - 1]++;
     copy.signature()[1]++;
 
     assertThat(copy.isIssuedBy(Samples.VENUE)).isTrue();
@@ -44,9 +46,11 @@ class BadgeTest {
 
   @Test
   void aHolderCannotPromoteTheirOwnBadge() {
-    Badge promoted =
-        new Badge(badge.user(), Role.ORGANISER, badge.name(), badge.key(), badge.signature());
+    byte[] bytes = bytesOf(badge);
+    bytes[2] += (byte) Role.ORGANISER.ordinal();
+    Badge promoted = Badge.read(new WireReader(bytes));
 
+    assertThat(promoted.role()).isEqualTo(Role.ORGANISER);
     assertThat(promoted).isNotEqualTo(badge);
     assertThat(enrols(new PrintedBadge(Samples.VENUE, promoted, printed.secret()))).isFalse();
   }
@@ -61,6 +65,12 @@ class BadgeTest {
   void aSmallOrderKeyCannotBeEnrolled() {
     assertThat(Enrolment.sign(printed, new VerifyingKey(new byte[32])).isGenuine(Samples.VENUE))
         .isFalse();
+  }
+
+  private static byte[] bytesOf(Badge badge) {
+    WireWriter out = new WireWriter();
+    badge.write(out);
+    return out.toBytes();
   }
 
   private static boolean enrols(PrintedBadge badge) {

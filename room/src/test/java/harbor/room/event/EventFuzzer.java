@@ -1,9 +1,10 @@
 package harbor.room.event;
 
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.EncryptionKey;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.VerifyingKey;
-import harbor.room.wire.WireWriter;
 import java.util.Arrays;
 
 /** Jazzer's target for {@link Event#decode}: what it accepts is what its fields encode to. */
@@ -20,21 +21,25 @@ public final class EventFuzzer {
 
   private static byte[] encode(Event event) {
     if (event instanceof Enrolment enrolment) {
-      WireWriter out = new WireWriter().u8(Kind.ENROLMENT.header());
-      enrolment.badge().write(out);
-      out.bytes(enrolment.deviceKey().bytes());
-      EncryptionKey encryptionKey = enrolment.encryptionKey();
-      return (encryptionKey == null ? out : out.bytes(encryptionKey.bytes())).toBytes();
-    }
-    if (event instanceof Revocation revocation) {
-      DeviceId device = revocation.device();
+      PrintedBadge printed = new PrintedBadge(Samples.VENUE, enrolment.badge(), Samples.ORGANISER);
       return unsigned(
-          device == null
-              ? Revocation.ofBadge(
-                  Samples.ORGANISER, revocation.user(), revocation.cut(), event.clock())
-              : Revocation.ofDevice(Samples.ORGANISER, device, revocation.cut(), event.clock()));
+          event.version() == 2
+              ? OldIdentities.enrolment(printed, enrolment.deviceKey(), enrolment.encryptionKey())
+              : Enrolment.sign(printed, enrolment.deviceKey(), enrolment.encryptionKey()));
     }
+    if (event instanceof Revocation revocation) return unsigned(signAgain(revocation));
     return encodeInRoom((RoomEvent) event);
+  }
+
+  private static Revocation signAgain(Revocation read) {
+    SigningKey key = Samples.ORGANISER;
+    DeviceId device = read.device();
+    Revocation.Reason reason = read.reason();
+    if (reason == null)
+      return OldIdentities.revocation(key, read.user(), device, read.cut(), read.clock());
+    if (device != null) return Revocation.ofDevice(key, device, reason, read.cut(), read.clock());
+    BadgeRange range = new BadgeRange(read.user(), read.lastUser());
+    return Revocation.ofRange(key, range, reason, read.cut(), read.clock());
   }
 
   private static byte[] encodeInRoom(RoomEvent event) {

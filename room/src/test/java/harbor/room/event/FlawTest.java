@@ -63,7 +63,13 @@ class FlawTest {
     for (long clock : new long[] {-1, Event.CLOCK_MAX + 1}) {
       assertFlaw(
           Flaw.OUT_OF_RANGE,
-          () -> Revocation.ofBadge(Samples.ORGANISER, new UserId(1), Cut.KEEPS_NOTHING, clock));
+          () ->
+              Revocation.ofBadge(
+                  Samples.ORGANISER,
+                  new UserId(1),
+                  Revocation.Reason.STOLEN,
+                  Cut.KEEPS_NOTHING,
+                  clock));
     }
   }
 

@@ -3,6 +3,7 @@ package harbor.room.event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -89,15 +90,15 @@ class RoundTripTest {
   @Property(tries = 200, seed = "1")
   void aRevocationSaysWhomAndWhere(@ForAll boolean wholeBadge, @ForAll long seed) {
     RandomDrafts any = new RandomDrafts(new Random(seed));
-    UserId user = any.user();
+    UserId user = new UserId(any.user().number() % (BadgeRange.NUMBER_MAX + 1));
     DeviceId device = new DeviceId(user, any.id().hint() >>> 8);
     Cut cut = any.cut();
     long clock = any.clock();
 
     Revocation revocation =
         wholeBadge
-            ? Revocation.ofBadge(Samples.ORGANISER, user, cut, clock)
-            : Revocation.ofDevice(Samples.ORGANISER, device, cut, clock);
+            ? Revocation.ofBadge(Samples.ORGANISER, user, Revocation.Reason.STOLEN, cut, clock)
+            : Revocation.ofDevice(Samples.ORGANISER, device, Revocation.Reason.STOLEN, cut, clock);
 
     assertThat(revocation.covers(device)).isTrue();
     assertThat(revocation.covers(new DeviceId(user, device.tag() ^ 1))).isEqualTo(wholeBadge);

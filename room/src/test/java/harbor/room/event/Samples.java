@@ -1,6 +1,5 @@
 package harbor.room.event;
 
-import harbor.room.identity.Badge;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -19,7 +18,7 @@ final class Samples {
   static final SigningKey ORGANISER = key(1);
   static final Venue VENUE = new Venue(ORGANISER.verifyingKey());
   static final PrintedBadge PRINTED = print(key(2));
-  static final Device DEVICE = Device.enrol(PRINTED, key(3));
+  static final Device DEVICE = OldIdentities.enrol(PRINTED, key(3));
   static final long CLOCK = 1_800_000_000_000L;
 
   private static final UserId BEN = new UserId(7);
@@ -52,12 +51,14 @@ final class Samples {
 
   private void inTheVenue() {
     samples.add(new Sample("enrolment", DEVICE.enrolment(), null));
-    Enrolment bare = Enrolment.sign(PRINTED, DEVICE.key().verifyingKey());
+    Enrolment bare = OldIdentities.enrolment(PRINTED, DEVICE.key().verifyingKey(), null);
     samples.add(new Sample("enrolment with no encryption key", bare, null));
     EventId profile = add("profile", new Body.Profile("Ana 🌊"));
     add("home receipt", new Body.HomeReceipt(List.of(Long.MIN_VALUE, -1L, 0x0102030405060708L)));
-    Event badge = Revocation.ofBadge(ORGANISER, BEN, Cut.KEEPS_NOTHING, CLOCK);
-    Event device = Revocation.ofDevice(ORGANISER, DEVICE.id(), Cut.at(List.of(profile)), CLOCK);
+    Event badge = OldIdentities.revocation(ORGANISER, BEN, null, Cut.KEEPS_NOTHING, CLOCK);
+    Event device =
+        OldIdentities.revocation(
+            ORGANISER, DEVICE.user(), DEVICE.id(), Cut.at(List.of(profile)), CLOCK);
     samples.add(new Sample("revocation of a badge", badge, null));
     samples.add(new Sample("revocation of a device", device, null));
   }
@@ -155,12 +156,10 @@ final class Samples {
   }
 
   private static PrintedBadge print(SigningKey secret) {
-    Badge badge =
-        Badge.issue(ORGANISER, new UserId(300), Role.ATTENDEE, "Ana", secret.verifyingKey());
-    return new PrintedBadge(VENUE, badge, secret);
+    return OldIdentities.badge(ORGANISER, new UserId(300), Role.ATTENDEE, "Ana", secret);
   }
 
-  private static SigningKey key(int filler) {
+  static SigningKey key(int filler) {
     byte[] seed = new byte[SigningKey.SEED_BYTES];
     Arrays.fill(seed, (byte) filler);
     return new SigningKey(seed);

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.room.identity.Badge;
 import harbor.room.identity.EdgeSignature;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.identity.UserId;
@@ -65,6 +66,7 @@ final class VectorFile {
     writeAs(plain, EncryptionKey.class, EncryptionKey::toString);
     writeAs(plain, ByteBuffer.class, each -> Hex.toHexString(bytesOf(each)));
     writeAs(plain, UserId.class, UserId::number);
+    writeAs(plain, Badge.class, VectorFile::fieldsOf);
     writeAs(plain, Cut.class, Cut::tips);
     // JSON's numbers do not hold 64 bits everywhere.
     writeAs(
@@ -72,6 +74,15 @@ final class VectorFile {
         Body.HomeReceipt.class,
         receipt -> receipt.prefixes().stream().map("%016x"::formatted).toList());
     return new ObjectMapper().registerModule(plain);
+  }
+
+  private static ObjectNode fieldsOf(Badge badge) {
+    return JSON.createObjectNode()
+        .putPOJO("user", badge.user())
+        .putPOJO("role", badge.role())
+        .put("name", badge.name())
+        .putPOJO("key", badge.key())
+        .putPOJO("signature", badge.signature());
   }
 
   private static byte[] bytesOf(ByteBuffer buffer) {

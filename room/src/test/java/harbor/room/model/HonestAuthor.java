@@ -111,8 +111,10 @@ final class HonestAuthor {
     Cut cut = replica.history().cutOf(device.user());
     Revocation revocation =
         dice.percent(50)
-            ? Revocation.ofBadge(Cast.ORGANISER, device.user(), cut, habits.nextClock())
-            : Revocation.ofDevice(Cast.ORGANISER, device.id(), cut, habits.nextClock());
+            ? Revocation.ofBadge(
+                Cast.ORGANISER, device.user(), Revocation.Reason.STOLEN, cut, habits.nextClock())
+            : Revocation.ofDevice(
+                Cast.ORGANISER, device.id(), Revocation.Reason.STOLEN, cut, habits.nextClock());
     publish(replica, revocation, EventId.VENUE, Cast.ORGANISER);
   }
 

@@ -71,7 +71,10 @@ final class HostileAuthor {
       SigningKey signer = dice.percent(80) ? Cast.ORGANISER : device.key();
       Cut cut = Cut.at(dice.some(story.ids(event -> isBy(device.user(), event)), 40));
       story.add(
-          Revocation.ofDevice(signer, device.id(), cut, habits.nextClock()), EventId.VENUE, signer);
+          Revocation.ofDevice(
+              signer, device.id(), Revocation.Reason.STOLEN, cut, habits.nextClock()),
+          EventId.VENUE,
+          signer);
       return;
     }
     Device signer = dice.percent(5) ? forgerOf(device) : device;

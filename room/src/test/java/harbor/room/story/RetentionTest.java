@@ -448,7 +448,8 @@ class RetentionTest extends Story {
 
   private void revokeKeepingAll(Device device) {
     Cut cut = hall.history.cutOf(device.user());
-    hall.add(Revocation.ofBadge(conference.organiser, device.user(), cut, 0));
+    hall.add(
+        Revocation.ofBadge(conference.organiser, device.user(), Revocation.Reason.STOLEN, cut, 0));
   }
 
   private void benInvitesAGuestWhoTalks() throws Refused {

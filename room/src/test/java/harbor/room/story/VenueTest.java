@@ -52,7 +52,7 @@ class VenueTest extends Story {
     for (Event forged :
         List.of(
             Device.enrol(fake, forger).enrolment(),
-            Revocation.ofBadge(forger, ben.user(), Cut.KEEPS_NOTHING, 0),
+            Revocation.ofBadge(forger, ben.user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0),
             history.compose(impostor, hall.roomId, JOIN, 0))) {
       assertThat(history.add(forged)).isEqualTo(Admission.BAD_SIGNATURE);
       assertThat(hall.store.holds(forged.id())).isFalse();
@@ -67,7 +67,9 @@ class VenueTest extends Story {
     Event talk = thief.post(mod, "after");
     hall.post(ben, "honest");
     Cut cut = history.cutOf(mod.user());
-    hall.add(Revocation.ofDevice(conference.organiser, mod.id(), cut, conference.nowMillis()));
+    hall.add(
+        Revocation.ofDevice(
+            conference.organiser, mod.id(), Revocation.Reason.STOLEN, cut, conference.nowMillis()));
 
     hall.meet(thief);
     hall.post(conference.newDeviceOf(mod.user()), "new phone");
@@ -86,7 +88,8 @@ class VenueTest extends Story {
     assertThat(history.displayName(ben.user())).isEqualTo("Rude");
     hall.changes.clear();
 
-    Revocation revocation = Revocation.ofBadge(conference.organiser, ben.user(), cut, 0);
+    Revocation revocation =
+        Revocation.ofBadge(conference.organiser, ben.user(), Revocation.Reason.STOLEN, cut, 0);
     hall.add(revocation);
 
     assertThat(history.displayName(ben.user())).isEqualTo("Benjamin");
@@ -135,7 +138,9 @@ class VenueTest extends Story {
     create(ana, JoinRule.INVITE);
     create(cy, JoinRule.PUBLIC);
     Event anas = create(ana, JoinRule.PUBLIC);
-    hall.add(Revocation.ofBadge(conference.organiser, cy.user(), Cut.KEEPS_NOTHING, 0));
+    hall.add(
+        Revocation.ofBadge(
+            conference.organiser, cy.user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING, 0));
 
     assertThat(history.directory())
         .extracting(Room::id)
@@ -147,7 +152,8 @@ class VenueTest extends Story {
     Cut cut = hall.history.cutOf(ben.user());
     EventId before = hall.room.stateDigest();
 
-    hall.add(Revocation.ofBadge(conference.organiser, ben.user(), cut, 0));
+    hall.add(
+        Revocation.ofBadge(conference.organiser, ben.user(), Revocation.Reason.STOLEN, cut, 0));
 
     assertThat(hall.membership(ben)).isEqualTo(Membership.LEFT);
     assertThat(hall.room.stateDigest()).isNotEqualTo(before);
