@@ -39,14 +39,7 @@ public sealed interface Action {
     }
   }
 
-  /**
-   * @param keptLists the ids of what {@link History#composeKeptLists} has signed for it
-   */
-  record Ban(UserId user, String reason, List<EventId> keptLists) implements Action {
-    public Ban(UserId user, String reason) {
-      this(user, reason, List.of());
-    }
-
+  record Ban(UserId user, String reason) implements Action {
     public Ban(UserId user) {
       this(user, "");
     }
@@ -79,6 +72,20 @@ public sealed interface Action {
       this(target, "");
     }
   }
+
+  /**
+   * Restores withdrawn talk. A gateway or home server needs no membership for that.
+   *
+   * @param retained events that must outlast an overdraft of their badges. They are needs
+   */
+  record Keep(List<EventId> talk, List<EventId> retained) implements Action {
+    public Keep(List<EventId> talk) {
+      this(talk, List.of());
+    }
+  }
+
+  /** In {@link EventId#VENUE}: the version of the rules that a server follows. */
+  record AnnounceRules(int version) implements Action {}
 
   /** In {@link EventId#VENUE}. */
   record Rename(String name) implements Action {}

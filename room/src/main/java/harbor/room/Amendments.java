@@ -29,7 +29,8 @@ final class Amendments {
       List<EventId> edits,
       List<Long> clocks,
       @Nullable EventId edit,
-      @Nullable EventId redaction) {}
+      @Nullable EventId redaction,
+      boolean hasRedactionOfVersion2) {}
 
   private final EventStore store;
   private final EventId room;
@@ -52,6 +53,11 @@ final class Amendments {
     }
     return new Entry(
         placed, verdict, redaction == null ? load(outcome.edit()) : null, load(redaction));
+  }
+
+  /** No state depends on talk, so a redaction that is talk only hides a setting's line. */
+  boolean isAnnulled(Placed setting) {
+    return setting.isRedactable() && outcomeOf(setting.id()).hasRedactionOfVersion2();
   }
 
   List<EventId> editsOf(EventId message) {
@@ -81,6 +87,7 @@ final class Amendments {
     List<Long> clocks = new ArrayList<>();
     EventId edit = null;
     EventId redaction = null;
+    boolean hasOld = false;
     int count = 0;
     for (Placed each : Pages.related(store, Relation.AMENDMENT, target)) {
       count++;
@@ -91,11 +98,12 @@ final class Amendments {
         clocks.add(each.event().clock());
       }
       if (each.kind() == Kind.REDACTION && redaction == null) redaction = each.id();
+      hasOld |= each.kind() == Kind.REDACTION && !each.event().isTalk();
     }
     for (int i = edits.size() - 1; i >= 0 && edit == null; i--) {
       if (outcomeOf(edits.get(i)).redaction() == null) edit = edits.get(i);
     }
-    Outcome outcome = new Outcome(List.copyOf(edits), clocks, edit, redaction);
+    Outcome outcome = new Outcome(List.copyOf(edits), clocks, edit, redaction, hasOld);
     if (count > FEW) remembered.put(target, outcome);
     return outcome;
   }

@@ -33,7 +33,7 @@ public interface Room {
   /** The winning event for each setting's key, by key. */
   SortedMap<String, Placed> settings();
 
-  /** Null also if the winning event is redacted. */
+  /** Null also if a redaction of version 2 has annulled the winning event. */
   @Nullable String setting(String key);
 
   Membership membership(UserId user);

@@ -27,6 +27,11 @@ public sealed interface Body {
     return needs();
   }
 
+  /** The cut that it carries, which for most kinds keeps nothing. */
+  default Cut cut() {
+    return Cut.KEEPS_NOTHING;
+  }
+
   /** The first event of the thread that this message is in, if it is in one. */
   default @Nullable EventId threadRoot() {
     return this instanceof Message message ? message.options().thread() : null;
@@ -50,7 +55,7 @@ public sealed interface Body {
    *
    * @param cut holds the tips of everyone whose level is lowered
    * @param replaced the levels that its author saw. Null in the older form, which replaces the
-   *     whole table
+   *     whole table, and which only version 2 has
    */
   record SetPower(PowerLevels levels, Cut cut, @Nullable PowerLevels replaced) implements Body {
     public SetPower(PowerLevels levels, Cut cut) {
@@ -77,13 +82,18 @@ public sealed interface Body {
       implements Body {
     public SetJoinRule {
       kept = Limits.ascending(kept, Event.BYTES_MAX);
-      boolean keepsNothing = kept.isEmpty() && rejoins.tips().isEmpty();
+      boolean keepsNothing = kept.isEmpty() && rejoins.isEmpty();
       Malformed.unless(rule == JoinRule.INVITE || keepsNothing, Flaw.BAD_SHAPE);
     }
 
     @Override
     public Kind kind() {
       return Kind.SET_JOIN_RULE;
+    }
+
+    @Override
+    public Cut cut() {
+      return rejoins;
     }
 
     @Override
@@ -110,7 +120,7 @@ public sealed interface Body {
       Limits.text(reason, REASON_BYTES_MAX);
       boolean removes = kind == Kind.BAN || kind == Kind.KICK;
       boolean grants = kind == Kind.UNBAN || kind == Kind.INVITE;
-      Malformed.unless(removes || (grants && cut.tips().isEmpty()), Flaw.BAD_SHAPE);
+      Malformed.unless(removes || (grants && cut.isEmpty()), Flaw.BAD_SHAPE);
     }
 
     @Override
@@ -294,6 +304,49 @@ public sealed interface Body {
   }
 
   /**
+   * Vouches for earlier talk in its room, which is then accepted although a cut leaves it out.
+   *
+   * @param talk ascending. They are no needs
+   */
+  record Keep(List<EventId> talk) implements Body {
+    public static final int COUNT_MAX = 256;
+
+    public Keep {
+      talk = Limits.ascending(talk, COUNT_MAX);
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.KEEP;
+    }
+  }
+
+  /** An organiser's revocation of one attendee's badge, which was stolen or else lost. */
+  record Retire(UserId subject, Revocation.Reason why, Cut cut) implements Body {
+    public Retire {
+      Malformed.unless(why != Revocation.Reason.ENDED, Flaw.OUT_OF_RANGE);
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.RETIRE;
+    }
+
+    @Override
+    public List<EventId> needs() {
+      return cut.tips();
+    }
+  }
+
+  /** A server's word on the version of the rules that it follows. Its form never changes. */
+  record Rules(int version) implements Body {
+    @Override
+    public Kind kind() {
+      return Kind.RULES;
+    }
+  }
+
+  /**
    * A body that this version cannot read. It is stored and carried like any other and never shown,
    * so that phones of two versions can share a hall.
    *
@@ -301,7 +354,7 @@ public sealed interface Body {
    */
   record Opaque(int code, ByteBuffer content) implements Body {
     public Opaque {
-      Malformed.unless(Kind.OPAQUE.ordinal() <= code && code <= Kind.CODE_MAX, Flaw.OUT_OF_RANGE);
+      Malformed.unless(Kind.OPAQUE_CODE_MIN <= code && code <= Kind.CODE_MAX, Flaw.OUT_OF_RANGE);
       content = content.asReadOnlyBuffer();
     }
 

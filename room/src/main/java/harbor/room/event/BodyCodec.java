@@ -12,40 +12,63 @@ import org.jspecify.annotations.Nullable;
 
 /** A body on the wire. A final text runs up to the signature, which saves its length. */
 final class BodyCodec {
+  private static final String UNREADABLE = "\uFFFD";
+
   private BodyCodec() {}
 
   static int header(Body body) {
-    return body instanceof Body.Opaque opaque ? Kind.header(opaque.code()) : body.kind().header();
+    if (body instanceof Body.Opaque opaque) return Kind.header(opaque.code());
+    return body.threadRoot() != null ? Kind.header(Kind.THREAD_MESSAGE_CODE) : body.kind().header();
   }
 
   static Body read(int header, WireReader in) {
     Kind kind = Kind.ofHeader(header);
+    int version = Kind.versionOf(header);
     return switch (kind) {
       case CREATE -> new Body.Create(in.choice(JoinRule.values()), PowerLevels.read(in));
       case SET_POWER ->
-          new Body.SetPower(
-              PowerLevels.read(in),
-              Cut.read(in),
-              in.remaining() == 0 ? null : PowerLevels.read(in));
+          new Body.SetPower(PowerLevels.read(in), Cut.read(version, in), readReplaced(version, in));
       case SET_JOIN_RULE ->
           new Body.SetJoinRule(
-              in.choice(JoinRule.values()), optionalId(in), readUsers(in), readRejoins(in));
+              in.choice(JoinRule.values()),
+              optionalId(in),
+              readUsers(in),
+              readRejoins(version, in));
       case BAN, KICK, UNBAN, INVITE ->
-          new Body.SetMembership(kind, UserId.read(in), optionalId(in), Cut.read(in), rest(in));
+          new Body.SetMembership(
+              kind, UserId.read(in), optionalId(in), Cut.read(version, in), rest(in));
       case JOIN -> new Body.Join(optionalId(in), rest(in));
       case LEAVE -> new Body.Leave(rest(in));
       case SETTING -> new Body.Setting(in.text(in.varint()), rest(in));
-      case MESSAGE -> readMessage(in);
+      case MESSAGE -> readMessage(MessageOptions.readWithRoot(in), in);
       case EDIT -> new Body.Edit(rest(in));
       case REACTION -> new Body.Reaction(rest(in));
       case REDACTION -> new Body.Redaction(rest(in));
       case PROFILE -> new Body.Profile(rest(in));
       case HOME_RECEIPT ->
           new Body.HomeReceipt(in.list(Body.HomeReceipt.COUNT_MAX, each -> each.fixed(8)));
+      case KEEP -> new Body.Keep(in.list(Body.Keep.COUNT_MAX, EventId::read));
+      case RETIRE -> new Body.Retire(UserId.read(in), in.choice(Revocation.Reason.values()), Cut.read(version, in));
+      case RULES -> readRules(in);
       case OPAQUE ->
           new Body.Opaque(header & Kind.CODE_MAX, ByteBuffer.wrap(in.bytes(in.remaining())));
       case ENROLMENT, REVOCATION -> throw new IllegalArgumentException(kind + " has no body");
     };
+  }
+
+  /**
+   * No rule reads these, since a node may hold a stub instead. So any bytes are well formed, and
+   * those that make no sense here are shown as one replacement character.
+   */
+  static Body readErasable(Kind kind, @Nullable EventId threadRoot, byte[] bytes) {
+    try {
+      WireReader in = new WireReader(bytes);
+      return kind == Kind.MESSAGE
+          ? readMessage(MessageOptions.read(in).inThread(threadRoot), in)
+          : read(kind.header(), in);
+    } catch (Malformed unreadable) {
+      return readErasable(kind, threadRoot, new WireWriter().text(UNREADABLE).toBytes());
+    }
   }
 
   static byte[] encode(Body body) {
@@ -59,7 +82,7 @@ final class BodyCodec {
     } else if (body instanceof Body.SetJoinRule rule) {
       writeOptionalId(rule.prior(), out.u8(rule.rule().ordinal()));
       writeUsers(rule.kept(), out);
-      if (!rule.rejoins().tips().isEmpty()) rule.rejoins().write(out);
+      if (!rule.rejoins().isEmpty()) rule.rejoins().write(out);
     } else if (body instanceof Body.SetMembership change) {
       change.subject().write(out);
       writeOptionalId(change.prior(), out);
@@ -85,6 +108,13 @@ final class BodyCodec {
       out.text(profile.name());
     } else if (body instanceof Body.HomeReceipt receipt) {
       out.list(receipt.prefixes(), (prefix, each) -> each.fixed(8, prefix));
+    } else if (body instanceof Body.Keep keep) {
+      out.list(keep.talk(), EventId::write);
+    } else if (body instanceof Body.Retire retire) {
+      retire.subject().write(out);
+      retire.cut().write(out.u8(retire.why().ordinal()));
+    } else if (body instanceof Body.Rules rules) {
+      out.varint(rules.version());
     } else if (body instanceof Body.Opaque opaque) {
       for (ByteBuffer content = opaque.content(); content.hasRemaining(); ) out.u8(content.get());
     }
@@ -95,9 +125,21 @@ final class BodyCodec {
     return in.text(in.remaining());
   }
 
-  private static Body readMessage(WireReader in) {
-    MessageOptions options = MessageOptions.read(in);
+  private static Body readMessage(MessageOptions options, WireReader in) {
     return new Body.Message(rest(in), options);
+  }
+
+  private static @Nullable PowerLevels readReplaced(int version, WireReader in) {
+    if (in.remaining() > 0) return PowerLevels.read(in);
+    Malformed.unless(version < Event.VERSION, Flaw.BAD_SHAPE);
+    return null;
+  }
+
+  /** A later version may say more after the number. */
+  private static Body readRules(WireReader in) {
+    Body rules = new Body.Rules(in.varint());
+    in.bytes(in.remaining());
+    return rules;
   }
 
   static @Nullable EventId optionalId(WireReader in) {
@@ -109,10 +151,10 @@ final class BodyCodec {
     if (id != null) id.write(out);
   }
 
-  private static Cut readRejoins(WireReader in) {
+  private static Cut readRejoins(int version, WireReader in) {
     if (in.remaining() == 0) return Cut.KEEPS_NOTHING;
-    Cut cut = Cut.read(in);
-    Malformed.unless(!cut.tips().isEmpty(), Flaw.NOT_CANONICAL);
+    Cut cut = Cut.read(version, in);
+    Malformed.unless(!cut.isEmpty(), Flaw.NOT_CANONICAL);
     return cut;
   }
 

@@ -7,6 +7,7 @@ import harbor.room.wire.Sha256;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.encoders.Hex;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public record EventId(long high, long middle, int low) implements Comparable<Eve
 
   /** The room of what concerns the whole venue: enrolments, revocations, names and receipts. */
   public static final EventId VENUE = new EventId(0, 0, 0);
+
+  static final int LINK_BYTES = 10;
 
   private static final int AUTHOR_MASK = 0xffff;
 
@@ -38,6 +41,21 @@ public record EventId(long high, long middle, int low) implements Comparable<Eve
 
   public static EventId read(WireReader in) {
     return new EventId(in.fixed(8), in.fixed(8), (int) in.fixed(4));
+  }
+
+  /** The id of this author's that begins with so many bytes, and has zeros for the others. */
+  static EventId readStart(int length, UserId author, WireReader in) {
+    EventId start = read(new WireReader(Arrays.copyOf(in.bytes(length), BYTES)));
+    return new EventId(start.high, start.middle, start.low | (author.number() & AUTHOR_MASK));
+  }
+
+  void writeStart(int length, WireWriter out) {
+    out.bytes(Arrays.copyOf(toBytes(), length));
+  }
+
+  /** What a link tells of an id: its first ten bytes and its author, with zeros between. */
+  public EventId asLink() {
+    return new EventId(high, middle & -1L << 48, low & AUTHOR_MASK);
   }
 
   public static EventId fromBytes(byte[] bytes) {

@@ -7,6 +7,7 @@ import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,22 +36,37 @@ public record MessageOptions(
     mentions = Limits.ascending(mentions, MENTIONS_MAX);
   }
 
+  /** Without the thread, whose root is in the envelope so that it outlasts the body. */
   static MessageOptions read(WireReader in) {
+    return read(in, false);
+  }
+
+  /** As version 2 has them. */
+  static MessageOptions readWithRoot(WireReader in) {
+    return read(in, true);
+  }
+
+  private static MessageOptions read(WireReader in, boolean hasRoot) {
     if (in.peek() != MARKER) return PLAIN;
     in.u8();
     MessageOptions options =
         new MessageOptions(
             in.choice(Type.values()),
-            BodyCodec.optionalId(in),
+            hasRoot ? BodyCodec.optionalId(in) : null,
             in.list(MENTIONS_MAX, UserId::read),
             in.bool());
     Malformed.unless(!options.equals(PLAIN), Flaw.NOT_CANONICAL);
     return options;
   }
 
+  MessageOptions inThread(@Nullable EventId root) {
+    return Objects.equals(root, thread)
+        ? this
+        : new MessageOptions(type, root, mentions, mentionsRoom);
+  }
+
   void write(WireWriter out) {
-    if (equals(PLAIN)) return;
-    BodyCodec.writeOptionalId(thread, out.u8(MARKER).u8(type.ordinal()));
-    out.list(mentions, UserId::write).bool(mentionsRoom);
+    if (inThread(null).equals(PLAIN)) return;
+    out.u8(MARKER).u8(type.ordinal()).list(mentions, UserId::write).bool(mentionsRoom);
   }
 }

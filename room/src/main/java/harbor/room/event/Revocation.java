@@ -44,7 +44,7 @@ public final class Revocation extends Event {
     range = device != null || isOld ? null : BadgeRange.read(in);
     if (device != null) user = device.user();
     else user = range != null ? range.first() : UserId.read(in);
-    cut = Cut.read(in);
+    cut = Cut.read(version(), in);
   }
 
   public static Revocation ofBadge(
@@ -104,6 +104,7 @@ public final class Revocation extends Event {
     return reason;
   }
 
+  @Override
   public Cut cut() {
     return cut;
   }

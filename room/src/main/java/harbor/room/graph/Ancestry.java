@@ -1,6 +1,8 @@
 package harbor.room.graph;
 
 import harbor.room.event.EventId;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -55,6 +57,22 @@ final class Ancestry {
   int find(EventId id) {
     int node = numbers.find(id);
     return depths.get(node) > 0 ? node : IdNumbers.NONE;
+  }
+
+  /** Whether an event is one of these tips, which are in pre-order, or is reached from one. */
+  boolean leadsToAny(EventId id, List<Integer> tips) {
+    int node = find(id);
+    if (node == IdNumbers.NONE) return false;
+    if (tips.size() == 1) return leadsTo(node, tips.get(0));
+    int found = Collections.binarySearch(tips, node, this::compare);
+    int next = -found - 1;
+    return found >= 0 || (next < tips.size() && leadsTo(node, tips.get(next)));
+  }
+
+  /** Keeps the tips in pre-order. */
+  void insert(int node, List<Integer> tips) {
+    int found = Collections.binarySearch(tips, node, this::compare);
+    if (found < 0) tips.add(-found - 1, node);
   }
 
   /** Whether one node is the other, or is reached from it by following previous events. */

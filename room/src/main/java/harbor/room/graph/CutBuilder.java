@@ -28,14 +28,17 @@ import org.jspecify.annotations.Nullable;
  * Chooses the tips of one honest cut: section 7 of the protocol.
  *
  * <p>The last event of each of the subject's chains is enough to keep all that is placed. Other
- * tips are for two cases. A ban takes effect before its tips have come, and a tip turns void if
- * both its author and the cut's overdraw. So a cut also names what other users depend on, which
- * then counts without the talk after it, and a ban names as much as it can of the rest. And a
- * hostile subject can sign more chains than a cut can name, so then the tips are ranked.
+ * tips are for two cases. A cut takes effect before its talk tips have come, a ban before any, and
+ * a tip turns void if both its author and the cut's overdraw. So a cut also names what other users
+ * depend on, and as much as it can of what it does not wait for. And a hostile subject can sign
+ * more chains than a cut can name, so then the tips are ranked.
  */
 public final class CutBuilder {
   /** How many of its subject's latest actions on others a cut names, besides the cited ones. */
   private static final int ACTIONS_NAMED = 32;
+
+  /** How many more tips any other cut spends on talk, which it does not wait for either. */
+  private static final int TALK_NAMED = 32;
 
   /** A ban names further events up to this many tips, since a larger one is slow on Bluetooth. */
   private static final int BAN_TIPS_MAX = 128;
@@ -46,15 +49,13 @@ public final class CutBuilder {
   /** An event that its chain goes on from, after a pause. A flood is too large to be held whole. */
   private record Link(EventId id, DeviceId device, @Nullable EventId membership, long pause) {}
 
-  private record Position(OrderKey key, @Nullable EventId previous, boolean isAction) {}
-
   private record DeviceInRoom(DeviceId device, EventId room) {}
 
   private final EventStore store;
   private final List<Chain> chains = new ArrayList<>();
   private final List<Placed> actions = new ArrayList<>();
-  private final Deque<Placed> latest = new ArrayDeque<>();
-  private final Map<EventId, Position> positions = new HashMap<>();
+  private final List<Placed> latest = new ArrayList<>();
+  private final Set<EventId> talk = new HashSet<>();
   private final List<Link> links = new ArrayList<>();
   private final Map<EventId, Placed> ownMemberships = new HashMap<>();
 
@@ -74,9 +75,10 @@ public final class CutBuilder {
 
   private void read(EventId room, UserId user, Predicate<EventId> skips) {
     Map<EventId, Chain> byEnd = new LinkedHashMap<>();
+    Deque<Placed> last = new ArrayDeque<>();
     for (Placed each : Pages.ofSender(store, room, user)) {
       if (skips.test(each.id())) continue;
-      positions.put(each.id(), new Position(each.key(), each.previous(), isActionOnOthers(each)));
+      if (each.event().isTalk()) talk.add(each.id());
       Chain before = byEnd.remove(each.previous());
       Placed lastAction = before == null ? null : before.lastAction();
       if (isActionOnOthers(each)) {
@@ -91,13 +93,14 @@ public final class CutBuilder {
         long pause = each.time() - end.time();
         links.add(new Link(end.id(), end.roomEvent().device(), end.membership(), pause));
       }
-      latest.addLast(each);
-      if (latest.size() > BAN_TIPS_MAX) latest.removeFirst();
+      last.addLast(each);
+      if (last.size() > BAN_TIPS_MAX) last.removeFirst();
     }
+    latest.addAll(last);
     chains.addAll(byEnd.values());
   }
 
-  /** An invitation, a power event other than a creation, or a redaction of another user's event. */
+  /** An invitation, a power event but a creation, a {@code KEEP}, or a redaction of another's. */
   private static boolean isActionOnOthers(Placed placed) {
     if (placed.room().equals(EventId.VENUE)) return placed.kind() == Kind.BAN;
     return switch (placed.kind()) {
@@ -107,54 +110,62 @@ public final class CutBuilder {
     };
   }
 
-  /** The events that a cut keeps, or only the actions on others among them. */
-  public List<OrderKey> keptBy(Cut cut, boolean actionsOnly) {
-    List<OrderKey> kept = new ArrayList<>();
-    Set<EventId> met = new HashSet<>();
-    for (EventId tip : cut.tips()) {
-      Position at = positions.get(tip);
-      for (; at != null && met.add(at.key().id()); at = positions.get(at.previous()))
-        if (at.isAction() || !actionsOnly) kept.add(at.key());
-    }
-    return kept;
-  }
-
   /** For a closing. */
   public Cut keepingAll(int tipsMax) {
-    return cutOf(keeping(Chain::end, tipsMax), tipsMax);
+    Set<EventId> tips = keeping(Chain::end, tipsMax);
+    spread(Math.min(tipsMax, tips.size() + TALK_NAMED), talk::contains, tips);
+    return cutOf(tips, tipsMax);
   }
 
-  /** For a kick or a demotion. */
-  public Cut forSanction(int tipsMax) {
+  /** For a kick from a public room, which withdraws no posts. */
+  public Cut forPublicKick(int tipsMax) {
     Set<EventId> tips = keeping(Chain::end, tipsMax);
     nameActions(tips);
     return cutOf(tips, tipsMax);
   }
 
-  /**
-   * For a ban from a room. A node that lacks the end of a chain keeps it only as far as the last
-   * tip that it has. So this names every event. If they are too many, it names the actions, and
-   * those at which a node is most likely to stand: the latest, and those before the longest pauses.
-   */
+  /** For any other kick, or a demotion. */
+  public Cut forSanction(int tipsMax) {
+    Set<EventId> tips = keeping(Chain::end, tipsMax);
+    nameActions(tips);
+    spread(Math.min(tipsMax, tips.size() + TALK_NAMED), talk::contains, tips);
+    return cutOf(tips, tipsMax);
+  }
+
+  /** For a ban from a room. */
   public Cut forBan(int tipsMax) {
     Set<EventId> tips = keeping(Chain::end, tipsMax);
     nameActions(tips);
     int limit = Math.min(tipsMax, BAN_TIPS_MAX);
     nameUpTo(limit * 3 / 4, actions, tips);
-    nameUpTo(limit / 2, latest, tips);
-    List<Link> byPause = new ArrayList<>(links);
-    byPause.sort(Comparator.comparingLong(Link::pause).reversed());
-    for (Link link : byPause) if (tips.size() < limit * 3 / 4) add(link, tips);
-    nameAtEvenSteps(limit, tips);
+    spread(limit, id -> true, tips);
     return cutOf(tips, tipsMax);
   }
 
+  /**
+   * A node that lacks the end of a chain keeps it only as far as the last tip that it has. So this
+   * names every event that the cut does not wait for. If they are too many, it names those at which
+   * a node is most likely to stand: the latest, and those before the longest pauses.
+   */
+  private void spread(int limit, Predicate<EventId> isUnawaited, Set<EventId> tips) {
+    List<Placed> last = new ArrayList<>(latest);
+    last.removeIf(each -> !isUnawaited.test(each.id()));
+    nameUpTo(tips.size() + (limit - tips.size()) / 2, last, tips);
+    List<Link> inOrder = new ArrayList<>(links);
+    inOrder.removeIf(link -> !isUnawaited.test(link.id()));
+    List<Link> byPause = new ArrayList<>(inOrder);
+    byPause.sort(Comparator.comparingLong(Link::pause).reversed());
+    int pausesEnd = tips.size() + (limit - tips.size()) / 2;
+    for (Link link : byPause) if (tips.size() < pausesEnd) add(link, tips);
+    nameAtEvenSteps(limit, inOrder, tips);
+  }
+
   /** Spends the remaining tips so that no long run of a device's events is without one. */
-  private void nameAtEvenSteps(int limit, Set<EventId> tips) {
-    long unnamed = links.stream().filter(link -> !tips.contains(link.id())).count();
+  private void nameAtEvenSteps(int limit, List<Link> inOrder, Set<EventId> tips) {
+    long unnamed = inOrder.stream().filter(link -> !tips.contains(link.id())).count();
     int spare = limit - tips.size();
     Map<DeviceId, Integer> runs = new HashMap<>();
-    for (Link link : links) {
+    for (Link link : inOrder) {
       if (tips.size() >= limit) return;
       if (!tips.contains(link.id())) {
         if ((long) runs.merge(link.device(), 1, Integer::sum) * spare < unnamed) continue;
@@ -178,6 +189,7 @@ public final class CutBuilder {
   public Cut forRevocation() {
     Set<EventId> tips = keeping(Chain::end, Cut.TIPS_MAX);
     nameGrantsByOthers(tips);
+    spread(Math.min(Cut.TIPS_MAX, tips.size() + BAN_TIPS_MAX), talk::contains, tips);
     return cutOf(tips, Cut.TIPS_MAX);
   }
 
@@ -255,13 +267,18 @@ public final class CutBuilder {
     }
   }
 
-  /** A cut at these tips, or at as many as it can have. */
-  public static Cut atLatest(Collection<Placed> tips) {
-    return cutOf(inTurn(tips).stream().map(Placed::id).collect(Collectors.toList()), Cut.TIPS_MAX);
+  /** A cut at these acts, or at as many as it can have. */
+  public static Cut atLatest(Collection<Placed> acts) {
+    return Cut.at(
+        inTurn(acts).stream().limit(Cut.TIPS_MAX).map(Placed::id).collect(Collectors.toList()));
   }
 
-  private static Cut cutOf(Collection<EventId> mostImportantFirst, int tipsMax) {
-    return Cut.at(mostImportantFirst.stream().limit(tipsMax).collect(Collectors.toList()));
+  private Cut cutOf(Collection<EventId> mostImportantFirst, int tipsMax) {
+    Map<Boolean, List<EventId>> byIsTalk =
+        mostImportantFirst.stream()
+            .limit(tipsMax)
+            .collect(Collectors.partitioningBy(talk::contains));
+    return Cut.at(requireNonNull(byIsTalk.get(false)), requireNonNull(byIsTalk.get(true)));
   }
 
   /**

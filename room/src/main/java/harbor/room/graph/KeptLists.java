@@ -1,20 +1,15 @@
 package harbor.room.graph;
 
 import harbor.room.event.Body;
-import harbor.room.event.Citations;
-import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.wire.Sha256;
-import harbor.room.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Tells what a ban keeps without its tips: section 5 of the protocol.
+ * Tells what a ban of version 2 keeps without its tips: section 5 of the protocol.
  *
  * <p>A ban does not wait for its subject's events, and has room to name only some of them. A node
  * that lacks the next tip could not tell the rest from events that were signed after the ban. So
@@ -31,17 +26,10 @@ import java.util.function.Predicate;
  * <p>A list's body is a salt, the order key at which it begins, and its digests in ascending order.
  */
 public final class KeptLists {
-  /** They hold more events than an attendee's honest devices sign, in 144 kB. */
-  private static final int LISTS_MAX = 9;
-
-  private static final int DIGESTS_MAX = 1_600;
   private static final int DIGEST_BYTES = 10;
   private static final int OPAQUE_CODE = 21;
   private static final int SALT_BYTES = 16;
   private static final int HEADER_BYTES = SALT_BYTES + Long.BYTES + EventId.BYTES;
-
-  /** So that a list is never the last event of its room, or of its signer there. */
-  private static final long TIME = 1;
 
   /** What so many lists take is 2 MB. */
   private static final int CACHED_MAX = 128;
@@ -65,35 +53,6 @@ public final class KeptLists {
     return body.code() == OPAQUE_CODE && digestBytes > 0 && digestBytes % DIGEST_BYTES == 0;
   }
 
-  /** The lists of these events, for a ban from this room. The latest events come first. */
-  public static List<Draft> drafts(List<OrderKey> kept, EventId room, long clock) {
-    List<OrderKey> keys = new ArrayList<>(kept);
-    keys.sort(null);
-    List<Draft> drafts = new ArrayList<>();
-    for (int end = keys.size(); end > 0 && drafts.size() < LISTS_MAX; end -= DIGESTS_MAX) {
-      Body body =
-          new Body.Opaque(OPAQUE_CODE, encode(keys.subList(Math.max(0, end - DIGESTS_MAX), end)));
-      drafts.add(
-          new Draft(
-              room, 0, null, clock, TIME - clock, null, Citations.INHERITED, List.of(), body));
-    }
-    return drafts;
-  }
-
-  /** The salt depends on every id, so no subject can prepare two events with one digest. */
-  private static ByteBuffer encode(List<OrderKey> keys) {
-    WireWriter ids = new WireWriter();
-    for (OrderKey key : keys) key.id().write(ids);
-    byte[] salt = Arrays.copyOf(Sha256.of(ids.toBytes()), SALT_BYTES);
-    List<ByteBuffer> digests = new ArrayList<>();
-    for (OrderKey key : keys) digests.add(digestOf(salt, key.id()));
-    digests.sort((one, other) -> compare(one, 0, other));
-    ByteBuffer body = ByteBuffer.allocate(HEADER_BYTES + DIGEST_BYTES * keys.size());
-    body.put(salt).putLong(keys.get(0).time()).put(keys.get(0).id().toBytes());
-    for (ByteBuffer digest : digests) body.put(digest);
-    return ByteBuffer.wrap(body.array());
-  }
-
   private static ByteBuffer digestOf(byte[] salt, EventId id) {
     return ByteBuffer.wrap(Arrays.copyOf(Sha256.of(salt, id.toBytes()), DIGEST_BYTES));
   }
@@ -113,7 +72,7 @@ public final class KeptLists {
 
   /** It reads one list at most. */
   boolean names(Placed ban, Placed event) {
-    if (ban.kind() != Kind.BAN) return false;
+    if (ban.kind() != Kind.BAN || ban.event().version() == Event.VERSION) return false;
     Map.Entry<OrderKey, EventId> list =
         listsByBan.computeIfAbsent(ban.id(), unused -> listsOf(ban)).floorEntry(event.key());
     if (list == null) return false;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time its place in the order, after all that it needs. It is not the time to show, which is
  *     the event's clock
+ * @param previous for talk, what its link led to when it was placed. Only this can differ between
+ *     nodes, since released talk does not wait for its link
  * @param power the power levels that it cites or inherits; the room's id if none
  * @param membership its sender's membership that it cites or inherits
  */
@@ -43,6 +45,10 @@ public record Placed(
   /** For any but an enrolment or a revocation. */
   public RoomEvent roomEvent() {
     return (RoomEvent) event;
+  }
+
+  public boolean isServersKeep() {
+    return kind() == Kind.KEEP && roomEvent().isServersKeep();
   }
 
   /** The power that the next event of its chain inherits. */

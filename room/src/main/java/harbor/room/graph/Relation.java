@@ -11,7 +11,9 @@ public enum Relation {
   /** By its target. */
   REACTION,
   /** A message in a thread, by its room. */
-  THREAD_REPLY;
+  THREAD_REPLY,
+  /** By its room. */
+  KEEP;
 
   /** Null if the event is in no relation of this sort. */
   public @Nullable EventId parentOf(Placed placed) {
@@ -19,6 +21,7 @@ public enum Relation {
       case AMENDMENT -> placed.kind().amends() ? placed.target() : null;
       case REACTION -> placed.kind() == Kind.REACTION ? placed.target() : null;
       case THREAD_REPLY -> placed.threadRoot() != null ? placed.room() : null;
+      case KEEP -> placed.kind() == Kind.KEEP ? placed.room() : null;
     };
   }
 }

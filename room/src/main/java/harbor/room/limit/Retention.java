@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * what an event retains. What a badge retains must fit its <em>budget</em>, or it retains nothing.
  * Otherwise an accomplice could make every node store a flood of any size.
  *
+ * <p>Retained talk also retains what its link names. A link is a node of its own here, with no
+ * weight, whose auth events are the held events that it could mean.
+ *
  * <p>This works as a garbage collector that counts references does. Each retained event is read
  * from the store once, however many retain it. A badge can retain 80,000 events, so each is only a
  * {@link IdNumbers number}, with 20 bytes beside its id.
@@ -80,7 +83,7 @@ public final class Retention {
     final SparseBits devicesReached = new SparseBits();
     long weight;
 
-    /** How many of those that it has reached are not held. */
+    /** How many of those that it has reached are not held, or are links. */
     int awaited;
 
     Tally(@Nullable UserId owner) {
@@ -92,14 +95,15 @@ public final class Retention {
         Integer node = unread.poll();
         if (node == null) return true;
         if (!reached.add(node)) continue;
-        if (isHeld(node)) add(node);
-        else if (awaited++ == 0) awaiting.add(this);
+        boolean isHeld = isHeld(node);
+        if (isHeld) add(node);
+        if ((!isHeld || isLink(node)) && awaited++ == 0) awaiting.add(this);
       }
       return false;
     }
 
     void add(int held) {
-      weight += weights.get(held);
+      if (!isLink(held)) weight += weights.get(held);
       // A node may have to store an enrolment to verify a device's events.
       int device = devices.get(held);
       if (device != NONE && devicesReached.add(device)) weight += Event.ENROLMENT_WEIGHT;
@@ -131,6 +135,7 @@ public final class Retention {
   private static final int UNNAMED = 0;
   private static final int NOT_LOOKED_UP = -1;
   private static final int NOT_HELD = -2;
+  private static final int LINK = -3;
 
   private final EventStore store;
   private final Accounts accounts;
@@ -177,7 +182,9 @@ public final class Retention {
 
   /** Whether the id is an overdrawn badge's, and nobody retains it. The event need not be held. */
   public boolean isVoid(EventId id) {
-    return accounts.isOverdrawn(id) && references.get(numbers.find(id)) == 0;
+    return accounts.isOverdrawn(id)
+        && references.get(numbers.find(id)) == 0
+        && references.get(numbers.find(id.asLink())) == 0;
   }
 
   /** The event before this one in its chain, if there is one and this one has been read here. */
@@ -202,26 +209,51 @@ public final class Retention {
     Changes changes = new Changes();
     if (accounts.overdrawn().isEmpty()) return changes;
     int node = numbers.find(event.id());
-    if (weights.get(node) == UNNAMED) {
-      addRoots(event, changes);
-      return changes;
-    }
+    if (weights.get(node) == UNNAMED) addRoots(event, changes);
+    else addNamed(node, event, changes);
+    int link = numbers.find(event.id().asLink());
+    if (isLink(link)) addLinkedTo(link, event, changes);
+    return changes;
+  }
+
+  private void addNamed(int node, Event event, Changes changes) {
     fill(node, event);
-    List<Integer> own = new ArrayList<>();
-    addAuthEventsOf(node, own);
-    if (references.get(node) > 0) retain(own, changes);
-    List<Tally> tallies = new ArrayList<>();
-    for (Tally tally : awaiting) if (tally.reached.contains(node)) tallies.add(tally);
+    if (references.get(node) > 0) retain(authEventsOf(node), changes);
+    List<Tally> tallies = talliesAwaiting(node);
     for (Tally tally : tallies) {
       if (--tally.awaited == 0) awaiting.remove(tally);
       tally.add(node);
     }
+    review(tallies, changes);
+  }
+
+  private void addLinkedTo(int link, Event event, Changes changes) {
+    int node = numbers.add(event.id());
+    List<Integer> meant = authEventsOf(link);
+    // The link may have been looked up just now, with the event already in the store.
+    if (meant.contains(node)) return;
+    if (weights.get(node) <= 0) fill(node, event);
+    meant.add(node);
+    setAuthEvents(link, meant.remove(0), meant);
+    if (references.get(link) > 0 && addReferences(node, 1) == 1)
+      retain(authEventsOf(node), changes);
+    List<Tally> tallies = talliesAwaiting(link);
+    for (Tally tally : tallies) tally.unread.add(node);
+    review(tallies, changes);
+  }
+
+  private List<Tally> talliesAwaiting(int node) {
+    List<Tally> tallies = new ArrayList<>();
+    for (Tally tally : awaiting) if (tally.reached.contains(node)) tallies.add(tally);
+    return tallies;
+  }
+
+  private void review(List<Tally> tallies, Changes changes) {
     reviewShared(changes);
     for (Tally tally : tallies) {
       Retainer retainer = tally.owner == null ? null : retainers.get(tally.owner);
       if (retainer != null) review(retainer, changes);
     }
-    return changes;
   }
 
   /** The badges that are over their budgets. */
@@ -289,7 +321,7 @@ public final class Retention {
       int node = ahead.remove();
       if (addReferences(node, 1) > 1 || !isHeld(node)) continue;
       addAuthEventsOf(node, ahead);
-      if (changes.mayChangeAny) continue;
+      if (changes.mayChangeAny || isLink(node)) continue;
       changes.retained.add(numbers.idOf(node));
       changes.roomHints.add(roomHints.get(node));
     }
@@ -309,6 +341,12 @@ public final class Retention {
     return count;
   }
 
+  private List<Integer> authEventsOf(int node) {
+    List<Integer> nodes = new ArrayList<>();
+    addAuthEventsOf(node, nodes);
+    return nodes;
+  }
+
   private void addAuthEventsOf(int node, Collection<Integer> nodes) {
     int previous = knownPreviousOf(node);
     if (previous != NONE) nodes.add(previous);
@@ -319,11 +357,29 @@ public final class Retention {
   /** One look in the store is enough, since {@link #add} hears of whatever comes later. */
   private boolean isHeld(int node) {
     if (weights.get(node) == NOT_LOOKED_UP) {
-      Event event = store.held(numbers.idOf(node));
-      if (event == null) weights.set(node, NOT_HELD);
-      else fill(node, event);
+      EventId id = numbers.idOf(node);
+      Event event = id.equals(id.asLink()) ? null : store.held(id);
+      if (event != null) fill(node, event);
+      else if (id.equals(id.asLink())) fillLink(node, id);
+      else weights.set(node, NOT_HELD);
     }
-    return weights.get(node) > 0;
+    return weights.get(node) > 0 || isLink(node);
+  }
+
+  private boolean isLink(int node) {
+    return weights.get(node) == LINK;
+  }
+
+  private void fillLink(int link, EventId id) {
+    weights.set(link, LINK);
+    List<Integer> meant = new ArrayList<>(1);
+    for (Event event : store.heldWithHint(id.hint())) {
+      if (!event.id().asLink().equals(id)) continue;
+      int node = numbers.add(event.id());
+      if (weights.get(node) == UNNAMED || weights.get(node) == NOT_LOOKED_UP) fill(node, event);
+      meant.add(node);
+    }
+    if (!meant.isEmpty()) setAuthEvents(link, meant.remove(0), meant);
   }
 
   private void fill(int node, Event event) {
@@ -338,7 +394,12 @@ public final class Retention {
       roomHints.set(node, event.kind() == Kind.CREATE ? event.id().hint() : signed.roomHint());
       if (signed.previous() != null) previous = numbers.find(signed.previous());
       if (!others.remove(Integer.valueOf(previous))) previous = NONE;
+      if (signed.link() != null) previous = nodesOf(List.of(signed.link())).get(0);
     }
+    setAuthEvents(node, previous, others);
+  }
+
+  private void setAuthEvents(int node, int previous, List<Integer> others) {
     authEvents.set(node, others.isEmpty() ? previous : -listsEnd);
     if (others.isEmpty()) return;
     lists.set(listsEnd++, previous);

@@ -82,9 +82,7 @@ final class Authorization {
     if (revocations.revokes(placed)) return Verdict.REVOKED;
     if (placed.kind() == Kind.OPAQUE) return Verdict.UNKNOWN_KIND;
     if (isInWrongRoom(placed, target)) return Verdict.WRONG_ROOM;
-    if (target == null && placed.target() != null && placed.kind() != Kind.MESSAGE) {
-      return Verdict.BAD_TARGET;
-    }
+    if (lacksTarget(placed, target)) return Verdict.BAD_TARGET;
     Verdict objection = removalCheck(placed, target, counts);
     if (objection == null) objection = membershipCheck(placed, counts);
     if (objection == null) objection = levelCheck(placed, target, counts);
@@ -95,9 +93,22 @@ final class Authorization {
     return target == null || suits(target, placed) ? Verdict.ACCEPTED : Verdict.BAD_TARGET;
   }
 
+  /** Whether nothing but its sender's rights could be held against it. A void target is null. */
+  static boolean fitsTarget(Placed placed, @Nullable Placed target) {
+    return !isInWrongRoom(placed, target)
+        && !lacksTarget(placed, target)
+        && (target == null || suits(target, placed));
+  }
+
+  private static boolean lacksTarget(Placed placed, @Nullable Placed target) {
+    return target == null && placed.target() != null && placed.kind() != Kind.MESSAGE;
+  }
+
   private static boolean isInWrongRoom(Placed placed, @Nullable Placed target) {
     return placed.kind() == Kind.PROFILE
         || placed.kind() == Kind.HOME_RECEIPT
+        || placed.kind() == Kind.RETIRE
+        || placed.kind() == Kind.RULES
         || target != null && !target.room().equals(placed.room());
   }
 
@@ -326,8 +337,9 @@ final class Authorization {
   }
 
   private static boolean suits(Placed target, Placed placed) {
-    // A redaction is no line of the timeline, and must bind whatever time its target has.
-    if (placed.kind().isPost() && !follows(placed, target)) return false;
+    // A redaction of version 2 binds whatever time its target has.
+    if ((placed.kind().isPost() || placed.event().isTalk()) && !follows(placed, target))
+      return false;
     return switch (placed.kind()) {
       case EDIT -> target.kind() == Kind.MESSAGE && shareSender(placed, target);
       case REDACTION -> target.isRedactable();

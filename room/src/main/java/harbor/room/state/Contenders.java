@@ -44,7 +44,13 @@ final class Contenders {
     return revocations.revokes(event) ? Verdict.REVOKED : entitlement(event);
   }
 
-  private Verdict entitlement(Placed event) {
+  /** Of a power event that was added, revoked or not. */
+  boolean isEntitled(Placed event) {
+    return entitled.contains(event.id());
+  }
+
+  /** By its own citations alone, for an event of any kind. */
+  Verdict entitlement(Placed event) {
     Placed membership = graph.membershipOf(event);
     if (membership == null || membership.kind() != Kind.JOIN && membership.kind() != Kind.CREATE) {
       return Verdict.NOT_JOINED;

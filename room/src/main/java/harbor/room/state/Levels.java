@@ -66,6 +66,7 @@ record Levels(PowerLevels table, UserId creator) {
 
   long rightFor(Body body) {
     if (body.kind() == Kind.UNBAN) return Math.max(needed(Right.BAN), needed(Right.KICK));
+    if (body.kind() == Kind.KEEP) return Math.max(needed(Right.BAN), needed(Right.POST));
     Right right = soleRightOf(body.kind());
     return right == null ? NOTHING_REQUIRED : needed(right);
   }

@@ -42,7 +42,8 @@ final class NestedCuts {
 
   /** The steps that bind an event, which are the last of them all, less those that must keep it. */
   List<Step> toRead(List<Step> binding, List<Step> all, Placed event) {
-    if (binding.size() <= READ_MAX) return binding;
+    // A node that holds only the newest talk could not check that cuts of talk are nested.
+    if (binding.size() <= READ_MAX || event.event().isTalk()) return binding;
     int lastRead = all.size() - binding.size() + READ_MAX - 1;
     boolean areKept =
         startOfLastRun(all, event.roomEvent().sender()) <= lastRead

@@ -1,0 +1,36 @@
+package harbor.room.graph;
+
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the link from talk to its device's previous talk: section 4 of the protocol. */
+final class Links {
+  private Links() {}
+
+  /** The placed talk that the link of this talk leads to, given its room and its time. */
+  static @Nullable Placed follow(EventStore store, RoomEvent talk, EventId room, long time) {
+    EventId link = talk.link();
+    if (link == null) return null;
+    Placed found = null;
+    for (Placed each : store.placedWithHint(link.hint())) {
+      boolean fits =
+          each.id().asLink().equals(link)
+              && each.event() instanceof RoomEvent before
+              && before.sharesChainWith(talk)
+              && each.room().equals(room)
+              && each.time() < time;
+      // An author can afford to find two ids that begin alike.
+      if (fits && (found == null || each.id().compareTo(found.id()) < 0)) found = each;
+    }
+    return found;
+  }
+
+  /** Whether some held event, placed or not, has an id that the link could mean. */
+  static boolean isHeld(EventStore store, EventId link) {
+    for (Event each : store.heldWithHint(link.hint()))
+      if (each.id().asLink().equals(link)) return true;
+    return false;
+  }
+}

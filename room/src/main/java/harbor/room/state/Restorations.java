@@ -1,0 +1,126 @@
+package harbor.room.state;
+
+import harbor.room.event.Body;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.graph.Cuts;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a room's accepted {@code KEEP}s list, and which withdrawn talk they may restore: section 5.4
+ * of the protocol. No cut can tell what was said across a split from what was backdated, but
+ * whoever received it in time can, and says so with a {@code KEEP}.
+ */
+final class Restorations {
+  /** The times of the latest that list an event, or 0. */
+  private record Listing(long byMember, long byServer) {
+    Listing or(Listing other) {
+      return new Listing(Math.max(byMember, other.byMember), Math.max(byServer, other.byServer));
+    }
+  }
+
+  private final StateGraph graph;
+  private final Contenders contenders;
+  private final Walk walk;
+  private final Cuts cuts;
+  private final Map<EventId, Listing> listings = new HashMap<>();
+  private final Map<EventId, Boolean> entitledMemberships = new HashMap<>();
+
+  Restorations(StateGraph graph, Contenders contenders, Walk walk, Cuts cuts) {
+    this.graph = graph;
+    this.contenders = contenders;
+    this.walk = walk;
+    this.cuts = cuts;
+  }
+
+  /** For an accepted {@code KEEP}. */
+  void add(Placed keep) {
+    Listing listing =
+        keep.isServersKeep() ? new Listing(0, keep.time()) : new Listing(keep.time(), 0);
+    for (EventId id : ((Body.Keep) keep.roomEvent().body()).talk())
+      listings.merge(id, listing, Listing::or);
+  }
+
+  /** Whether a later {@code KEEP} lists it, and does not yield to a ban. */
+  boolean vouchFor(Placed talk) {
+    Listing listing = listings.get(talk.id());
+    return listing != null
+        && (listing.byMember > talk.time() || (listing.byServer > talk.time() && !isBarred(talk)));
+  }
+
+  /** Whether the ban in force leaves it out. Only a moderator can overrule that. */
+  boolean isBarred(Placed talk) {
+    UserId sender = talk.roomEvent().sender();
+    if (!walk.isBanned(sender)) return false;
+    Placed ban = walk.banOf(sender);
+    return !cuts.keeps(ban.event(), ban.event().cut(), talk);
+  }
+
+  /** Whether it is of a restorable kind, and would be accepted if no cut existed. */
+  boolean isEntitled(Placed talk, @Nullable Placed target) {
+    boolean deletesOwnPost =
+        talk.kind() == Kind.REDACTION
+            && target != null
+            && target.kind().isPost()
+            && target.roomEvent().sender().equals(talk.roomEvent().sender());
+    boolean hasLevel =
+        deletesOwnPost
+            ? contenders.isEntitled(graph.powerOf(talk))
+            : talk.kind().isPost() && contenders.entitlement(talk).isAccepted();
+    Placed membership = graph.membershipOf(talk);
+    return hasLevel
+        && membership != null
+        && membership.kind() != Kind.INVITE
+        && isEntitledMembership(membership);
+  }
+
+  /** Without recursion, since a chain of joins and invitations can be thousands long. */
+  private boolean isEntitledMembership(Placed membership) {
+    List<EventId> path = new ArrayList<>();
+    Boolean answer = null;
+    for (Placed at = membership; answer == null && at != null; at = graph.membershipOf(at)) {
+      path.add(at.id());
+      answer = entitledMemberships.get(at.id());
+      if (answer == null) answer = decideAlone(at);
+    }
+    boolean isEntitled = answer != null && answer;
+    for (EventId id : path) entitledMemberships.put(id, isEntitled);
+    return isEntitled;
+  }
+
+  /** Null if it is as entitled as its own membership. */
+  private @Nullable Boolean decideAlone(Placed membership) {
+    if (membership.roomEvent().body() instanceof Body.Join join) {
+      Placed rule = graph.ruleOf(join);
+      boolean wasOpen = StateGraph.ruleSetBy(rule) == JoinRule.PUBLIC;
+      return wasOpen && contenders.isEntitled(rule) ? Boolean.TRUE : null;
+    }
+    if (membership.kind() == Kind.INVITE && contenders.entitlement(membership).isAccepted())
+      return null;
+    return membership.kind() == Kind.CREATE;
+  }
+
+  Set<EventId> listed() {
+    return listings.keySet();
+  }
+
+  /** The ids that the two list differently. */
+  Set<EventId> listedUnlike(Restorations other) {
+    Set<EventId> ids = new HashSet<>();
+    listings.forEach(
+        (id, listing) -> {
+          if (!listing.equals(other.listings.get(id))) ids.add(id);
+        });
+    for (EventId id : other.listed()) if (!listings.containsKey(id)) ids.add(id);
+    return ids;
+  }
+}
