@@ -30,7 +30,6 @@ final class Archive implements History.Observer {
   final OrderClock orderClock;
   final TimeCreditor timeCreditor;
   final boolean isHost;
-  final BanLister banLister;
   private final Venue venue;
   private final DeviceId self;
   private final Notary notary;
@@ -47,7 +46,6 @@ final class Archive implements History.Observer {
     this.venueClock = new VenueClock(role, marks, timeNote.restore(), clock);
     this.orderClock = new OrderClock(role, store, marks, timeNote, venueClock, clock);
     this.timeCreditor = new TimeCreditor(this, device, clock);
-    this.banLister = new BanLister(this, device);
     this.venue = device.venue();
     this.self = device.id();
     this.notary = notary;

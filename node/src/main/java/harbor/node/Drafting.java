@@ -44,12 +44,9 @@ record Drafting(
               terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
       long now = clock.wallMillis();
       RoomEvent event =
-          archive.banLister.composeForGuest(
-              request.action(),
-              action ->
-                  archive
-                      .history()
-                      .compose(request.author(), request.room(), action, now, time, null));
+          archive
+              .history()
+              .compose(request.author(), request.room(), request.action(), now, time, null);
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
           terms.isExact() && usual.kind().isPost()
@@ -95,9 +92,16 @@ record Drafting(
   }
 
   private Cut withTips(Cut cut) {
-    Set<EventId> tips = new LinkedHashSet<>(terms.tips());
-    for (EventId tip : cut.tips()) if (tips.size() < Cut.TIPS_MAX) tips.add(tip);
-    return Cut.at(tips);
+    Set<EventId> all = new LinkedHashSet<>(terms.tips());
+    for (EventId tip : cut.all()) if (all.size() < Cut.TIPS_MAX) all.add(tip);
+    List<EventId> tips = new ArrayList<>();
+    List<EventId> talkTips = new ArrayList<>();
+    for (EventId tip : all) {
+      // What this node lacks is taken for talk, which holds up no cut.
+      Placed placed = placed(tip);
+      (placed == null || placed.event().isTalk() ? talkTips : tips).add(tip);
+    }
+    return Cut.at(tips, talkTips);
   }
 
   /** The same post, on a branch that leaves its device's chain at the time that it is to have. */
@@ -105,7 +109,11 @@ record Drafting(
     Placed previous = placed(usual.previous());
     for (int steps = 0; previous != null && previous.time() >= terms.notBefore(); steps++)
       previous = steps < STEPS_BACK_MAX ? placed(previous.previous()) : null;
-    long time = Math.min(terms.notBefore(), archive.history().reachAfter(previous));
+    Placed basis = placed(usual.membership());
+    long time = Math.min(terms.notBefore(), archive.history().reachAfter(basis));
+    if (basis != null && basis.time() >= time)
+      throw new Refused(Refused.Reason.UNKNOWN_TARGET, "its author joined later");
+    if (previous != null && previous.time() >= time) previous = null;
     for (Placed answered : Arrays.asList(placed(usual.target()), placed(usual.threadRoot()))) {
       if (answered != null && answered.time() >= time)
         throw new Refused(Refused.Reason.UNKNOWN_TARGET, "what it answers comes later");
@@ -124,7 +132,8 @@ record Drafting(
                 new Citations(
                     usual.power(), usual.membership(), stateAmong(event.citations().after())),
                 List.of(),
-                event.body()));
+                event.body(),
+                previous == null ? 0 : time - previous.time()));
   }
 
   /** The rest are talk that the event no longer follows. */

@@ -92,7 +92,7 @@ final class HomeReceipts {
     ration = Math.max(0, Math.min(RATION_MAX, ration + (now - issuedAt) / MILLIS_PER_RECEIPT) - 1);
     issuedAt = now;
     try {
-      archive.timeCreditor.prepareFor(device, EventId.VENUE, null);
+      archive.timeCreditor.prepareFor(device, EventId.VENUE);
       Action action = new Action.Acknowledge(some);
       Event receipt = archive.history().compose(device, EventId.VENUE, action, clock.wallMillis());
       archive.add(new Arrival(receipt, null, false, false, 0));

@@ -63,17 +63,13 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
 
   private RoomEvent compose() throws Refused {
     EventId lastSigned = lastSigned();
-    archive.timeCreditor.prepareFor(request.author(), request.room(), lastSigned);
+    archive.timeCreditor.prepareFor(request.author(), request.room());
     try {
       long now = clock.wallMillis();
       long time = timeMin(lastSigned);
-      return archive.banLister.composeFor(
-          request.author(),
-          request.action(),
-          action ->
-              archive
-                  .history()
-                  .compose(request.author(), request.room(), action, now, time, lastSigned));
+      return archive
+          .history()
+          .compose(request.author(), request.room(), request.action(), now, time, lastSigned);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }

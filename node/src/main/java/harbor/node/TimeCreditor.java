@@ -10,7 +10,6 @@ import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Signs and stores a time credit when a room's last event is so far in the future that the next one
@@ -32,19 +31,18 @@ final class TimeCreditor {
   }
 
   /** For an author whose key is here. */
-  void prepareFor(Device author, EventId room, @Nullable EventId lastSigned) {
-    sign(author, author.id(), room, lastSigned);
+  void prepareFor(Device author, EventId room) {
+    sign(author, room);
   }
 
   /** For an author who signs elsewhere, and so gets this node's credit. */
   void prepareForGuest(DeviceId author, EventId room) {
-    if (creditsByGuest.getOrDefault(author.user(), 0) < CREDITS_FOR_A_GUEST_MAX
-        && sign(self, author, room, null)) creditsByGuest.merge(author.user(), 1, Integer::sum);
+    if (creditsByGuest.getOrDefault(author.user(), 0) < CREDITS_FOR_A_GUEST_MAX && sign(self, room))
+      creditsByGuest.merge(author.user(), 1, Integer::sum);
   }
 
-  private boolean sign(Device signer, DeviceId author, EventId room, @Nullable EventId lastSigned) {
-    RoomEvent credit =
-        archive.history().composeTimeCredit(signer, author, room, clock.wallMillis(), lastSigned);
+  private boolean sign(Device signer, EventId room) {
+    RoomEvent credit = archive.history().composeTimeCredit(signer, room, clock.wallMillis());
     if (credit == null) return false;
     archive.add(new Arrival(signer.enrolment(), null, false, false, 0));
     archive.add(new Arrival(credit, null, false, true, 0));

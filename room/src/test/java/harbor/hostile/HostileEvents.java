@@ -129,7 +129,7 @@ public final class HostileEvents {
           new Draft(
               room,
               next.sequence(),
-              next.previous(),
+              next.link(),
               next.clock(),
               target,
               next.citations(),
@@ -151,7 +151,7 @@ public final class HostileEvents {
   }
 
   private Action action() {
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(13)) {
       case 0, 1, 2, 3 -> new Action.Post(text(), maybeId(), options());
       case 4 -> new Action.Edit(id(), text());
       case 5 -> new Action.React(id(), "+");
@@ -160,6 +160,7 @@ public final class HostileEvents {
       case 8 -> new Action.Configure(key(), text());
       case 9 -> new Action.Invite(user());
       case 10 -> new Action.Kick(any(authors).user());
+      case 11 -> new Action.Keep(List.of(id()));
       default -> new Action.Join();
     };
   }
@@ -167,8 +168,12 @@ public final class HostileEvents {
   /** What no honest node would sign. It continues the author's chain in a room, or begins one. */
   private void forge(Device author) {
     EventId room = random.nextInt(3) == 0 ? id() : any(rooms);
-    Placed previous = random.nextInt(8) == 0 ? null : store.latestOf(room, author.id());
     Kind kind = random.nextInt(4) == 0 ? Kind.INVITE : any(KINDS);
+    Placed previous = null;
+    for (Placed end : history.chainEndsOf(room, author.id()))
+      if (end.event().isTalk() == kind.isTalk() && random.nextInt(8) > 0) previous = end;
+    Placed last = store.latestOf(room, author.id());
+    EventId basis = kind.isTalk() && last != null ? last.membershipHandedOn() : null;
     boolean hasTarget = kind.isPost() || kind == Kind.REDACTION || kind == Kind.OPAQUE;
     try {
       add(
@@ -181,7 +186,7 @@ public final class HostileEvents {
                   hasTarget ? id() : null,
                   random.nextInt(6) == 0
                       ? new Citations(maybeId(), maybeId(), List.of(id()))
-                      : Citations.INHERITED,
+                      : new Citations(null, basis, List.of()),
                   List.of(),
                   body(kind))));
     } catch (Malformed cannotBeWritten) {
@@ -190,9 +195,10 @@ public final class HostileEvents {
   }
 
   private Body body(Kind kind) {
-    Cut cut = random.nextBoolean() ? Cut.KEEPS_NOTHING : new Cut(List.of(id()));
+    Cut cut = random.nextBoolean() ? Cut.KEEPS_NOTHING : new Cut(List.of(id()), List.of(id()));
     return switch (kind) {
-      case SET_POWER -> new Body.SetPower(PowerLevels.USUAL.with(user(), 50), cut);
+      case SET_POWER ->
+          new Body.SetPower(PowerLevels.USUAL.with(user(), 50), cut, PowerLevels.USUAL);
       case SET_JOIN_RULE ->
           new Body.SetJoinRule(JoinRule.PUBLIC, maybeId(), List.of(), Cut.KEEPS_NOTHING);
       case BAN, KICK -> new Body.SetMembership(kind, any(authors).user(), maybeId(), cut);
@@ -206,6 +212,9 @@ public final class HostileEvents {
       case REDACTION -> new Body.Redaction();
       case PROFILE -> new Body.Profile(text());
       case HOME_RECEIPT -> new Body.HomeReceipt(List.of(random.nextLong()));
+      case KEEP -> new Body.Keep(List.of(id()));
+      case RETIRE -> new Body.Retire(user(), Revocation.Reason.LOST, cut);
+      case RULES -> new Body.Rules(random.nextInt(5));
       default -> new Body.Opaque(Kind.OPAQUE.ordinal(), ByteBuffer.allocate(1));
     };
   }

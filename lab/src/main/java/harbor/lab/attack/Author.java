@@ -84,6 +84,7 @@ final class Author {
                 waits ? real.sequence() + 1 : real.sequence(),
                 waits ? nothing() : real.previous(),
                 real.clock(),
+                real.advance(),
                 waits ? nothing() : null,
                 real.citations(),
                 List.of(nothing(), nothing(), nothing()),
@@ -120,7 +121,7 @@ final class Author {
       boolean removes = change.kind() == Kind.BAN || change.kind() == Kind.KICK;
       return removes && change.subject().equals(own.user());
     }
-    return event.body() instanceof Body.SetPower power && !power.cut().tips().isEmpty();
+    return event.body() instanceof Body.SetPower power && !power.cut().isEmpty();
   }
 
   private String name(int number) {

@@ -11,6 +11,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.graph.Placed;
@@ -39,18 +40,34 @@ final class Pen {
 
   /** As an honest device would, or else, where the room would not allow it, citing nothing new. */
   Draft post(Device author, String text, long clock) {
-    Placed previous = store.latestOf(room, author.id());
     RoomEvent honest = compose(author, new Action.Post(text, null), clock);
-    return new Draft(
-        room,
-        previous == null ? 0 : previous.roomEvent().sequence() + 1,
-        previous == null ? null : previous.id(),
-        honest == null ? clock : honest.clock(),
-        honest == null ? 0 : honest.advance(),
-        null,
-        honest == null ? Citations.INHERITED : honest.citations(),
-        List.of(),
-        new Body.Message(text));
+    Draft first =
+        new Draft(
+            room,
+            0,
+            null,
+            honest == null ? clock : honest.clock(),
+            honest == null ? 0 : honest.advance(),
+            null,
+            honest == null
+                ? new Citations(null, lastJoinOf(author), List.of())
+                : honest.citations(),
+            List.of(),
+            new Body.Message(text));
+    for (Placed end : history.chainEndsOf(room, author.id())) {
+      if (!end.event().isTalk()) continue;
+      long time = Math.max(first.clock() + first.advance(), end.time() + 1);
+      return first.after(end.roomEvent()).advancedBy(time - first.clock());
+    }
+    return first;
+  }
+
+  /** Whoever never joined has nothing to rest on, and names the room. */
+  private EventId lastJoinOf(Device author) {
+    EventId last = room;
+    for (Placed each : store.stateEvents(room))
+      if (each.kind() == Kind.JOIN && each.id().author().equals(author.user())) last = each.id();
+    return last;
   }
 
   /** Null if the room, as it is known here, does not allow it. */

@@ -70,7 +70,7 @@ final class Past {
       Placed placed = placed(open.remove());
       if (!found.add(placed.id()) || !(placed.event() instanceof RoomEvent event)) continue;
       open.add(placed.room());
-      open.addAll(event.namedNeeds());
+      open.addAll(event.needs());
       if (placed.previous() != null) open.add(placed.previous());
       if (placed.target() != null) open.add(placed.target());
       open.add(people.get(event.sender().number() - 1).enrolment().id());

@@ -47,7 +47,15 @@ final class Rush {
         Body text = new Body.Message(texts.get(i));
         Draft post =
             new Draft(
-                room, 1, join.id(), join.clock() + 1, null, Citations.INHERITED, lastSeen, text);
+                room,
+                0,
+                null,
+                join.clock() + 1,
+                join.advance(),
+                null,
+                new Citations(null, join.id(), List.of()),
+                lastSeen,
+                text);
         pairs.add(List.of(join.bytes(), newcomers.get(i).sign(post).bytes()));
       }
       Collections.shuffle(pairs, random);

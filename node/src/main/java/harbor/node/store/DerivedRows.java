@@ -4,6 +4,7 @@ import harbor.room.event.EventId;
 import harbor.room.graph.Graph;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
+import harbor.room.graph.Servers;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Accounts;
 import harbor.room.limit.Allowance;
@@ -53,7 +54,12 @@ final class DerivedRows {
   /** Few places change, so each is checked and only those are written. */
   private void recomputePlaces() {
     Accounts accounts = new Accounts(Allowance.USUAL, events);
-    Graph graph = new Graph(events, accounts::isOverdrawn, () -> accounts.overdrawn().size());
+    Graph graph =
+        new Graph(
+            events,
+            accounts::isOverdrawn,
+            () -> accounts.overdrawn().size(),
+            new Servers(events, accounts.overdrawn()));
     // These need nothing, so with them done first one pass is usually enough.
     for (Placed creation : events.creations()) placeAgain(creation, graph);
     List<EventId> rooms =

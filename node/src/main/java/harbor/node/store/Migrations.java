@@ -28,13 +28,15 @@ final class Migrations {
           Migrations::numberArrivals,
           Migrations::addCitations,
           Migrations::dropIndexOfArrivals,
+          Migrations::changeNoTable,
           Migrations::changeNoTable);
 
   private Migrations() {}
 
   /**
    * For a change of the rules alone. In schema 5, reactions and threads came to weigh more. In
-   * schema 9, a post came to retain the levels that it names in {@code after}.
+   * schema 9, a post came to retain the levels that it names in {@code after}. Schema 10 may hold
+   * events of version 3, which an older build would take for damage.
    */
   private static void changeNoTable(Database database) {}
 

@@ -150,9 +150,13 @@ final class SqlEventStore implements EventStore {
     return null;
   }
 
-  /** Amendments are filed under the complement, so that no flood of reactions is in their way. */
+  /** Each sort has a hint of its own, so that no flood of reactions or replies is in its way. */
   private static int hintOf(Relation relation, EventId parent) {
-    return relation == Relation.AMENDMENT ? ~parent.hint() : parent.hint();
+    return switch (relation) {
+      case AMENDMENT -> ~parent.hint();
+      case KEEP -> parent.hint() + 1;
+      case REACTION, THREAD_REPLY -> parent.hint();
+    };
   }
 
   @Override

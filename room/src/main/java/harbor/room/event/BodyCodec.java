@@ -48,7 +48,9 @@ final class BodyCodec {
       case HOME_RECEIPT ->
           new Body.HomeReceipt(in.list(Body.HomeReceipt.COUNT_MAX, each -> each.fixed(8)));
       case KEEP -> new Body.Keep(in.list(Body.Keep.COUNT_MAX, EventId::read));
-      case RETIRE -> new Body.Retire(UserId.read(in), in.choice(Revocation.Reason.values()), Cut.read(version, in));
+      case RETIRE ->
+          new Body.Retire(
+              UserId.read(in), in.choice(Revocation.Reason.values()), Cut.read(version, in));
       case RULES -> readRules(in);
       case OPAQUE ->
           new Body.Opaque(header & Kind.CODE_MAX, ByteBuffer.wrap(in.bytes(in.remaining())));

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Enrolment extends Event {
-  private static final int HEADER = 0x60;
-
   private final EventId id;
   private final Badge badge;
   private final VerifyingKey deviceKey;
@@ -33,7 +31,7 @@ public final class Enrolment extends Event {
 
   Enrolment(byte[] bytes, WireReader in) {
     super(Kind.ENROLMENT, bytes);
-    boolean isOld = bytes[0] != HEADER;
+    boolean isOld = version() < VERSION;
     Badge bare = Badge.readBare(in);
     Malformed.unless(!isOld || bare.hasOldForm(), Flaw.OUT_OF_RANGE);
     deviceKey = VerifyingKey.read(in);
@@ -51,7 +49,7 @@ public final class Enrolment extends Event {
 
   public static Enrolment sign(
       PrintedBadge printed, VerifyingKey deviceKey, @Nullable EncryptionKey encryptionKey) {
-    WireWriter out = new WireWriter().u8(HEADER);
+    WireWriter out = new WireWriter().u8(Kind.ENROLMENT.header());
     printed.badge().writeBare(out);
     out.bytes(deviceKey.bytes()).bool(encryptionKey != null);
     if (encryptionKey != null) out.bytes(encryptionKey.bytes());

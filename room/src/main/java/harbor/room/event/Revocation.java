@@ -24,8 +24,6 @@ public final class Revocation extends Event {
     ENDED
   }
 
-  private static final int HEADER = 0x61;
-
   private final EventId id;
   private final long clock;
   private final @Nullable Reason reason;
@@ -36,7 +34,7 @@ public final class Revocation extends Event {
 
   Revocation(byte[] bytes, WireReader in) {
     super(Kind.REVOCATION, bytes);
-    boolean isOld = bytes[0] != HEADER;
+    boolean isOld = version() < VERSION;
     id = EventId.of(null, signedContent(), signature());
     clock = in.fixed(CLOCK_BYTES);
     reason = isOld ? null : in.choice(Reason.values());
@@ -65,7 +63,11 @@ public final class Revocation extends Event {
   private static Revocation sign(
       SigningKey organiser, long clock, Reason reason, Consumer<WireWriter> whom, Cut cut) {
     Malformed.unless(0 <= clock && clock <= CLOCK_MAX, Flaw.OUT_OF_RANGE);
-    WireWriter out = new WireWriter().u8(HEADER).fixed(CLOCK_BYTES, clock).u8(reason.ordinal());
+    WireWriter out =
+        new WireWriter()
+            .u8(Kind.REVOCATION.header())
+            .fixed(CLOCK_BYTES, clock)
+            .u8(reason.ordinal());
     whom.accept(out);
     cut.write(out);
     return (Revocation) Event.sign(new Venue(organiser.verifyingKey()), organiser, out);

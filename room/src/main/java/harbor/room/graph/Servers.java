@@ -7,7 +7,6 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,7 +59,9 @@ public final class Servers {
       for (UserId user : overdrawn)
         isAnyOverdrawn |= store.enrolmentsOf(user).stream().anyMatch(Servers::isServers);
     }
-    return isAnyOverdrawn || releasedByRoom.computeIfAbsent(talk.room(), this::read).getOrDefault(talk.id(), 0L) > talk.time();
+    return isAnyOverdrawn
+        || releasedByRoom.computeIfAbsent(talk.room(), this::read).getOrDefault(talk.id(), 0L)
+            > talk.time();
   }
 
   /** Takes in an event that was just placed, and returns the talk that it releases. */
@@ -73,7 +74,8 @@ public final class Servers {
 
   private Map<EventId, Long> read(EventId room) {
     Map<EventId, Long> released = new HashMap<>();
-    for (Placed keep : Pages.related(store, Relation.KEEP, room)) for (EventId id : releasedBy(keep)) released.merge(id, keep.time(), Math::max);
+    for (Placed keep : Pages.related(store, Relation.KEEP, room))
+      for (EventId id : releasedBy(keep)) released.merge(id, keep.time(), Math::max);
     return released;
   }
 

@@ -25,7 +25,11 @@ record RandomDrafts(Random random) {
           case MESSAGE, OPAQUE -> maybeId();
           default -> null;
         };
-    Citations cited = new Citations(maybeId(), maybeId(), set(Citations.AFTER_MAX, this::id));
+    Citations cited =
+        new Citations(
+            maybeId(),
+            kind.isTalk() && kind != Kind.KEEP ? id() : maybeId(),
+            set(Citations.AFTER_MAX, this::id));
     List<EventId> parents = set(RoomEvent.PARENTS_MAX, this::id);
     return new Draft(
         id(),
@@ -42,7 +46,7 @@ record RandomDrafts(Random random) {
   private Body body(Kind kind) {
     return switch (kind) {
       case CREATE -> new Body.Create(JoinRule.values()[random.nextInt(2)], levels());
-      case SET_POWER -> new Body.SetPower(levels(), cut());
+      case SET_POWER -> new Body.SetPower(levels(), cut(), levels());
       case SET_JOIN_RULE ->
           random.nextBoolean()
               ? new Body.SetJoinRule(JoinRule.PUBLIC, maybeId(), List.of(), Cut.KEEPS_NOTHING)
@@ -58,7 +62,13 @@ record RandomDrafts(Random random) {
       case REDACTION -> new Body.Redaction(reason());
       case PROFILE -> new Body.Profile(text(64));
       case HOME_RECEIPT -> new Body.HomeReceipt(set(Body.HomeReceipt.COUNT_MAX, random::nextLong));
-      case OPAQUE -> new Body.Opaque(18 + random.nextInt(14), ByteBuffer.wrap(id().toBytes()));
+      case KEEP -> new Body.Keep(set(Body.Keep.COUNT_MAX, this::id));
+      case RETIRE -> new Body.Retire(user(), Revocation.Reason.values()[random.nextInt(2)], cut());
+      case RULES -> new Body.Rules(number());
+      case OPAQUE ->
+          new Body.Opaque(
+              List.of(18, 19, 20, 21, 26, 31).get(random.nextInt(6)),
+              ByteBuffer.wrap(id().toBytes()));
       case ENROLMENT, REVOCATION -> throw new IllegalArgumentException(kind + " has no draft");
     };
   }
@@ -88,7 +98,7 @@ record RandomDrafts(Random random) {
   }
 
   Cut cut() {
-    return new Cut(set(Cut.TIPS_MAX, this::id));
+    return new Cut(set(Cut.TIPS_MAX / 2, this::id), set(Cut.TIPS_MAX / 2, this::id));
   }
 
   String text(int bytesMax) {

@@ -87,7 +87,7 @@ class FarTimesTest {
 
     void talk(Device author) throws Refused {
       if (dice.percent(20)) node.restart();
-      Event credit = node.history().composeTimeCredit(author, author.id(), room, 0, null);
+      Event credit = node.history().composeTimeCredit(author, room, 0);
       if (credit != null) add(credit, EventId.VENUE, author);
       Placed last =
           requireNonNull(node.history().room(room)).acceptedPage(true, null, 1).get(0).placed();

@@ -154,7 +154,7 @@ final class HonestAuthor {
       case REDACTION -> new Action.Redact(recent(room));
       case PROFILE -> new Action.Rename(text);
       case HOME_RECEIPT -> new Action.Acknowledge(List.of(recent(room)));
-      case ENROLMENT, REVOCATION, OPAQUE ->
+      case ENROLMENT, REVOCATION, OPAQUE, KEEP, RETIRE, RULES ->
           throw new IllegalArgumentException(kind + " is no action");
     };
   }

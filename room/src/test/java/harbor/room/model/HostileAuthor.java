@@ -174,7 +174,8 @@ final class HostileAuthor {
       case PROFILE -> new Body.Profile(text);
       case HOME_RECEIPT -> new Body.HomeReceipt(List.of(anything().high()));
       case OPAQUE -> new Body.Opaque(31, ByteBuffer.allocate(3));
-      case ENROLMENT, REVOCATION, CREATE -> throw new IllegalArgumentException(kind.name());
+      case KEEP, RETIRE, RULES, ENROLMENT, REVOCATION, CREATE ->
+          throw new IllegalArgumentException(kind.name());
     };
   }
 

@@ -1,10 +1,9 @@
 package harbor.room.story;
 
 import static harbor.room.event.Citations.INHERITED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harbor.room.Action;
-import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Cut;
@@ -14,6 +13,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.nio.ByteBuffer;
@@ -25,15 +25,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A ban of someone who has said more than it can name, on nodes that lack some of that. */
+/**
+ * A ban of version 2, of someone who had said more than it could name, on nodes that lack some of
+ * that.
+ */
 class KeptListsTest extends Story {
   @Test
-  void aBanHidesNothingThatItKeepsHoweverFarBehindANodeIs() throws Refused {
+  void aBanHidesNothingThatItKeepsHoweverFarBehindANodeIs() {
     talk(hall, ben, 300);
     Site garden = hall.split();
     talk(garden, ben, 300);
 
-    garden.ban(hall.roomId, mod, ben).forEach(hall::add);
+    OldBans.ban(garden, hall.roomId, mod, ben).forEach(hall::add);
 
     assertThat(hall.membership(ben)).isEqualTo(Membership.BANNED);
     assertThat(hall.texts()).hasSize(300);
@@ -41,10 +44,10 @@ class KeptListsTest extends Story {
   }
 
   @Test
-  void atEachStepOfACatchUpItKeepsWhatHasComeAndNothingThatIsBackdated() throws Refused {
+  void atEachStepOfACatchUpItKeepsWhatHasComeAndNothingThatIsBackdated() {
     Site garden = hall.split();
     List<RoomEvent> flood = talk(garden, ben, 3_500);
-    List<RoomEvent> ban = garden.ban(hall.roomId, mod, ben);
+    List<RoomEvent> ban = OldBans.ban(garden, hall.roomId, mod, ben);
     assertThat(ban).as("three lists, and the ban").hasSize(4);
     ban.forEach(hall::add);
 
@@ -62,43 +65,22 @@ class KeptListsTest extends Story {
               INHERITED,
               List.of(),
               body);
-      assertThat(hall.verdict(hall.add(ben.sign(fork)))).isEqualTo(Verdict.BANNED);
+      assertThat(hall.verdict(hall.add(Version2.sign(ben, fork)))).isEqualTo(Verdict.BANNED);
     }
 
     hall.meet(garden);
   }
 
   @Test
-  void theListsHoldAllThatAnHonestAttendeeCanSign() throws Refused {
+  void aBanFromTheVenueKeepsEachDeletionThatHasComeAndNoTalk() {
     Site garden = hall.split();
-    List<RoomEvent> all = new ArrayList<>();
-    assertRefused(
-        Refused.Reason.ALLOWANCE_SPENT,
-        () -> {
-          while (all.size() < 20_000) all.add(garden.post(ben, ""));
-        });
-    garden.ban(hall.roomId, mod, ben).forEach(hall::add);
-
-    for (RoomEvent each : all.subList(0, 200))
-      assertThat(hall.verdict(hall.add(each))).isEqualTo(Verdict.ACCEPTED);
-  }
-
-  @Test
-  void aBanThatNamesEverythingHasNoLists() throws Refused {
-    talk(hall, ben, 100);
-
-    assertThat(hall.ban(hall.roomId, mod, ben)).hasSize(1);
-  }
-
-  @Test
-  void aBanFromTheVenueKeepsEachDeletionThatHasComeAndNoTalk() throws Refused {
-    Site garden = hall.split();
-    hall.add(garden.post(mod, "talk"));
+    hall.add(talk(garden, mod, 1).get(0));
     List<Event> spamAndDeletions = new ArrayList<>();
     for (RoomEvent spam : talk(garden, cy, 400))
-      spamAndDeletions.addAll(List.of(spam, garden.act(mod, new Action.Redact(spam.id()))));
+      spamAndDeletions.addAll(
+          List.of(spam, garden.forgeInVersion2(mod, INHERITED, spam.id(), new Body.Redaction())));
 
-    garden.ban(EventId.VENUE, ana, mod).forEach(hall::add);
+    OldBans.ban(garden, EventId.VENUE, ana, mod).forEach(hall::add);
     spamAndDeletions.subList(0, 200).forEach(hall::add);
 
     assertThat(hall.texts()).hasSize(100).containsOnly("(redacted)");
@@ -108,7 +90,7 @@ class KeptListsTest extends Story {
   /** Two moderators ban at once, and the second has seen less of one of the subject's devices. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
-  void theOrderOfArrivalChangesNothingThoughTheEndsAreLost(int seed) throws Refused {
+  void theOrderOfArrivalChangesNothingThoughTheEndsAreLost(int seed) {
     Device tablet = conference.newDeviceOf(ben.user());
     Site garden = hall.split();
     Site foyer = hall.split();
@@ -117,8 +99,8 @@ class KeptListsTest extends Story {
     List<RoomEvent> onTablet = talk(garden, tablet, 300);
     onPhone.forEach(foyer::add);
     onTablet.subList(0, 150).forEach(foyer::add);
-    List<RoomEvent> events = new ArrayList<>(garden.ban(hall.roomId, mod, ben));
-    events.addAll(foyer.ban(hall.roomId, admin, ben));
+    List<RoomEvent> events = new ArrayList<>(OldBans.ban(garden, hall.roomId, mod, ben));
+    events.addAll(OldBans.ban(foyer, hall.roomId, admin, ben));
     events.addAll(onPhone.subList(0, 101));
     events.addAll(onTablet.subList(0, 201));
 
@@ -133,14 +115,14 @@ class KeptListsTest extends Story {
   }
 
   @Test
-  void theListsOfAnOverdrawnBadgeCountForNothingWhetherOrNotTheyCameFirst() throws Refused {
+  void theListsOfAnOverdrawnBadgeCountForNothingWhetherOrNotTheyCameFirst() {
     talk(hall, ben, 300);
     Site garden = hall.split();
     Site annex = hall.split();
     talk(garden, ben, 300);
-    RoomEvent alone = garden.history.compose(mod, hall.roomId, new Action.Ban(ben.user()), 0);
-    RoomEvent list = garden.add(garden.history.composeKeptLists(stranger, alone).get(0));
-    RoomEvent ban = garden.act(mod, new Action.Ban(ben.user(), "", List.of(list.id())));
+    List<RoomEvent> signed = OldBans.ban(garden, hall.roomId, mod, ben, stranger);
+    RoomEvent list = signed.get(0);
+    RoomEvent ban = signed.get(1);
     hall.add(list);
     hall.add(ban);
     assertThat(hall.texts()).hasSize(300);
@@ -156,7 +138,7 @@ class KeptListsTest extends Story {
   }
 
   @Test
-  void madeUpListsKeepNothingAndBreakNothing() throws Refused {
+  void madeUpListsKeepNothingAndBreakNothing() {
     talk(hall, ben, 3);
     Random random = new Random(1);
     List<EventId> lists = new ArrayList<>();
@@ -165,20 +147,26 @@ class KeptListsTest extends Story {
       random.nextBytes(noise);
       // It begins before every event.
       if (length > 44) noise[16] = Byte.MIN_VALUE;
-      lists.add(hall.forge(mod, new Body.Opaque(21, ByteBuffer.wrap(noise))).id());
+      lists.add(
+          hall.forgeInVersion2(mod, INHERITED, null, new Body.Opaque(21, ByteBuffer.wrap(noise)))
+              .id());
     }
     Collections.sort(lists);
     Body ban = new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.KEEPS_NOTHING);
 
-    hall.forge(mod, new Citations(null, null, lists), null, ban);
+    hall.forgeInVersion2(mod, new Citations(null, null, lists), null, ban);
 
     assertThat(hall.texts()).isEmpty();
     hall.checkAgainstRestart();
   }
 
-  private static List<RoomEvent> talk(Site site, Device author, int count) throws Refused {
+  private static List<RoomEvent> talk(Site site, Device author, int count) {
     List<RoomEvent> events = new ArrayList<>();
-    for (int i = 0; i < count; i++) events.add(site.post(author, "message " + i));
+    Citations joined =
+        new Citations(
+            null, requireNonNull(site.room.member(author.user())).since().id(), List.of());
+    for (int i = 0; i < count; i++)
+      events.add(site.forgeInVersion2(author, joined, null, new Body.Message("message " + i)));
     return events;
   }
 }

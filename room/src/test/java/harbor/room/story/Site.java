@@ -21,6 +21,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.graph.Placed;
 import harbor.room.state.Membership;
@@ -74,17 +75,6 @@ final class Site implements History.Observer {
     return add(history.compose(author, where, action, conference.nowMillis()));
   }
 
-  /** As a node does. Returns the ban's kept lists, if it needs any, and then the ban. */
-  List<RoomEvent> ban(EventId where, Device author, Device subject) throws Refused {
-    Action plain = new Action.Ban(subject.user());
-    RoomEvent alone = history.compose(author, where, plain, conference.nowMillis());
-    List<RoomEvent> signed = new ArrayList<>(history.composeKeptLists(author, alone));
-    signed.forEach(this::add);
-    List<EventId> lists = signed.stream().map(Event::id).toList();
-    signed.add(actIn(where, author, new Action.Ban(subject.user(), "", lists)));
-    return signed;
-  }
-
   RoomEvent post(Device author, String text) throws Refused {
     return act(author, new Action.Post(text, null));
   }
@@ -97,13 +87,53 @@ final class Site implements History.Observer {
     return act(author, new Action.SetPower(room.levels().with(subject.user(), level)));
   }
 
-  /** Continues the device's chain with whatever it likes, as no honest author would. */
+  /**
+   * Continues one of the device's chains with whatever it likes, as no honest author would. What it
+   * does not cite is as the device's last event has it. What version 3 has no form for, such as
+   * talk that rests on no join, is signed in version 2.
+   */
   RoomEvent forge(Device author, Citations citations, @Nullable EventId target, Body body) {
+    Citations cited = completed(author, citations);
+    Placed basis = cited.membership() == null ? null : store.placed(cited.membership());
+    boolean hasBasis =
+        basis != null
+            && basis.room().equals(roomId)
+            && basis.id().author().equals(author.user())
+            && (basis.kind() == Kind.JOIN || basis.kind() == Kind.CREATE);
+    boolean isTalk = body.kind().isTalk();
+    if ((isTalk && !hasBasis) || (body instanceof Body.SetPower set && set.replaced() == null))
+      return forgeInVersion2(author, citations, target, body);
+    Draft draft = new Draft(roomId, 0, null, 0, target, cited, List.of(), body);
+    for (Placed end : history.chainEndsOf(roomId, author.id())) {
+      if (end.event().version() == Event.VERSION && end.event().isTalk() == isTalk)
+        draft = draft.after(end.roomEvent());
+    }
+    long time = timeAfterLastOf(author);
+    if (isTalk) time = Math.max(time, requireNonNull(basis).time() + 1);
+    return add(author.sign(draft.advancedBy(time)));
+  }
+
+  RoomEvent forgeInVersion2(
+      Device author, Citations citations, @Nullable EventId target, Body body) {
+    Draft draft =
+        new Draft(roomId, 0, null, 0, target, completed(author, citations), List.of(), body);
+    for (Placed end : history.chainEndsOf(roomId, author.id()))
+      if (end.event().version() < Event.VERSION) draft = draft.after(end.roomEvent());
+    return add(Version2.sign(author, draft.advancedBy(timeAfterLastOf(author))));
+  }
+
+  private long timeAfterLastOf(Device author) {
     Placed last = store.latestOf(roomId, author.id());
-    int sequence = last == null ? 0 : last.roomEvent().sequence() + 1;
-    EventId previous = last == null ? null : last.id();
-    return add(
-        author.sign(new Draft(roomId, sequence, previous, 0, target, citations, List.of(), body)));
+    return last == null ? 0 : last.time() + 1;
+  }
+
+  private Citations completed(Device author, Citations citations) {
+    Placed last = store.latestOf(roomId, author.id());
+    if (last == null) return citations;
+    return new Citations(
+        citations.power() != null ? citations.power() : last.powerHandedOn(),
+        citations.membership() != null ? citations.membership() : last.membershipHandedOn(),
+        citations.after());
   }
 
   RoomEvent forge(Device author, Body body) {

@@ -2,6 +2,7 @@ package harbor.sync.mesh;
 
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
@@ -95,7 +96,9 @@ final class PeerSendQueue {
   private void hurryNeedsOf(Event event, int depth) {
     int room = Topics.roomOf(event);
     if (depth == 0 || !hasBacklogOf(room)) return;
-    for (EventId need : event.needs()) {
+    List<EventId> needs = new ArrayList<>(event.needs());
+    if (event instanceof RoomEvent talk && talk.link() != null) needs.add(talk.link());
+    for (EventId need : needs) {
       if (!arrears.removeCatchUp(need.hint(), room)) continue;
       for (Event needed : local.withHint(need.hint())) {
         hurryNeedsOf(needed, depth - 1);
