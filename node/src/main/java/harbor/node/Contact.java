@@ -39,6 +39,6 @@ final class Contact {
   }
 
   private boolean hasCompany() {
-    return sync.hasStream() || sync.neighbourCount() > 0;
+    return sync.hasStream() || sync.hasNeighbours();
   }
 }

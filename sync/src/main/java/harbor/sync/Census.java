@@ -12,9 +12,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Counts the devices that are near, on all lanes. It is asked after every frame, so it goes through
- * the crowds only when someone has come or gone, and once a second for those who have fallen
- * silent.
+ * Counts the devices that are near, on all lanes. It goes through the crowds only when a lane has
+ * come or gone, and at most once a second for those who have fallen silent.
  */
 final class Census {
   private static final long NEIGHBOURLY_MILLIS = 120_000;
@@ -24,6 +23,7 @@ final class Census {
   private final Supplier<List<Lane>> lanes;
   private final Set<DeviceId> near = new HashSet<>();
   private long takenAt = Timers.LONG_AGO;
+  private long heardAt = Timers.LONG_AGO;
 
   Census(Timers timers, Supplier<List<Lane>> lanes) {
     this.timers = timers;
@@ -31,11 +31,18 @@ final class Census {
   }
 
   void heard(DeviceId device) {
-    if (!near.contains(device)) takenAt = Timers.LONG_AGO;
+    near.add(device);
+    heardAt = timers.now();
   }
 
   void lanesChanged() {
     takenAt = Timers.LONG_AGO;
+    heardAt = Timers.LONG_AGO;
+  }
+
+  /** As {@code count() > 0}, which a recent frame settles without a count. */
+  boolean hasAnyone() {
+    return timers.since(heardAt) < NEIGHBOURLY_MILLIS || count() > 0;
   }
 
   int count() {

@@ -628,6 +628,11 @@ public final class Sync {
         .max();
   }
 
+  /** Cheap enough to be asked after every frame. */
+  public boolean hasNeighbours() {
+    return census.hasAnyone();
+  }
+
   public int neighbourCount() {
     return census.count();
   }

@@ -30,6 +30,39 @@ class CensusTest {
   }
 
   @Test
+  void companyComesWithAFrameAndEndsWithItsLinkOrInSilence() {
+    Tap hall = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244);
+    Tap link = rig.attach(Link.Medium.WIFI, Link.Mode.UNICAST, 1_400);
+    assertThat(rig.sync.hasNeighbours()).isFalse();
+
+    rig.hear(link, Samples.CY, new Item.Recall(0));
+    assertThat(rig.sync.hasNeighbours()).isTrue();
+    rig.sync.peerLeft(link, Rig.PEER);
+    assertThat(rig.sync.hasNeighbours()).isFalse();
+
+    rig.hear(hall, Samples.BEN, new Item.Recall(0));
+    rig.pass(119_000);
+    assertThat(rig.sync.hasNeighbours()).isTrue();
+    rig.pass(2_000);
+    assertThat(rig.sync.hasNeighbours()).isFalse();
+  }
+
+  @Test
+  void aGrowingCrowdIsCompanyWithoutBeingCounted() {
+    Census census =
+        new Census(
+            new Timers(0),
+            () -> {
+              throw new AssertionError("counted");
+            });
+
+    for (var sender : List.of(Samples.BEN, Samples.CY)) {
+      census.heard(sender.id());
+      assertThat(census.hasAnyone()).isTrue();
+    }
+  }
+
+  @Test
   void aCrowdThatStaysIsCountedOnceASecond() {
     Timers timers = new Timers(0);
     AtomicInteger rounds = new AtomicInteger();
