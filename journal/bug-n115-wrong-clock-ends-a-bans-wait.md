@@ -12,3 +12,5 @@
 **Fix.** Where the store is new or plainly old, all catch-up counts as earlier, and a cut also [waits for what the home server has counted](bug-n114-gateway-without-its-keys-forgets-the-count.md). After any other start, catch-up that is dated in the future counts too. Both of the tester's cases then kept all 2,500.
 
 A snapshot looks like any restart. There, catch-up whose wrong dates happen to fall between the start and the present still does not count, within the limits that docs/guarantees.md gives for snapshots.
+
+**Since then** a node that is online [compares with the home server before any cut](behind-the-home-server.md), whatever the dates say (`BehindHomeTest.aSnapshotThatIsOnlineComparesBeforeAnyCutWhateverItsClockSays`).

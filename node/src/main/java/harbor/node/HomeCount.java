@@ -2,13 +2,12 @@ package harbor.node;
 
 import harbor.node.store.Store;
 import harbor.sync.Sync;
+import harbor.sync.reconcile.HomeLag;
 import harbor.sync.reconcile.Tally;
 
 /**
- * What the home server held, when it told a node that had lost its store. What others say of gaps
- * is soon forgotten, since anyone may lie. This word came over TLS, so it stands, also across
- * restarts, until the node has finished a stocktake with the home server, or a hash proves that it
- * holds those very events. Holding as many proves nothing.
+ * Keeps the {@link HomeLag} across restarts. Without the home server it ends only if a hash proves
+ * that the node holds the very events that were counted. Holding as many proves nothing.
  */
 final class HomeCount {
   private static final String NOTE = "recovering.home";
@@ -41,7 +40,6 @@ final class HomeCount {
   private final Sync sync;
   private Count count;
   private Count noted;
-  private Tally heard = Tally.NONE;
 
   /** A hash may take a pass over all events, so it is tried only when something has changed. */
   private int triedAtHeldCount = -1;
@@ -51,23 +49,20 @@ final class HomeCount {
     String note = store.note(NOTE);
     count = note == null ? Count.NONE : Count.parse(note);
     noted = count;
+    if (isUnmet()) sync.homeLag().resume(count.tally());
   }
 
-  /**
-   * @param hasLostEvents whether the node's store is known to have been lost or old, or may have
-   *     been
-   * @param fedByHome whether the home server has begun a catch-up, which can come before its count
-   */
-  void review(boolean hasLostEvents, boolean fedByHome, VenueClock venueClock) {
-    Tally tally = sync.homeTally();
-    if (fedByHome && tally.events() == 0) tally = UNCOUNTED;
-    if (hasLostEvents && tally.saysMoreThan(heard)) {
-      heard = tally;
-      // A home server that has lost events too takes back nothing until the two are level.
-      if (tally.saysMoreThan(count.tally())) count = new Count(tally, venueClock.nowMillis());
-      triedAtHeldCount = -1;
+  void review(VenueClock venueClock) {
+    HomeLag lag = sync.homeLag();
+    if (lag.isBehind()) {
+      Tally tally = lag.tally().events() == 0 ? UNCOUNTED : lag.tally();
+      if (!tally.equals(count.tally())) {
+        count = new Count(tally, venueClock.nowMillis());
+        triedAtHeldCount = -1;
+      }
+      if (holdsAll() && !lag.lacksNamedEvents()) lag.clear();
     }
-    if (isUnmet() && (sync.isLevelWithHome() || holdsAll())) count = Count.NONE;
+    if (!lag.isBehind()) count = Count.NONE;
   }
 
   private boolean holdsAll() {

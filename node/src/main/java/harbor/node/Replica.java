@@ -118,7 +118,7 @@ public final class Replica {
 
   /** Whether it has company, and has had time to hear what it missed while it had none. */
   public boolean isInTouch() {
-    return !hasOverslept() && contact.isEstablished();
+    return !hasOverslept() && contact.isEstablished() && !sync.homeLag().isComparing();
   }
 
   /** When it last heard another node, by {@link Clock#steadyMillis}. */

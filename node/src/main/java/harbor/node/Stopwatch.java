@@ -18,6 +18,11 @@ final class Stopwatch {
     running = holds;
   }
 
+  void reset() {
+    totalMillis = 0;
+    skip();
+  }
+
   /** Leaves out the time since it was last told of the condition. */
   void skip() {
     notedAt = clock.steadyMillis();

@@ -5,7 +5,6 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
-import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
@@ -23,6 +22,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.sync.reconcile.HomeLag;
 import harbor.sync.reconcile.Reconciler;
 import harbor.sync.reconcile.Tally;
 import harbor.sync.relay.Cell;
@@ -434,6 +434,7 @@ public final class Sync {
     List<Arrival> arrivals = new ArrayList<>();
     for (Arrival each : asTheyCame) {
       local.ages.note(each.event());
+      if (each.bulk() && each.from() != null) homeLag().fedBy(each.from());
       boolean isNoNews = !each.bulk() && (isStale(each) || local.rates.exceededBy(each.event()));
       arrivals.add(isNoNews ? each.asBulk() : each);
     }
@@ -604,15 +605,8 @@ public final class Sync {
     return gatherer.reconciler.isLevel();
   }
 
-  /** As {@link #isLevel}, for the home server alone. */
-  public boolean isLevelWithHome() {
-    return gatherer.reconciler.isLevelOn(Link.Medium.INTERNET);
-  }
-
-  /** The most events that the home server has counted since the start. None on that server. */
-  public Tally homeTally() {
-    boolean isHome = local.device.enrolment().badge().role() == Role.HOME;
-    return isHome ? Tally.NONE : gatherer.reconciler.streamTally();
+  public HomeLag homeLag() {
+    return gatherer.reconciler.homeLag();
   }
 
   /** Whether it has met someone, and that proof is still being gathered. */

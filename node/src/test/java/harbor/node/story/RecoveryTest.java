@@ -243,11 +243,10 @@ class RecoveryTest {
     assertThat(gateway.held()).containsAll(ben.held());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBanOnANewDeviceWaitsAQuarterOfAnHourForWhatTheHomeServerCounted(boolean atAGateway) {
+  @Test
+  void aBanOnANewPhoneWaitsAQuarterOfAnHourForWhatTheHomeServerCounted() {
     Peer home = homeWithBensTalk();
-    Peer host = atAGateway ? venue.gateway("gateway") : new Peer(venue, venue.organiser);
+    Peer host = new Peer(venue, venue.organiser);
     cutOffAmidItsFirstCatchUp(host, home);
     host.publish(ben.device.enrolment());
     Action ban = new Action.Ban(ben.device.user());

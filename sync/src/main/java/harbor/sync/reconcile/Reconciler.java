@@ -9,7 +9,6 @@ import harbor.sync.held.HeldSet;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.link.Link;
 import harbor.sync.sketch.Drawers;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
@@ -55,6 +54,7 @@ public final class Reconciler {
   private final Local local;
   private final HeldSet held;
   private final Fetcher fetcher;
+  private final HomeLag homeLag;
   private final Shortfall shortfall;
   private final IntPredicate isAtHand;
   private final Scope scope;
@@ -78,7 +78,12 @@ public final class Reconciler {
     this.local = local;
     this.held = local.held;
     this.fetcher = fetcher;
-    this.shortfall = new Shortfall(local);
+    this.homeLag =
+        new HomeLag(
+            local,
+            () -> !isInquiring() && fetcher.credibleBulkCount() == 0,
+            (home, range) -> inquire(home, range, 0, true));
+    this.shortfall = new Shortfall(local, homeLag);
     this.isAtHand = isAtHand;
     this.stalemates = new Stalemates(local.timers);
     this.stocktakes =
@@ -110,6 +115,7 @@ public final class Reconciler {
    * @param mayAsk the neighbour is the one to turn to on its lane, and no catch-up is flowing
    */
   public void heard(Neighbour neighbour, boolean mayAsk) {
+    homeLag.heard(neighbour);
     stocktakes.heard(neighbour, mayAsk && !isInquiring() && !neighbour.lane.floor.isLeftToTour());
     if (neighbour == supplier && fetcher.bulkCount() == 0 && !isInquiring()) {
       supplier = null;
@@ -131,12 +137,8 @@ public final class Reconciler {
     return shortfall.size();
   }
 
-  public Tally streamTally() {
-    return shortfall.streamTally();
-  }
-
-  public boolean isLevelOn(Link.Medium medium) {
-    return stocktakes.isDone(medium);
+  public HomeLag homeLag() {
+    return homeLag;
   }
 
   public OptionalLong gapsSpokenOfAt() {
@@ -326,6 +328,7 @@ public final class Reconciler {
     for (int hint : lacking) shortfall.named(hint, speaker);
     // One who lacks much itself may have lost its disk too, and proves nothing.
     if (surplus.size() < SLIGHT) prove(speaker, range, lacking);
+    else homeLag.prove(speaker, range, lacking);
     // The few events that were asked about must not queue behind names that may be made up.
     if (asked && lacking.size() < SLIGHT && lane.doubt.isRaised())
       for (int hint : lacking) if (!isAtHand.test(hint)) fetcher.hurry(hint, speaker);
@@ -334,6 +337,7 @@ public final class Reconciler {
   /** In this range the speaker holds what this node does, and the {@code lacking} besides. */
   private void prove(Neighbour speaker, Range range, Set<Integer> lacking) {
     stocktakes.prove(speaker, range, lacking);
+    homeLag.prove(speaker, range, lacking);
     if (!range.equals(Range.ALL)) return;
     shortfall.holdsOnly(speaker, lacking);
     fetcher.holdsOnly(speaker, lacking);

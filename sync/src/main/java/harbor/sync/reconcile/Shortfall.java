@@ -45,13 +45,15 @@ final class Shortfall {
   private final Local local;
   private final Map<Integer, Naming> namings = new Latest<>(256);
   private final Map<Word, Count> counts = new Latest<>(32);
-  private Tally streamTally = Tally.NONE;
+  private final HomeLag homeLag;
 
-  Shortfall(Local local) {
+  Shortfall(Local local, HomeLag homeLag) {
+    this.homeLag = homeLag;
     this.local = local;
   }
 
   void named(int hint, Neighbour speaker) {
+    homeLag.named(hint, speaker);
     Naming last = namings.get(hint);
     boolean alone = last == null || speaker.device.equals(last.onlyBy);
     namings.put(hint, new Naming(alone ? speaker.device : null, local.timers.now()));
@@ -82,8 +84,10 @@ final class Shortfall {
 
   void counted(Item.Summary summary, Neighbour speaker) {
     if (speaker.lane.isStream()) {
-      Tally tally = Tally.of(summary);
-      if (tally.saysMoreThan(streamTally)) streamTally = tally;
+      for (Item.Digest digest : summary.digests())
+        if (digest.count() > local.held.count(digest.range()))
+          homeLag.lacksSomeIn(digest.range(), speaker);
+      homeLag.counted(Tally.of(summary), speaker);
     }
     Count count = new Count(summary, local.timers.now());
     note(new Word(speaker, false), count);
@@ -92,11 +96,6 @@ final class Shortfall {
     if (widest == null
         || lacking(summary) > lacking(widest)
         || total(summary) >= total(widest.summary)) note(new Word(speaker, true), count);
-  }
-
-  /** The most events that anyone has counted on a stream, however long ago. */
-  Tally streamTally() {
-    return streamTally;
   }
 
   private void note(Word word, Count count) {

@@ -3,6 +3,7 @@ package harbor.sync.reconcile;
 import harbor.sync.frame.Range;
 import harbor.sync.held.Local;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +47,7 @@ final class Stocktake {
     // Names that a liar gave must not outlast an honest neighbour's word on everything.
     if (range.equals(Range.ALL) && local.timers.since(progressAt) > STALL_MILLIS && !isDone())
       startAfresh();
-    if (owed.size() + lacking.size() > OWED_MAX) return;
+    if (owed.size() + lacking.size() > OWED_MAX && !owed.containsAll(lacking)) return;
     List<Range> rest = new ArrayList<>();
     for (Range each : unproved) rest.addAll(each.without(range));
     if (rest.size() > RANGES_MAX || rest.equals(unproved)) return;
@@ -56,10 +57,32 @@ final class Stocktake {
     progressAt = local.timers.now();
   }
 
-  boolean isDone() {
-    if (!unproved.isEmpty()) return false;
+  /** A neighbour has since counted more in this range than this node holds. */
+  void reopen(Range range) {
+    List<Range> rest = new ArrayList<>(List.of(range));
+    for (Range each : unproved) rest.addAll(each.without(range));
+    rest.sort(Comparator.comparingLong(Range::from));
+    unproved = rest.size() > RANGES_MAX ? List.of(Range.ALL) : rest;
+  }
+
+  /** A neighbour has since named an event that this node lacks. */
+  void owe(int hint) {
+    if (owed.size() < OWED_MAX) owed.add(hint);
+    else unproved = List.of(Range.ALL);
+  }
+
+  /** For a neighbour that is worth asking again, after a pause, however often that has failed. */
+  void persist() {
+    if (local.timers.since(askedAt) > STALL_MILLIS) fruitlessAsks = 0;
+  }
+
+  boolean isOwedAny() {
     if (owed.removeIf(local.held::hasHint)) progressAt = local.timers.now();
-    return owed.isEmpty();
+    return !owed.isEmpty();
+  }
+
+  boolean isDone() {
+    return unproved.isEmpty() && !isOwedAny();
   }
 
   /**

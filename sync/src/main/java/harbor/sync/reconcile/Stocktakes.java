@@ -42,11 +42,6 @@ final class Stocktakes {
     return !isPending() && byMedium.values().stream().anyMatch(Stocktake::isDone);
   }
 
-  boolean isDone(Link.Medium medium) {
-    Stocktake stocktake = byMedium.get(medium);
-    return stocktake != null && stocktake.isDone();
-  }
-
   boolean isPending() {
     return byMedium.values().stream()
         .anyMatch(each -> !each.isDone() && each.ageMillis() < PATIENCE_MILLIS);
