@@ -42,6 +42,19 @@ const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fiel
     ],
   ],
   [
+    `/rooms/${ROOM}/send/m.room.message/t`,
+    { body: "Hi", "m.mentions": { user_ids: ["@u10:harbor", BEN] } },
+    { body: [0xff, 0, 0, 2, 2, 10, 0, ...ascii("Hi")] },
+    [
+      { body: "Hi" },
+      { body: [0xff, 0, 0, 1, 2, 0, ...ascii("Hi")] },
+      { body: [0xff, 0, 0, 2, 2, 11, 0, ...ascii("Hi")] },
+      { body: [0xff, 0, 0, 2, 2, 10, 1, ...ascii("Hi")] },
+      { body: [0xff, 2, 0, 2, 2, 10, 0, ...ascii("Hi")] },
+      { body: [0xff, 0, 1, ...TIP, 2, 2, 10, 0, ...ascii("Hi")] },
+    ],
+  ],
+  [
     `/rooms/${ROOM}/redact/${ONE}/t`,
     {},
     { kind: 15, body: "", target: ONE },

@@ -50,7 +50,7 @@ test("after a ban, names stay and nobody asks for them", () => {
 
 test("an open list is loaded again after a ban, and one from before it is dropped", async () => {
   const { roll, asked } = open();
-  const close = effect(() => roll.loadAll());
+  const close = effect(() => void roll.loadAll());
   roll.apply([ana], true);
   await asked[0]!.answer(ana, ben);
   assert.equal(roll.members.value.size, 1);

@@ -1,22 +1,49 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { piecesOf } from "../../../main/ts/chat/conversation/pieces";
-import { spansOf } from "../../../main/ts/chat/conversation/spans";
 import { clockOf, dayOf } from "../../../main/ts/chat/conversation/words";
-import { mentionBegun, mentionPattern } from "../../../main/ts/chat/model/mentions";
-import { ANA } from "./fakes";
+import { NameIndex } from "../../../main/ts/chat/text/names";
+import { piecesOf } from "../../../main/ts/chat/text/pieces";
+import { isBlank, shortened } from "../../../main/ts/chat/text/scripts";
+import { spansOf } from "../../../main/ts/chat/text/spans";
+import { ANA, seeded } from "./fakes";
 
-const found = (kind: string, text: string, name = "Ana") => {
-  const pieces = piecesOf(text, mentionPattern(ANA, name));
+const NAMES = new NameIndex([{ user: ANA, name: "Ana" }]);
+
+const linksIn = (text: string) => {
+  const pieces = piecesOf(text, NAMES);
   assert.equal(pieces.map((piece) => piece.text).join(""), text);
-  return pieces.filter((piece) => piece.kind === kind).map((piece) => piece.text);
+  return pieces.filter((piece) => piece.kind === "link").map((piece) => piece.text);
 };
 
-test("a link ends where the sentence does", () => {
-  assert.deepEqual(found("link", "(see http://a.test/x), or https://b.test/y_(z)."), [
-    "http://a.test/x",
-    "https://b.test/y_(z)",
-  ]);
+/** Up to `max` of the parts, drawn at random. */
+const drawn = (random: (below: number) => number, parts: string[], max: number) =>
+  Array.from({ length: random(max + 1) }, () => parts[random(parts.length)]).join("");
+
+test("a link ends where the sentence does, in any language", () => {
+  const addresses = [
+    "https://a.test",
+    "http://a.test/slides",
+    "https://b.test/Mesh_(radio)",
+    "https://b.test/wiki/Bose–Einstein",
+    "http://[::1]:80/?a[]=b&c=d#e",
+  ];
+  const sentences = [
+    ...["(see ▮)", "(see ▮), or", "[▮]", "[this](▮).", "▮.", "▮?!", "'▮'", "<▮>", "▮🎉", "▮—or"],
+    ...["请看▮，欢迎下载。", "▮。谢谢", "「▮」", "„▮“", "«▮»", "（▮）", "▮، شكرا", "▮…"],
+  ];
+  for (const address of addresses) {
+    for (const each of sentences) assert.deepEqual(linksIn(each.replace("▮", address)), [address]);
+  }
+  assert.deepEqual(
+    linksIn("http://a.test谢谢 http://a.test/pdfです (http://a.test)http://b.test"),
+    ["http://a.test", "http://a.test/pdf", "http://a.test", "http://b.test"],
+  );
+  for (const whole of [
+    "http://a.test/wiki/2008年",
+    "http://a.test/?q=北京abc大学",
+    "http://ü.test/é",
+  ])
+    assert.deepEqual(linksIn(whole), [whole]);
 });
 
 test("nothing that runs, deceives or signs in is a link", () => {
@@ -27,42 +54,87 @@ test("nothing that runs, deceives or signs in is a link", () => {
     "http://hall.test/#token=x",
     "http://...",
   ]) {
-    assert.deepEqual(found("link", text), [], text);
+    assert.deepEqual(linksIn(text), [], text);
   }
-  assert.deepEqual(found("link", 'http://a.test/"onclick=x http://b.test/\u202egpj'), [
+  assert.deepEqual(linksIn('http://a.test/"onclick=x http://b.test/\u202egpj'), [
     "http://a.test/",
     "http://b.test/",
   ]);
 });
 
-test("a mention is the whole name, whatever is in it", () => {
-  assert.deepEqual(found("mention", `@ana, @Anabel, x@Ana and ${ANA}`), ["@ana", ANA]);
-  assert.deepEqual(found("mention", "@(a+)+[ @aaa", "(a+)+["), ["@(a+)+["]);
-  assert.deepEqual(mentionBegun("hi @Zoë A"), { at: 3, typed: "Zoë A" });
-  assert.equal(mentionBegun("ana@example"), undefined);
+test("cutting a text into pieces loses nothing, and each link is an address", () => {
+  const random = seeded(1);
+  const parts = ["http://", "a.test", "@Ana", ..."@/()[]。谢😀 .:\n\u202e"];
+  for (let i = 0; i < 5_000; i++)
+    for (const link of linksIn(drawn(random, parts, 14))) assert.equal(new URL(link).username, "");
 });
 
 test("a time beyond any calendar breaks nothing", () => {
   assert.ok(clockOf(2 ** 62) && dayOf(2 ** 62));
 });
 
-const styled = (text: string) => spansOf(text).map(({ style, text }) => `${style}:${text}`);
-
-test("code, bold and italics lose their marks, and nothing is marked inside code", () => {
-  assert.deepEqual(styled("**a** _b_ *c* `*d*`"), [
-    "bold:a",
-    "plain: ",
-    "italic:b",
-    "plain: ",
-    "italic:c",
-    "plain: ",
-    "code:*d*",
-  ]);
-  assert.deepEqual(styled("```java\nint _a_;\n  `b`\n```"), ["block:int _a_;\n  `b`"]);
+test("times follow the device into another time zone", () => {
+  const noon = Date.UTC(2020, 0, 1, 12);
+  const shown = ["America/New_York", "Pacific/Kiritimati"].map((zone) => {
+    process.env.TZ = zone;
+    return `${parseInt(clockOf(noon))} ${dayOf(noon).match(/\d+/)}`;
+  });
+  assert.deepEqual(shown, ["7 1", "2 2"]);
 });
 
-test("names, sums and addresses keep their underscores and stars", () => {
-  for (const text of ["snake_case_name", "2 * 3 * 4", "http://a.test/_b_/*c*", "**", "a `b"]) {
+const styled = (text: string) => spansOf(text).map(({ style, text }) => `${style}:${text}`);
+
+test("code and bold lose their marks, italics keep them, and nothing is marked inside code", () => {
+  assert.deepEqual(styled("**a** _b_ (*c d*), `*d*`"), [
+    "bold:a",
+    "plain: ",
+    "italic:_b_",
+    "plain: (",
+    "italic:*c d*",
+    "plain:), ",
+    "code:*d*",
+  ]);
+  assert.deepEqual(styled("```c++\nint _a_;\n  `b`\n```"), ["block:int _a_;\n  `b`"]);
+  assert.deepEqual(styled("```ls\n```"), ["block:ls"]);
+  assert.deepEqual(styled("这是**重点**。"), ["plain:这是", "bold:重点", "plain:。"]);
+});
+
+test("what was pasted is left alone", () => {
+  for (const text of [
+    ...["snake_case_name", "2 * 3 * 4", "http://a.test/_b_/*c*", "**", "a `b", "2**3**4"],
+    ...["def __init__(self", "rm -rf build/*/tmp/*", "count(*), max(*)", "¯\\_(ツ)_/¯"],
+    ...["src/**/test/**/*.ts", "**/a/**", "f(**a, **b)", "/** doc **/", "x=`pwd`; y=`id`"],
+    ...["it`s Ana`s", "char **a, **b", "***", "(*^_^*)", "* * * * *"],
+  ]) {
     assert.deepEqual(styled(text), [`plain:${text}`]);
   }
+});
+
+test("only the marks of code and bold are ever left out, and never from inside a command", () => {
+  const random = seeded(2);
+  const marks = { plain: "", italic: "", code: "`", bold: "**", block: "```" };
+  for (let i = 0; i < 20_000; i++) {
+    const text = drawn(random, ["**", ..."*_`  ab/\\(.,ツ"], 16);
+    const spans = spansOf(text).map(({ style, text }) => marks[style] + text + marks[style]);
+    assert.equal(spans.join(""), text);
+    const command = `./${drawn(random, ["**", "`a`", ..."*_ab/\\(.,"], 16)}`;
+    assert.deepEqual(styled(command), [`plain:${command}`]);
+  }
+});
+
+test("a shortened text ends in a whole sign", () => {
+  const random = seeded(3);
+  const signs = ["a", " ", "😀", "👍🏽", "👩‍👩‍👧", "🇧🇪", "e\u0301", "❤️", "1️⃣", "𠮷", "กี่"];
+  for (let i = 0; i < 2_000; i++) {
+    const whole = Array.from({ length: 12 }, () => signs[random(signs.length)]!);
+    const [text, max] = [whole.join(""), random(30)];
+    while (whole.join("").length > max) whole.pop();
+    assert.equal(shortened(text, max), text.length <= max ? text : `${whole.join("")}…`);
+  }
+});
+
+test("a text of which nothing shows is blank", () => {
+  for (const text of ["", " \n", "\u200b\u2060", "\u3164", "\u2800", "\u00ad\ufe0f"])
+    assert.ok(isBlank(text));
+  for (const text of [".", "\u200b林", "😀"]) assert.ok(!isBlank(text));
 });

@@ -97,7 +97,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
 }
 
 function Content({ room, message }: { room: Room; message: Message }) {
-  const { id, sender, text, deletion, withdrawn } = message;
+  const { id, sender, text, mentioned, edit, deletion, withdrawn } = message;
   if (withdrawn) {
     // Only the user's own come here. They may want the words, to say them again.
     const event = room.timeline.get(id);
@@ -110,6 +110,6 @@ function Content({ room, message }: { room: Room; message: Message }) {
       </p>
     );
   }
-  if (!deletion) return <Text text={text} mention={room.mention.value} />;
+  if (!deletion) return <Text room={room} text={text} mentioned={mentioned} edit={edit} />;
   return <p class="text">Message deleted{deletion.sender !== sender && " by a moderator"}</p>;
 }

@@ -39,7 +39,7 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
           <span class="unseen">You</span>
           {deed.kind === "post" && deed.replyTo && <Quote room={room} id={deed.replyTo} />}
           <div class="words">
-            <Text text={textOf(deed)} mention={room.mention.value} />
+            <Text room={room} text={textOf(deed)} />
             <span class="meta">
               <span class="delivery" role={refusal ? "alert" : undefined}>
                 <Icon name={refusal || waiting ? "warning" : "clock"} size={15} />

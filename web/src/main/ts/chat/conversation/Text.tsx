@@ -1,12 +1,23 @@
-import { piecesOf } from "./pieces";
-import { spansOf } from "./spans";
+import type { Wording } from "../model/Mentions";
+import type { Room } from "../model/Room";
+import { piecesOf, type Piece } from "../text/pieces";
+import { isCode, spansOf } from "../text/spans";
 
-export function Text({ text, mention }: { text: string; mention: RegExp }) {
+/** Each line takes its direction from its own prose, so code, addresses and names are set apart. */
+export function Text({ room, ...wording }: Wording & { room: Room }) {
+  const names = room.mentions.namesIn(wording);
   return (
     <p class="text" dir="auto">
-      {spansOf(text).map(({ text, style }) => {
-        if (style === "code" || style === "block") return <code class={style}>{text}</code>;
-        const prose = proseOf(text, mention);
+      {spansOf(wording.text).map((span) => {
+        const { text, style } = span;
+        if (isCode(span)) {
+          return (
+            <code class={style} dir="ltr">
+              {text}
+            </code>
+          );
+        }
+        const prose = piecesOf(text, names).map((piece) => draw(piece, room.session.user));
         if (style === "plain") return prose;
         return style === "bold" ? <strong>{prose}</strong> : <em>{prose}</em>;
       })}
@@ -14,14 +25,15 @@ export function Text({ text, mention }: { text: string; mention: RegExp }) {
   );
 }
 
-function proseOf(prose: string, mention: RegExp) {
-  return piecesOf(prose, mention).map(({ text, kind }) => {
-    if (kind === "plain") return text;
-    if (kind === "mention") return <mark>{text}</mark>;
+function draw({ text, kind, users }: Piece, reader: string) {
+  if (kind === "mention") return <bdi>{users!.includes(reader) ? <mark>{text}</mark> : text}</bdi>;
+  if (kind === "link") {
     return (
-      <a href={text} target="_blank" rel="noopener noreferrer">
+      <a href={text} dir="ltr" target="_blank" rel="noopener noreferrer">
         {text}
       </a>
     );
-  });
+  }
+  // A line may begin with the name of someone whom the page does not know.
+  return text.split(/^(@[^\s,:]+)/m).map((part, i) => (i % 2 ? <bdi>{part}</bdi> : part));
 }

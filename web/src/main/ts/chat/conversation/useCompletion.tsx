@@ -1,11 +1,14 @@
 import { useId, useMemo, useState } from "preact/hooks";
-import { completions, mentionBegun } from "../model/mentions";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member } from "../model/Roll";
+import { folded, mentionBegun } from "../text/names";
+import { UNSPACED } from "../text/scripts";
+import { plain } from "../ui/SearchBox";
 import { Avatar } from "../ui/Avatar";
 import { StaffMark } from "../members/StaffMark";
 
 const RECENT_MESSAGES = 100;
+const OFFERED_MAX = 6;
 
 /** For a press beside the field, which would otherwise put a phone's keyboard away. */
 export const keepFocus = (event: Event) => event.preventDefault();
@@ -21,9 +24,9 @@ export function useCompletion(room: Room, field: () => HTMLTextAreaElement) {
     [begun, members],
   );
   const close = () => setBegun(undefined);
-  const accept = ({ name }: Member) => {
-    field().setRangeText(`@${name} `, begun!.at, begun!.at + 1 + begun!.typed.length, "end");
-    room.draft.type(field().value);
+  const accept = (member: Member) => {
+    field().setRangeText(`@${member.name} `, begun!.at, begun!.at + 1 + begun!.typed.length, "end");
+    room.draft.pick(member, field().value);
     close();
   };
   const open = offered.length > 0;
@@ -31,7 +34,7 @@ export function useCompletion(room: Room, field: () => HTMLTextAreaElement) {
     close,
     look() {
       const mention = mentionBegun(field().value.slice(0, field().selectionStart));
-      if (mention) room.state.roll.loadAll();
+      if (mention) void room.state.roll.loadAll();
       setBegun(mention);
       setChosen(0);
     },
@@ -66,6 +69,18 @@ export function useCompletion(room: Room, field: () => HTMLTextAreaElement) {
       </ul>
     ),
   };
+}
+
+/** The first few of `members` who have a word of their name that begins so. */
+export function completions(members: Iterable<Member>, typed: string): Member[] {
+  const wanted = (UNSPACED.test(typed) ? "" : " ") + plain(folded(typed));
+  const found = new Set<Member>();
+  for (const member of members) {
+    if (member.membership === "join" && ` ${plain(folded(member.name))}`.includes(wanted))
+      found.add(member);
+    if (found.size === OFFERED_MAX) break;
+  }
+  return [...found];
 }
 
 function likeliest(room: Room): Member[] {

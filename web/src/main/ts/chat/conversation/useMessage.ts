@@ -3,6 +3,7 @@ import { loneMessage, type Message } from "../model/messages";
 import { keepTrying } from "../model/requests";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
+import { shortened } from "../text/scripts";
 import { whyWithdrawn } from "./words";
 
 const GIST_MAX = 200;
@@ -39,5 +40,5 @@ export function gistOf(message: Message | "missing" | undefined, room: Room): st
   if (message === "missing" || message.withdrawn === UNEXPLAINED) return "Not available";
   if (room.session.blocked.has(message.sender)) return "Blocked";
   if (message.withdrawn) return `Withdrawn: ${whyWithdrawn(message.withdrawn, "its sender")}`;
-  return message.deletion ? "Deleted" : message.text.slice(0, GIST_MAX);
+  return message.deletion ? "Deleted" : shortened(message.text, GIST_MAX);
 }

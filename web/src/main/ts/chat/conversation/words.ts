@@ -6,21 +6,21 @@ import {
   TARGET_PATIENCE_MILLIS,
 } from "../model/Outbox";
 
-const DAY_MILLIS = 86_400_000;
-const CLOCK = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
-const DAY = new Intl.DateTimeFormat(undefined, { weekday: "long", day: "numeric", month: "long" });
-
 // A sender chooses the time, and formatting throws beyond what a Date can hold.
 const dateOf = (time: number) => new Date(Math.min(time, 8e15));
 
-export const clockOf = (time: number) => CLOCK.format(dateOf(time));
+// No formatter is kept, since it would keep the time zone that the device has left.
+export const clockOf = (time: number) =>
+  dateOf(time).toLocaleTimeString([], { hour: "numeric", minute: "2-digit" });
 
 export const sameDay = (a: number, b: number) =>
   dateOf(a).toDateString() === dateOf(b).toDateString();
 
 export function dayOf(time: number): string {
   if (sameDay(time, Date.now())) return "Today";
-  return sameDay(time, Date.now() - DAY_MILLIS) ? "Yesterday" : DAY.format(dateOf(time));
+  const now = new Date();
+  if (sameDay(time, now.setDate(now.getDate() - 1))) return "Yesterday";
+  return dateOf(time).toLocaleDateString([], { weekday: "long", day: "numeric", month: "long" });
 }
 
 export const counted = (count: number, thing: string) =>

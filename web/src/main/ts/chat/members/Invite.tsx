@@ -25,7 +25,7 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
     );
   useSignalEffect(() => {
     for (const each of room.session.rooms.value) {
-      if (each.membership.value === "join") each.state.roll.loadAll();
+      if (each.membership.value === "join") void each.state.roll.loadAll();
     }
   });
   const found = candidates(room, term.value);

@@ -16,7 +16,7 @@ const byName = new Intl.Collator().compare;
 export function MemberList({ room }: { room: Room }) {
   const term = useSignal("");
   const chosen = useSignal("");
-  useSignalEffect(() => room.state.roll.loadAll());
+  useSignalEffect(() => void room.state.roll.loadAll());
   const everyone = useComputed(() => inOrder(room));
   const members = useComputed(() => matching(everyone.value, term.value)).value;
   const list = useRef<HTMLUListElement>(null);

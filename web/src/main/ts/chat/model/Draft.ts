@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import type { Named } from "../text/names";
 import type { Message } from "./messages";
 import type { Deed } from "./Outbox";
 import type { Shelf } from "./Shelf";
@@ -8,6 +9,8 @@ export const TEXT_BYTES_MAX = 8_000;
 interface Writing {
   text: string;
   replyTo?: string;
+  /** Those whose names in the text were chosen from the list. */
+  picked?: Named[];
   /** The message that `text` is to replace. */
   editing?: string;
   /** What was being written when the edit began. */
@@ -38,7 +41,14 @@ export class Draft {
   /** @param anew whether the text has replaced the last, rather than been made from it */
   type(text: string, anew = false) {
     if (anew) this.storing = [];
-    this.become({ ...this.now.value, text });
+    const picked = this.now.value.picked?.filter(({ name }) => text.includes(`@${name}`));
+    this.become({ ...this.now.value, text, ...(picked && { picked }) });
+  }
+
+  /** The text now has this person's name. */
+  pick({ user, name }: Named, text: string) {
+    const others = this.now.value.picked?.filter((each) => each.user !== user) ?? [];
+    this.become({ ...this.now.value, text, picked: [...others, { user, name }] });
   }
 
   reply(to: string) {
@@ -56,26 +66,28 @@ export class Draft {
     if (deed.kind === "edit") this.edit({ id: deed.target, text: deed.text });
     if (deed.kind !== "post") return;
     const since = this.outsideEdit().text;
-    this.become({ text: since ? `${deed.text}\n${since}` : deed.text, replyTo: deed.replyTo });
+    const { text, replyTo, picked } = deed;
+    this.become({ text: since ? `${text}\n${since}` : text, replyTo, ...(picked && { picked }) });
   }
 
   /** Gives up the edit or the reply. */
   cancel() {
-    const { text, aside } = this.now.value;
-    this.become(aside ?? { text });
+    const { text, picked, aside } = this.now.value;
+    this.become(aside ?? { text, ...(picked && { picked }) });
   }
 
   /** Hands it to the outbox. The text stays until it is stored, and typing may go on meanwhile. */
   async submit(): Promise<"sent" | "empty" | "too long" | "not stored"> {
     const writing = this.now.value;
-    const { replyTo, editing, aside } = writing;
+    const { replyTo, picked, editing, aside } = writing;
     const part = { text: this.unsubmitted() };
-    const text = part.text.trim();
+    // The first line keeps its indent, as pasted code needs.
+    const text = part.text.trimEnd().replace(/^\s*\n/, "");
     if (!text) return "empty";
     if (new TextEncoder().encode(text).length > TEXT_BYTES_MAX) return "too long";
     const deed: Deed = editing
       ? { kind: "edit", text, target: editing }
-      : { kind: "post", text, replyTo };
+      : { kind: "post", text, replyTo, ...(picked && { picked }) };
     this.storing.push(part);
     this.become({ text: writing.text });
     if (aside) this.shelf.put("draft", aside);

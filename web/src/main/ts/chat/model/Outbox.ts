@@ -1,5 +1,6 @@
 import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
+import type { Named } from "../text/names";
 import type { RoomEvent } from "./events";
 import {
   BEHIND,
@@ -25,7 +26,15 @@ export const ASIDE_PATIENCE_MILLIS = 15 * 60_000;
 const TRY_MILLIS_MAX = 60_000;
 
 export type Deed =
-  | { kind: "post"; text: string; replyTo?: string }
+  | {
+      kind: "post";
+      text: string;
+      replyTo?: string;
+      /** Those who were chosen from the list of names. */
+      picked?: Named[];
+      /** All whom it mentions. They are looked up as it is sent, when a host can name the members. */
+      mentioned?: string[];
+    }
   | { kind: "edit"; text: string; target: string }
   | { kind: "react"; key: string; target: string }
   | { kind: "redact"; target: string };
@@ -88,6 +97,7 @@ interface Options {
   durable?: Table<Kept>;
   /** Whether another node may take what this one has no room for. */
   roams?: boolean;
+  mentionedIn?(room: string, text: string, picked?: Named[]): Promise<string[]>;
 }
 
 /**
@@ -399,7 +409,10 @@ export class Outbox {
   }
 
   private async put(entry: Outgoing): Promise<{ event_id: string }> {
-    const { id, room, deed, seen, after = 0 } = entry;
+    const { id, room, seen, after = 0 } = entry;
+    let { deed } = entry;
+    if (deed.kind === "post" && this.options.mentionedIn)
+      deed = { ...deed, mentioned: await this.options.mentionedIn(room, deed.text, deed.picked) };
     // Another tab may have written it, or this page before it was closed.
     this.options.signer?.noteSeen(room, after);
     const send = (deed: Deed) => {
@@ -454,6 +467,7 @@ function contentOf(deed: Exclude<Deed, { kind: "redact" }>) {
         // A node takes what begins so for a copy of what is answered, and drops one such copy.
         ...text(deed.replyTo && /^> (\* )?<@/.test(deed.text) ? `> <@\n\n${deed.text}` : deed.text),
         "m.relates_to": deed.replyTo && { "m.in_reply_to": { event_id: deed.replyTo } },
+        ...(deed.mentioned?.length && { "m.mentions": { user_ids: deed.mentioned } }),
       };
     case "edit":
       return {

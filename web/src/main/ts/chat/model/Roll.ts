@@ -31,6 +31,7 @@ export class Roll {
   /** Counts whole states. Each voids the answers that are on their way. */
   private readonly edition = signal(0);
   private loadedEdition = -1;
+  private loadingAll = Promise.resolve();
 
   /** Those who are known to have a membership of any kind, by user. */
   readonly members = computed<ReadonlyMap<string, Member>>(
@@ -76,13 +77,13 @@ export class Roll {
   }
 
   /** In an effect, this keeps everyone loaded. */
-  loadAll() {
+  loadAll(): Promise<void> {
     const edition = this.edition.value;
-    if (this.loadedEdition === edition) return;
+    if (this.loadedEdition === edition) return this.loadingAll;
     this.loadedEdition = edition;
-    void this.load("").then((loaded) => {
+    return (this.loadingAll = this.load("").then((loaded) => {
       if (!loaded && this.loadedEdition === edition) this.loadedEdition = -1;
-    });
+    }));
   }
 
   private async load(query: string): Promise<boolean> {

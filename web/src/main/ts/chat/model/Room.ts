@@ -2,6 +2,7 @@ import { computed, signal } from "@preact/signals";
 import { Draft } from "./Draft";
 import {
   firstFrom,
+  mayBeBy,
   orderOf,
   verdictOf,
   type Membership,
@@ -9,7 +10,7 @@ import {
   type RoomSync,
   type StateEvent,
 } from "./events";
-import { mentionPattern } from "./mentions";
+import { Mentions } from "./Mentions";
 import { isMessage, isReadable, messagesIn, type Message } from "./messages";
 import type { Deed } from "./Outbox";
 import { Reading } from "./Reading";
@@ -31,6 +32,7 @@ export class Room {
   readonly timeline: Timeline;
   readonly reading: Reading;
   readonly draft: Draft;
+  readonly mentions: Mentions;
   /** The messages that are loaded, in the one true order. */
   readonly messages = computed<readonly Message[]>(() =>
     messagesIn(
@@ -49,9 +51,6 @@ export class Room {
       !this.state.archived.value &&
       this.state.may(this.session.user, "events_default"),
   );
-  readonly mention = computed(() =>
-    mentionPattern(this.session.user, this.state.nameOf(this.session.user)),
-  );
   /** The message that the conversation is to go to. It clears this when it has. */
   readonly wanted = signal<string | undefined>(undefined);
   /** Whether it is an invitation from someone who is blocked. */
@@ -69,6 +68,7 @@ export class Room {
   ) {
     this.seen = new SeenEvents(shelf);
     this.state = new RoomState(new Roll(id, session.request));
+    this.mentions = new Mentions(session.user, this.state.roll);
     this.timeline = new Timeline(id, session.request, {
       named: (members) => this.state.roll.fill(members),
       given: (event) => {
@@ -180,8 +180,10 @@ export class Room {
   mentionsUser(message: Message): boolean {
     const { user } = this.session;
     if (message.sender === user) return false;
-    const answered = this.timeline.get(message.replyTo ?? "");
-    return answered?.sender === user || this.mention.value.test(message.text);
+    const { replyTo = "" } = message;
+    const answered = this.timeline.get(replyTo)?.sender;
+    const answersUser = answered ? answered === user : mayBeBy(replyTo, user);
+    return answersUser || this.mentions.includeUser(message);
   }
 
   /** Brings back the markers of watched messages that the loaded history turns out to lack. */

@@ -5,9 +5,11 @@ import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
 import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
 import type { Status, Sync } from "./events";
+import { Mentions } from "./Mentions";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
 import { type Kept, Outbox } from "./Outbox";
 import { LONG_POLL_MILLIS, pauseAfter, type Request } from "./requests";
+import { Roll } from "./Roll";
 import { Room } from "./Room";
 import { Shelf } from "./Shelf";
 import { tableOf } from "./Table";
@@ -60,6 +62,7 @@ export class Session {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
       signer: hosts?.signer,
       roams: hosts !== undefined,
+      mentionedIn: (room, text, picked) => this.mentionsOf(room).listFor(text, picked),
     });
   }
 
@@ -130,6 +133,11 @@ export class Session {
       room.reading.reload();
       room.draft.reload();
     }
+  }
+
+  /** After a reload the outbox sends before the first sync has opened any room. */
+  private mentionsOf(id: string): Mentions {
+    return this.room(id)?.mentions ?? new Mentions(this.user, new Roll(id, this.request));
   }
 
   private async identify() {

@@ -12,6 +12,7 @@ export interface RoomEvent {
   redacts?: string;
   content: {
     body?: string;
+    "m.mentions"?: { user_ids?: string[] };
     "m.new_content"?: { body: string };
     "m.relates_to"?: {
       rel_type?: string;
@@ -81,6 +82,10 @@ export const orderOf = (event: RoomEvent) => event.unsigned["chat.harbor.order"]
 
 /** Why the event does not count, if it does not. */
 export const verdictOf = (event: RoomEvent) => event.unsigned["chat.harbor.withdrawn"];
+
+/** An event's id ends in the last two bytes of its author's number. */
+export const mayBeBy = (id: string, user: string) =>
+  parseInt(id.slice(-4), 16) === parseInt(user.slice("@u".length)) % 0x10000;
 
 export const isEdit = (event: RoomEvent) => "chat.harbor.edits" in event.unsigned;
 

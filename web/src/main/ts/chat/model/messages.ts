@@ -9,6 +9,8 @@ export interface Message {
   /** Empty if it is deleted or withdrawn. */
   text: string;
   replyTo?: string;
+  /** The ids of those whom it mentions, if its sender has listed them. */
+  mentioned?: string[];
   /** The edit that it reads as. */
   edit?: RoomEvent;
   /** The redaction that deleted it. */
@@ -62,7 +64,8 @@ export const isReadable = (message: Message) => !message.deletion && !message.wi
 
 function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
   const withdrawn = verdictOf(event);
-  const { body = "", "m.relates_to": relation } = deletion || withdrawn ? {} : event.content;
+  const content = deletion || withdrawn ? {} : event.content;
+  const { body = "", "m.relates_to": relation, "m.mentions": mentions } = content;
   return {
     id: event.event_id,
     order: orderOf(event),
@@ -70,6 +73,7 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
     time: event.origin_server_ts,
     text: body,
     replyTo: relation?.["m.in_reply_to"]?.event_id,
+    mentioned: mentions && (mentions.user_ids ?? []),
     deletion,
     withdrawn,
   };

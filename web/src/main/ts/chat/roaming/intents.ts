@@ -103,7 +103,26 @@ function post(room: string, content: any): Intent {
     return saying(room, "edit", content["m.new_content"].body, event_id);
   // A node takes off the copy of what is answered, which older Matrix clients put first.
   const text = answered ? content.body.replace(/^> (\* )?<@.*?\n\n/s, "") : content.body;
-  return saying(room, "message", text, answered?.event_id);
+  const asked: string[] = content["m.mentions"]?.user_ids ?? [];
+  const checkBody = (body: Reader) => {
+    const { mentioned, text: drafted } = readMessage(body.rest());
+    expect(`${[...mentioned].sort()}` === `${[...asked].sort()}`, "mentions");
+    expectText(drafted, text);
+  };
+  return { room, kind: "message", target: answered?.event_id, checkBody };
+}
+
+/** No text begins with this byte. */
+const HAS_OPTIONS = 0xff;
+
+/** Of a message's options the app asks for mentions alone: no type, thread or call to the room. */
+function readMessage(bytes: Uint8Array): { mentioned: string[]; text: Uint8Array } {
+  if (bytes[0] !== HAS_OPTIONS) return { mentioned: [], text: bytes };
+  const body = new Reader(bytes.subarray(1));
+  expect(body.u8() === 0 && body.optionalId() === undefined, "options");
+  const mentioned = body.list(body.varint).map((number) => `@u${number}:harbor`);
+  expect(mentioned.length > 0 && body.u8() === 0, "options");
+  return { mentioned, text: body.rest() };
 }
 
 const change = (room: string, kind: Kind, request: any): Intent => ({
@@ -180,9 +199,10 @@ function expectLevels(body: Reader, levels: Levels, except?: number) {
 
 /** The request that would make a post or a deletion anew, with this target. */
 export function requestFor(event: Parsed, room: string, name: string, target: string | undefined) {
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(event.body);
+  const { mentioned, text: bytes } = readMessage(event.body);
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
   const deeds: Partial<Record<Kind, Deed>> = {
-    message: { kind: "post", text, replyTo: target },
+    message: { kind: "post", text, replyTo: target, mentioned },
     edit: { kind: "edit", text, target: target! },
     reaction: { kind: "react", key: text, target: target! },
     redaction: { kind: "redact", target: target! },

@@ -1,5 +1,6 @@
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { shortened } from "../text/scripts";
 import { Blank, IconLink } from "../ui/Pane";
 import { hrefOf, openRoomId } from "../ui/route";
 import { Icon } from "../ui/Icon";
@@ -98,7 +99,7 @@ function Row({ room }: { room: Room }) {
   );
 }
 
-function previewOf(room: Room): string {
+function previewOf(room: Room) {
   const standing = {
     invite: "You are invited",
     leave: "You are no longer a member",
@@ -108,5 +109,9 @@ function previewOf(room: Room): string {
   const latest = room.latest.value;
   if (standing || !latest) return standing || room.state.topic.value || "No messages yet";
   const who = latest.sender === room.session.user ? "You" : room.state.nameOf(latest.sender);
-  return `${who}: ${latest.text.slice(0, PREVIEW_MAX)}`;
+  return (
+    <>
+      <bdi>{who}</bdi>: <bdi>{shortened(latest.text, PREVIEW_MAX)}</bdi>
+    </>
+  );
 }

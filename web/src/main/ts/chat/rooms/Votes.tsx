@@ -51,7 +51,7 @@ export function Votes({ room }: { room: Room }) {
                   {VOTE} {voters.size}
                 </button>
                 <div class="lines">
-                  <Text text={message.text} mention={room.mention.value} />
+                  <Text room={room} {...message} />
                   <span class="preview">
                     <bdi>{state.nameOf(message.sender)}</bdi> · {briefTime(message.time)}
                   </span>

@@ -5,6 +5,7 @@ import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { chooseInterest } from "../roaming/sharedSettings";
 import { isAnnouncements } from "../rooms/order";
+import { shortened } from "../text/scripts";
 import { toast } from "../ui/Toasts";
 import { hrefOf, openRoomId } from "../ui/route";
 
@@ -51,8 +52,7 @@ function isWanted(interest: Interest, room: Room, message: Message): boolean {
 
 function tell(room: Room, message: Message) {
   const title = `${room.state.nameOf(message.sender)} in ${room.state.name.value}`;
-  const body =
-    message.text.length > TEXT_MAX ? `${message.text.slice(0, TEXT_MAX)}…` : message.text;
+  const body = shortened(message.text, TEXT_MAX);
   const href = hrefOf("room", room.id, "event", message.id);
   if (!document.hidden || systemPermission() !== "granted") return toast(body, { title, href });
   try {

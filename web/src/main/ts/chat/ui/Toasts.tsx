@@ -38,7 +38,7 @@ export function Toasts() {
                 <span class="unseen">: </span>
               </strong>
             )}
-            {current.text}
+            <bdi>{current.text}</bdi>
           </a>
           <IconButton icon="close" label="Dismiss" onClick={dismiss} />
         </div>

@@ -1,0 +1,48 @@
+import { UNSPACED } from "./scripts";
+
+// Only the web's two schemes; and no invisible character, which could make one address look like
+// another. Punctuation and symbols beyond ASCII are the sentence's, but for those that join names.
+const CANDIDATE = /\bhttps?:\/\/(?:[!#-;=?-_a-~\p{L}\p{M}\p{N}]|[–·・](?=\p{L}))+/giu;
+const OPENER_OF: Record<string, string> = { ")": "(", "]": "[", "}": "{" };
+const ENDS_SENTENCE = ".,;:!?'*";
+
+/** Where the addresses in a text begin and end. */
+export function addressesIn(text: string): { from: number; to: number }[] {
+  const found = [];
+  const pattern = new RegExp(CANDIDATE);
+  for (let match; (match = pattern.exec(text));) {
+    pattern.lastIndex = match.index + lengthOfAddress(match[0]);
+    found.push({ from: match.index, to: pattern.lastIndex });
+  }
+  return found;
+}
+
+/** It ends before a bracket that it has not opened, and before prose that needs no space. */
+function lengthOfAddress(candidate: string): number {
+  const open: string[] = [];
+  let [end, previous, isInHost, partIsUnspaced] = [candidate.indexOf("//") + 2, "", true, false];
+  for (const letter of candidate.slice(end)) {
+    if (letter in OPENER_OF && open.pop() !== OPENER_OF[letter]) break;
+    if ("([{".includes(letter)) open.push(letter);
+    if ("/?#&=".includes(letter)) isInHost = partIsUnspaced = false;
+    if (UNSPACED.test(letter)) {
+      // After a digit in a path it is more likely a title, as in /wiki/2008年.
+      if (!partIsUnspaced && (isInHost ? /\w/ : /[a-z,;!]/i).test(previous)) break;
+      partIsUnspaced = true;
+    }
+    end += letter.length;
+    previous = letter;
+  }
+  while (ENDS_SENTENCE.includes(candidate[end - 1]!)) end--;
+  return end;
+}
+
+/** `https://bank.example@evil.example` is not. Nor is one that signs its reader in as another. */
+export function isSafeToLink(address: string): boolean {
+  try {
+    const { username, password, hash } = new URL(address);
+    return !username && !password && !/[#&](token|badge)=/.test(hash);
+  } catch {
+    return false;
+  }
+}

@@ -1,0 +1,87 @@
+/** Finds the names after `@` in a text. Android's `Mentions` follows the same rules. */
+import { firstFrom } from "../model/events";
+import { areOneWord, letterAt, letterBefore } from "./scripts";
+
+export interface Named {
+  user: string;
+  name: string;
+}
+
+export interface Mention {
+  /** Where its `@` is. */
+  from: number;
+  to: number;
+  /** Several, if namesakes are written without their badges' numbers. */
+  users: string[];
+}
+
+const AT = /[@＠]/g;
+const BADGE_NUMBER = / \(u\d+\)$/;
+
+/** Keyboards differ in their apostrophes, widths and ways to write an accent. */
+export const folded = (text: string) =>
+  text
+    .replace(/[‘’ʼ´`]/g, "'")
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/ς/g, "σ");
+
+/** An `@` inside a word is that of an e-mail address. */
+const beginsName = (text: string, at: number) =>
+  !areOneWord(letterBefore(text, at), letterAt(text, at + 1) || "a");
+
+/** Some people, by their names and ids. */
+export class NameIndex {
+  private readonly users = new Map<string, string[]>();
+  private readonly forms: string[];
+
+  constructor(people: Iterable<Named>) {
+    const namesakes = new Map<string, string[]>();
+    const add = (to: Map<string, string[]>, form: string, user: string) =>
+      to.get(folded(form))?.push(user) ?? to.set(folded(form), [user]);
+    for (const { user, name } of people) {
+      add(this.users, user.slice(1), user);
+      add(this.users, name, user);
+      if (BADGE_NUMBER.test(name)) add(namesakes, name.replace(BADGE_NUMBER, ""), user);
+    }
+    for (const [form, users] of namesakes) if (!this.users.has(form)) this.users.set(form, users);
+    this.forms = [...this.users.keys()].sort();
+  }
+
+  /** At each `@`, the longest name that ends where a word can. */
+  mentionsIn(text: string): Mention[] {
+    const mentions: Mention[] = [];
+    let done = 0;
+    for (const { index } of text.matchAll(AT)) {
+      const mention = index >= done && beginsName(text, index) && this.longestAt(text, index);
+      if (!mention) continue;
+      mentions.push(mention);
+      done = mention.to;
+    }
+    return mentions;
+  }
+
+  private longestAt(text: string, from: number): Mention | undefined {
+    let longest: Mention | undefined;
+    for (let [to, form] = [from + 1, ""]; to < text.length && this.hasFormBeginning(form);) {
+      const letter = letterAt(text, to);
+      to += letter.length;
+      form += folded(letter);
+      const users = this.users.get(form);
+      if (users && !areOneWord(letter, letterAt(text, to))) longest = { from, to, users };
+    }
+    return longest;
+  }
+
+  private hasFormBeginning(start: string): boolean {
+    return this.forms[firstFrom(this.forms, start, (form) => form)]?.startsWith(start) === true;
+  }
+}
+
+/** The start of a name that is being typed before the caret: where its `@` is, and what follows. */
+export function mentionBegun(beforeCaret: string): { at: number; typed: string } | undefined {
+  const match = /[@＠]((?:[^\s@＠][^\n@＠]{0,63})?)$/.exec(beforeCaret);
+  return match && beginsName(beforeCaret, match.index)
+    ? { at: match.index, typed: match[1]! }
+    : undefined;
+}
