@@ -43,26 +43,34 @@ class MembershipTest {
   }
 
   @Test
-  void aRepeatedJoinOrStateMakesNoNewEvent() {
+  void aRepeatedJoinOrUnchangedLevelsMakeNoNewEvent() {
     String room = ana.createRoom();
     String state = "/rooms/" + room + "/state/";
     List<CompletableFuture<Client.Reply>> atOnce = new ArrayList<>();
-    for (int i = 0; i < 5; i++)
-      atOnce.add(ana.begin("PUT", state + "m.room.topic", "{'topic': 'Talks'}"));
-    assertThat(atOnce.stream().map(reply -> reply.join().ok().path("event_id")).distinct())
-        .hasSize(1);
-
-    ana.post("/join/" + room, "");
-    for (String type :
-        List.of("m.room.power_levels", "m.room.join_rules", "m.room.history_visibility")) {
+    for (int i = 0; i < 5; i++) atOnce.add(ana.begin("POST", "/join/" + room, ""));
+    for (CompletableFuture<Client.Reply> reply : atOnce) reply.join().ok();
+    for (String type : List.of("m.room.power_levels", "m.room.history_visibility")) {
       String id = ana.put(state + type, ana.get(state + type).toString()).path("event_id").asText();
       assertThat(ana.event(room, id)).isEqualTo(ana.get(state + type + "?format=event"));
     }
-    for (String verb : List.of("invite", "invite", "ban", "ban")) moderate(room, verb).ok();
 
     assertThat(ana.history(room, "f", 100))
         .extracting(event -> event.path("type").asText())
-        .containsExactly("m.room.create", "m.room.topic", "m.room.member", "m.room.member");
+        .containsExactly("m.room.create");
+  }
+
+  @Test
+  void anyOtherRepeatIsSignedSinceWhatItRepeatsMayHaveBeenReplacedElsewhere() {
+    String room = ana.createRoom();
+    String state = "/rooms/" + room + "/state/";
+    for (int i = 0; i < 2; i++) ana.put(state + "m.room.topic", "{'topic': 'Talks'}");
+    ana.put(state + "m.room.join_rules", ana.get(state + "m.room.join_rules").toString());
+    for (String verb : List.of("invite", "invite", "ban", "ban")) moderate(room, verb).ok();
+
+    assertThat(ana.history(room, "f", 100))
+        .extracting(event -> event.path("type").asText().substring("m.room.".length()))
+        .containsExactly(
+            "create", "topic", "topic", "join_rules", "member", "member", "member", "member");
   }
 
   @Test

@@ -29,7 +29,7 @@ final class StateChanges {
   // A check must see the user's change before it, or two like requests would both pass.
   private final Map<UserId, CompletableFuture<ObjectNode>> lastChanges = new HashMap<>();
 
-  /** Gives the event's id. A change that the user has made already gives the event that made it. */
+  /** Gives the event's id. See {@link #equivalent} for what makes no new event. */
   synchronized CompletableFuture<ObjectNode> submit(Exchange exchange, Action action) {
     EventId room = exchange.roomId();
     UserId user = exchange.session().user();
@@ -88,34 +88,15 @@ final class StateChanges {
     return null;
   }
 
-  /** The current state event that says just what the action would. */
+  /**
+   * Clients join, and put the levels back as they are, without meaning a change. Any other repeat
+   * is signed: what it repeats may have been replaced on the far side of a split.
+   */
   private static @Nullable ClientEvent equivalent(Action action, RoomView view, UserId user) {
-    Room room = view.room();
-    StateKey key = null;
-    String reason = "";
-    if (action instanceof Action.Join) {
-      key = StateKey.member(user);
-    } else if (action instanceof Action.Invite invite
-        && room.membership(invite.user()) == Membership.INVITED) {
-      key = StateKey.member(invite.user());
-      reason = invite.reason();
-    } else if (action instanceof Action.Ban ban
-        && room.membership(ban.user()) == Membership.BANNED) {
-      key = StateKey.member(ban.user());
-      reason = ban.reason();
-    } else if (action instanceof Action.SetPower set && set.levels().equals(room.levels())) {
-      key = StateKey.sole(StateKey.LEVELS);
-    } else if (action instanceof Action.SetJoinRule set && set.rule() == room.joinRule()) {
-      key = StateKey.sole(StateKey.JOIN_RULE);
-    } else if (action instanceof Action.Configure set
-        && set.value().equals(room.setting(set.key()))) {
-      key = StateKey.setting(set.key());
-    }
-    ClientEvent current = key == null ? null : view.current(key);
-    return current == null
-            || reason.isEmpty()
-            || reason.equals(current.placed().roomEvent().body().reason())
-        ? current
-        : null;
+    if (action instanceof Action.Join) return view.current(StateKey.member(user));
+    // An event changes only the entries that differ, so this one would change none anywhere.
+    if (action instanceof Action.SetPower set && set.levels().equals(view.room().levels()))
+      return view.current(StateKey.sole(StateKey.LEVELS));
+    return null;
   }
 }
