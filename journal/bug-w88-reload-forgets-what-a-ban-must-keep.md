@@ -9,4 +9,5 @@
 
 **Cause.** [What the page had shown](bug-h1-ban-after-a-move.md) was only in memory.
 
-**Fix.** Each page saves the last event that it has shown of each chain, every 30 s and when it is hidden. A cut names those of other pages too. The latest 300 of a room are kept, and a browser that is killed can lose the last minute and a half.
+**Fix.** Each page saves the last event that it has shown of each chain. A cut names those of other pages too, and the latest 300 of a room are kept.
+At first they were saved to `localStorage` every 30 s, which Chromium writes to the disk about once a minute, so a killed browser lost up to a minute and a half. They now also go to IndexedDB as they are shown: at once in a quiet room, and twice a second in a busy one.

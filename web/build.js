@@ -30,6 +30,7 @@ const { outputFiles } = await build({
   bundle: true,
   minify: true,
   format: "esm",
+  // Older than the browsers that run the app, so that these can still say why they do not.
   target: ["chrome80", "safari14.1", "firefox78"],
   loader: { ".svg": "dataurl" },
   outdir: SITE,

@@ -5,10 +5,12 @@ import { Entry, type Login } from "./entry/Entry";
 import { identityOf, isOfLogin, keptLogin } from "./entry/login";
 import { advice } from "./entry/signIn";
 import { storage } from "./entry/storage";
+import { isTooOld, TooOld } from "./entry/TooOld";
 import { requestWithin } from "./model/requests";
 import { Session } from "./model/Session";
+import { finishLogouts, logOutEverywhere } from "./roaming/logouts";
 import { keepAppOffline } from "./roaming/offline";
-import { followRoaming, hostsFor } from "./roaming/setup";
+import { followRoaming, hostsFor, owedLogouts } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
 import { holdPressedControls } from "./ui/presses";
 
@@ -42,7 +44,8 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
     };
   }, []);
   const leave = (why?: string) => {
-    session.request("POST", "/logout").catch(() => {});
+    if (login.device) logOutEverywhere(owedLogouts, login.device, session.hosts!.addresses());
+    else session.request("POST", "/logout").catch(() => {});
     session.stop();
     session.shelf.remove("history");
     signOut(why);
@@ -56,8 +59,13 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
 }
 
 render(
-  <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>,
+  isTooOld ? (
+    <TooOld />
+  ) : (
+    <Entry>{(login, signOut) => <SignedIn login={login} signOut={signOut} />}</Entry>
+  ),
   document.body,
 );
 holdPressedControls();
 keepAppOffline();
+finishLogouts(owedLogouts);

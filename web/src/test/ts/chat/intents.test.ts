@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { SeenEvents } from "../../../main/ts/chat/model/SeenEvents";
+import { type SavedTips, SeenEvents } from "../../../main/ts/chat/model/SeenEvents";
 import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
 import { check, intentsOf, VENUE } from "../../../main/ts/chat/roaming/intents";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { HARBOR } from "../../../main/ts/common/api";
-import { BEN, eventAt, idAt, memoryStorage } from "./fakes";
+import { BEN, eventAt, idAt, memoryStorage, memoryTable, settle } from "./fakes";
 import { bytesOf, type Fields, KIND, ROOM } from "./gateway";
 
 const [ONE, OTHER] = [`$${"01".repeat(20)}`, `$${"02".repeat(20)}`];
@@ -188,4 +188,17 @@ test("what one page has shown is kept by a cut on the next, however much that on
 
   const tips = new SeenEvents(shelf).tipsOf(BEN, () => true);
   assert.deepEqual(tips.sort(), [idAt(1), idAt(999)]);
+});
+
+test("what was shown just before a browser was killed is kept by a cut too", async () => {
+  const durable = { room: ROOM, table: memoryTable<SavedTips>("room"), counts: () => true };
+  new SeenEvents(new Shelf(memoryStorage(), ""), durable).note(eventAt(1), 1);
+  await settle();
+
+  const next = new SeenEvents(new Shelf(memoryStorage(), ""), durable);
+  await settle();
+  assert.deepEqual(
+    next.tipsOf(BEN, () => true),
+    [idAt(1)],
+  );
 });

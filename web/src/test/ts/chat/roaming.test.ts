@@ -7,7 +7,7 @@ import { Shelf } from "../../../main/ts/chat/model/Shelf";
 import { Hosts } from "../../../main/ts/chat/roaming/Hosts";
 import { pause, type Request, Unconfirmed } from "../../../main/ts/chat/model/requests";
 import { VENUE } from "../../../main/ts/chat/roaming/intents";
-import type { Need, Signed } from "../../../main/ts/chat/roaming/SignedLog";
+import type { LogRecord, Need } from "../../../main/ts/chat/roaming/SignedLog";
 import { Signer } from "../../../main/ts/chat/roaming/Signer";
 import { fromBase64 } from "../../../main/ts/chat/roaming/signing";
 import { Refusal } from "../../../main/ts/common/api";
@@ -31,7 +31,7 @@ function venue(context: TestContext) {
     return { ok: status === 200, status, json: async () => json };
   });
   const shelf = new Shelf(memoryStorage(), "");
-  const log = { events: memoryTable<Signed>("name"), needs: memoryTable<Need>("key") };
+  const log = { events: memoryTable<LogRecord>("name"), needs: memoryTable<Need>("key") };
   let token: string | undefined;
   const openTab = () => {
     const hosts = new Hosts({
@@ -236,7 +236,7 @@ test("all that a reply needs is carried to the next gateway, however much it is"
 
   assert.equal(west.others.size, 1_000);
   assert.deepEqual(west.texts(), ["answer"]);
-  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 0);
 });
 
 test("a join that has reached the home server is still brought to a gateway that is cut off", async (context) => {
@@ -244,8 +244,8 @@ test("a join that has reached the home server is still brought to a gateway that
   east.delivery = "reached_home";
   const before = openTab();
   await Promise.all([before.hosts.request("POST", `/join/${ROOM}`), pass(500)]);
-  await Promise.all([before.hosts.signer.uploadAll(before.hosts.request), pass(500)]);
-  await before.hosts.signer.messagesAtRisk();
+  await Promise.all([before.hosts.signer.uploader.uploadAll(before.hosts.request), pass(500)]);
+  await before.hosts.signer.uploader.messagesAtRisk();
   before.hosts.stop();
 
   void openTab().hosts.request("GET", "/status");
@@ -368,11 +368,11 @@ test("a message that its host spoilt and called safe is found, and sent again in
   tab.say("four");
   await pass(600_000);
   assert.deepEqual(west.shownTexts(), ["one", "three", "four"]);
-  assert.equal(tab.hosts.signer.waiting.value.size, 1);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 1);
 
   await Promise.all([tab.hosts.sendAgain(), pass(500)]);
   assert.deepEqual(west.shownTexts(), ["one", "spoilt", "three", "four"]);
-  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 0);
   west.others.set(question, withheld);
   assert.deepEqual(west.shownTexts(), ["one", "spoilt", "three", "four"]);
 });
@@ -412,7 +412,7 @@ test("a message that its host called safe and the room rejects is pointed out", 
   east.power = "off";
   await pass(10_000);
 
-  const rejected = tab.hosts.signer.rejectedIn(ROOM);
+  const rejected = tab.hosts.signer.uploader.rejectedIn(ROOM);
   assert.deepEqual(
     rejected.map(([, order]) => parseInt(order.slice(0, 16), 16)),
     [0],
@@ -593,7 +593,7 @@ test("a signed event that honest hosts cannot read does not keep the page from t
 
   assert.equal(tab.hosts.current.value?.name, "West");
   assert.deepEqual(west.texts(), ["one", "two"]);
-  assert.equal(tab.hosts.signer.waiting.value.size, 1);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 1);
 });
 
 test("a need that is too large for honest hosts does not keep the page from them", async (context) => {
@@ -606,7 +606,7 @@ test("a need that is too large for honest hosts does not keep the page from them
   await pass(10_000);
 
   assert.equal(tab.hosts.current.value?.name, "West");
-  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 0);
 });
 
 test("a room that is made at a host with a fast clock does not take its order from that clock", async (context) => {
@@ -671,13 +671,13 @@ test("what one tab has found waiting stops waiting, though another tab saw it ar
   const [held] = await log.needs.all(`${ROOM} $`);
   await log.needs.remove(held!.key);
   east.others.clear();
-  await Promise.all([tab.hosts.signer.uploadAll(tab.hosts.request), pass(500)]);
-  assert.equal(tab.hosts.signer.waiting.value.size, 1);
+  await Promise.all([tab.hosts.signer.uploader.uploadAll(tab.hosts.request), pass(500)]);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 1);
 
   east.others.set(question, held!.event);
   await log.events.put((await log.events.all()).map((e) => ({ ...e, delivery: "reached_home" })));
   await pass(5_000);
-  assert.equal(tab.hosts.signer.waiting.value.size, 0);
+  assert.equal(tab.hosts.signer.uploader.waiting.value.size, 0);
 });
 
 for (const [state, fitness, seconds] of [

@@ -58,12 +58,19 @@ test("what a thief left in the browser's cache is replaced, whatever its tag or 
   assert.ok(!reloaded.some((url) => url?.includes("sync")));
 });
 
+const VERSIONS = JSON.stringify({ unstable_features: { "chat.harbor": true } });
+
 test("each start has the worker fetched anew, so that it is as local as the host that gave it", async (t) => {
   const registered = new Set<string>();
   const serviceWorker = { register: async (url: string) => registered.add(url) };
   Object.assign(globalThis, { location: { protocol: "https:" } });
   Object.defineProperty(globalThis, "navigator", { value: { serviceWorker }, configurable: true });
-  t.mock.method(globalThis, "fetch", async () => ({ blob: async () => {} }) as unknown as Response);
+  t.mock.method(
+    globalThis,
+    "fetch",
+    async () =>
+      ({ json: async () => JSON.parse(VERSIONS), blob: async () => {} }) as unknown as Response,
+  );
   for (const now of [1, 2]) {
     t.mock.method(Date, "now", () => now);
     keepAppOffline();
@@ -72,3 +79,19 @@ test("each start has the worker fetched anew, so that it is as local as the host
 
   assert.equal(registered.size, 2);
 });
+
+for (const [who, answer, requests] of [
+  ["a host", VERSIONS, 4],
+  ["a captive portal", "<h1>Accept our terms</h1>", 1],
+  ["another Matrix server", '{"unstable_features": {}}', 1],
+] as const) {
+  test(`only a host's answer has the cached app renewed: ${who}`, async (t) => {
+    Object.assign(globalThis, { location: { protocol: "http:" } });
+    const response = { json: async () => JSON.parse(answer), blob: async () => {} };
+    const fetched = t.mock.method(globalThis, "fetch", async () => response as unknown as Response);
+    keepAppOffline();
+    await settle();
+
+    assert.equal(fetched.mock.callCount(), requests);
+  });
+}

@@ -1,5 +1,6 @@
 package harbor.matrix;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,6 +51,28 @@ class BrowserKeyTest {
 
     assertThat(client.get("/rooms/" + room + "/state/m.room.name").path("name").asText())
         .isEqualTo("Hall");
+  }
+
+  @Test
+  void onlyADevicesOwnProofEndsAllItsSessions() {
+    List<Client> tabs = List.of(logIn(east, ana), logIn(east, ana));
+    Client bens = logIn(east, ben);
+
+    assertThat(logOut(ana, ben.key()).status()).isEqualTo(403);
+    for (Client tab : tabs) tab.get("/account/whoami");
+    for (int i = 0; i < 2; i++) logOut(ana, ana.key()).ok();
+
+    for (Client tab : tabs)
+      assertThat(tab.call("GET", "/account/whoami", "").status()).isEqualTo(401);
+    bens.get("/account/whoami");
+  }
+
+  private Client.Reply logOut(Device device, SigningKey prover) {
+    byte[] proof = prover.sign(device.venue().statement("login", "logout".getBytes(US_ASCII)));
+    String body =
+        "{'enrolment': '%s', 'proof': '%s'}"
+            .formatted(Secrets.text(device.enrolment().bytes()), Secrets.text(proof));
+    return east.client(null).call("POST", Client.HARBOR + "/device/logout", body);
   }
 
   @Test

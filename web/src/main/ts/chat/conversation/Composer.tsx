@@ -1,7 +1,7 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { TEXT_BYTES_MAX } from "../model/Draft";
 import { isReadable } from "../model/messages";
-import { NOT_STORED } from "../model/requests";
+import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
 import { Icon, IconButton } from "../ui/Icon";
 import { Quote } from "./Quote";
@@ -9,7 +9,6 @@ import { keepFocus, useCompletion } from "./useCompletion";
 
 const PROBLEMS: Record<string, string> = {
   "too long": `That is too long: a message holds about ${TEXT_BYTES_MAX.toLocaleString()} letters.`,
-  "not stored": NOT_STORED,
 };
 
 export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
@@ -31,7 +30,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     mention.close();
     field.current!.focus();
     const outcome = await draft.submit();
-    setProblem(PROBLEMS[outcome]);
+    setProblem(outcome === "not stored" ? whyNotStored() : PROBLEMS[outcome]);
     if (outcome === "sent" && !editing) onSent();
   };
   const editLast = () => {

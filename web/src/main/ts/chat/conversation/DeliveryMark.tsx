@@ -1,6 +1,10 @@
+import { useEffect } from "preact/hooks";
 import type { Delivery } from "../model/events";
+import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { Icon, type IconName } from "../ui/Icon";
+
+const ASK_EVERY_MILLIS = 5_000;
 
 const ICONS: Record<Delivery, IconName> = {
   only_on_this_device: "warning",
@@ -29,4 +33,13 @@ export function DeliveryMark(props: { delivery: Delivery; session: Session; spel
       <span class={spelt ? "" : "unseen"}>{words}</span>
     </span>
   );
+}
+
+/** On a message that was read at another host. No sync tells of one that arrives here withdrawn. */
+export function AbsentMark({ room, id }: { room: Room; id: string }) {
+  useEffect(() => {
+    const timer = setInterval(() => room.timeline.explain(id).catch(() => {}), ASK_EVERY_MILLIS);
+    return () => clearInterval(timer);
+  }, [id]);
+  return <span class="late">Not on this {nodeOf(room.session)} yet</span>;
 }

@@ -3,7 +3,7 @@ import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar, tintOf } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
-import { DeliveryMark } from "./DeliveryMark";
+import { AbsentMark, DeliveryMark } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { Text } from "./Text";
@@ -73,6 +73,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
             <Content room={room} message={message} />
             <span class="meta">
               {late && <span class="late">Arrived late</span>}
+              {message.isAbsent && <AbsentMark room={room} id={id} />}
               {edit && <span>edited</span>}
               <time>{clockOf(message.time)}</time>
               {delivery && <DeliveryMark delivery={delivery} session={session} spelt={last} />}

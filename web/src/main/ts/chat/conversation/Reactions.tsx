@@ -1,7 +1,7 @@
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import type { Deed } from "../model/Outbox";
-import { NOT_STORED } from "../model/requests";
+import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
 import { toast } from "../ui/Toasts";
 
@@ -9,7 +9,7 @@ const SHOWN_MAX = 12;
 const NAMED_MAX = 8;
 
 export function attempt(room: Room, deed: Deed) {
-  void room.send(deed).then((stored) => stored || toast(NOT_STORED, { danger: true }));
+  void room.send(deed).then((stored) => stored || toast(whyNotStored(), { danger: true }));
 }
 
 const keyOf = (reaction: RoomEvent) => reaction.content["m.relates_to"]?.key ?? "";

@@ -1,13 +1,15 @@
-import { getPublicKey, sign, verify } from "@noble/ed25519";
 import {
   type DeviceKey,
   drawKey,
   fromBase64,
+  getPublicKey,
   join,
   KEY_BYTES,
+  sign,
   SIGNATURE_BYTES,
   statement,
   toBase64,
+  verify,
 } from "../roaming/signing";
 
 const CODE = /harbor:badge\/(\d+)\/([\w-]*)/;

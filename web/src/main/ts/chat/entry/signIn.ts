@@ -1,7 +1,7 @@
 import { call, HARBOR, Refusal } from "../../common/api";
 import { pause, requestWithin } from "../model/requests";
 import { logIn } from "../roaming/Hosts";
-import { signedLogOf } from "../roaming/SignedLog";
+import { logTablesOf } from "../roaming/SignedLog";
 import { BadBadge, type Badge } from "./Badge";
 import type { Login } from "./login";
 
@@ -45,7 +45,7 @@ export async function signIn({ badge, owner }: Holder): Promise<Login> {
 }
 
 const canKeepEvents = () =>
-  signedLogOf("")
+  logTablesOf("")
     .events.all()
     .then(
       () => true,

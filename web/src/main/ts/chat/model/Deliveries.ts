@@ -8,11 +8,14 @@ export class Deliveries {
   private readonly steps = new Map<string, number>();
   private readonly changes = signal(0);
 
+  constructor(private readonly onAdvance: (id: string) => unknown = () => {}) {}
+
   note(id: string, delivery: Delivery) {
     const step = STEPS.indexOf(delivery);
     if (step <= (this.steps.get(id) ?? -1)) return;
     this.steps.set(id, step);
     this.changes.value++;
+    if (step > 0) this.onAdvance(id);
   }
 
   /**

@@ -4,8 +4,8 @@ import type { Named } from "../text/names";
 import type { RoomEvent } from "./events";
 import {
   BEHIND,
-  browserIsFull,
   isFinal,
+  notStored,
   pauseAfter,
   Rejected,
   roomPath,
@@ -84,11 +84,13 @@ interface Try {
 
 /** Whatever signs entries in this browser: see `Signer`. */
 export interface EntrySigner {
-  nameOf(eventId: string): string | undefined;
   noteSeen(room: string, time: number): void;
   keepPlace(id: string, room: string): Promise<void>;
-  bar(id: string): Promise<boolean>;
-  unbar(id: string): Promise<void>;
+  log: {
+    nameOf(eventId: string): string | undefined;
+    bar(id: string): Promise<boolean>;
+    unbar(id: string): Promise<void>;
+  };
 }
 
 interface Options {
@@ -163,7 +165,7 @@ export class Outbox {
       this.amend(id, { refusal: undefined, isStopping: undefined, isRetried: true, asideSince });
       this.reload();
     };
-    if (this.options.signer) void this.options.signer.unbar(id).then(resume, resume);
+    if (this.options.signer) void this.options.signer.log.unbar(id).then(resume, resume);
     else resume();
   }
 
@@ -193,7 +195,7 @@ export class Outbox {
   echoed(event: RoomEvent) {
     const { signer } = this.options;
     // A hostile host could name an entry that was never signed, and so have it forgotten.
-    const id = signer ? signer.nameOf(event.event_id) : event.unsigned.transaction_id;
+    const id = signer ? signer.log.nameOf(event.event_id) : event.unsigned.transaction_id;
     const entry = this.entries.value.find((each) => each.id === id);
     if (!entry) return;
     this.taken.delete(entry.id);
@@ -271,7 +273,7 @@ export class Outbox {
         if (entry.tentative) {
           // Whichever tab wrote it may be gone, or may take it back in its turn.
           if (await this.inTurn(() => this.confirm(entry))) continue;
-          throw browserIsFull();
+          throw notStored();
         }
         const { event_id } = await this.try(entry);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
@@ -331,7 +333,7 @@ export class Outbox {
   /** False if another tab has signed it meanwhile, so that it goes after all. */
   private async refuse(id: string, refusal: Objection): Promise<boolean> {
     const { signer } = this.options;
-    return (!signer || (await signer.bar(id))) && this.amend(id, { refusal });
+    return (!signer || (await signer.log.bar(id))) && this.amend(id, { refusal });
   }
 
   /** Whether a refusal tells only of this node, as it is now. */

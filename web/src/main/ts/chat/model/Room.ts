@@ -16,9 +16,10 @@ import type { Deed } from "./Outbox";
 import { Reading } from "./Reading";
 import { Roll } from "./Roll";
 import { RoomState } from "./RoomState";
-import { SeenEvents, timeOf } from "./SeenEvents";
+import { type SavedTips, SeenEvents, timeOf } from "./SeenEvents";
 import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
+import { tableOf } from "./Table";
 import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
@@ -66,7 +67,14 @@ export class Room {
     readonly session: Session,
     readonly shelf: Shelf,
   ) {
-    this.seen = new SeenEvents(shelf);
+    this.seen = new SeenEvents(
+      shelf,
+      session.hosts && {
+        room: id,
+        table: tableOf<SavedTips>(`harbor/${session.user}/seen`, "room"),
+        counts: (id) => this.counts(id),
+      },
+    );
     this.state = new RoomState(new Roll(id, session.request));
     this.mentions = new Mentions(session.user, this.state.roll);
     this.timeline = new Timeline(id, session.request, {
@@ -74,7 +82,7 @@ export class Room {
       given: (event) => {
         session.deliveries.noteIn(
           event,
-          session.hosts?.signer.nameOf(event.event_id) !== undefined,
+          session.hosts?.signer.log.nameOf(event.event_id) !== undefined,
         );
         session.outbox.echoed(event);
         this.reading.given(event);
@@ -85,6 +93,7 @@ export class Room {
         this.reading.arrived(event);
         this.arrivals.push(event);
       },
+      outlivesHost: (event) => isMessage(event) && event.sender !== session.user,
       changed: () => {
         this.reading.changed();
         this.shareSeenTime();
@@ -190,8 +199,8 @@ export class Room {
   async recallWithdrawn() {
     const signer = this.session.hosts?.signer;
     // A browser that is killed can lose the end of its list, but not of the signer's log.
-    const safe = signer ? (await signer.safeIn(this.id)).slice(-WATCHED_MAX) : [];
-    const rejected = signer?.rejectedIn(this.id) ?? [];
+    const safe = signer ? (await signer.uploader.safeIn(this.id)).slice(-WATCHED_MAX) : [];
+    const rejected = signer?.uploader.rejectedIn(this.id) ?? [];
     for (const [id, order] of new Map([...this.watched(), ...rejected, ...safe])) {
       if (!this.timeline.covers(order) || this.timeline.get(id)) continue;
       await this.timeline.explain(id);

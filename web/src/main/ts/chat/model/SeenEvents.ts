@@ -1,5 +1,7 @@
 import { firstFrom, orderOf, type RoomEvent } from "./events";
+import { pause } from "./requests";
 import type { Shelf } from "./Shelf";
+import type { Table } from "./Table";
 
 /** Of one sender, in one visit to a host. Each stands for those before it on its device. */
 const EVENTS_MAX = 200;
@@ -7,11 +9,25 @@ const EVENTS_MAX = 200;
 const TIPS_MAX = 125;
 /** The latest of a room, so that the outbox keeps its share of the browser's storage. */
 const SAVED_TIPS_MAX = 300;
+/** A busy room's tips go to the disk no more often. */
+const SAVE_GAP_MILLIS = 500;
 
 type Counts = (id: string, isAction: boolean) => boolean;
 
 /** A tip of one page, for other tabs and for after a reload. */
 type SavedTip = [time: number, id: string, sender: string, page: number, isAction: boolean];
+
+export interface SavedTips {
+  room: string;
+  tips: SavedTip[];
+}
+
+/** A browser that is killed loses the last minute of its shelf, but nothing of a table. */
+interface Durable {
+  room: string;
+  table: Table<SavedTips>;
+  counts(id: string): boolean;
+}
 
 interface Seen {
   id: string;
@@ -32,8 +48,16 @@ export class SeenEvents {
   /** For each sender and visit, in order. */
   private readonly bySender = new Map<string, Map<number, Seen[]>>();
   private readonly page = crypto.getRandomValues(new Uint32Array(1))[0]!;
+  /** Ends when the tips may next be saved. */
+  private rest: Promise<unknown>;
+  private isUnsaved = false;
 
-  constructor(private readonly shelf: Shelf) {}
+  constructor(
+    private readonly shelf: Shelf,
+    private readonly durable?: Durable,
+  ) {
+    this.rest = this.restore().catch(() => {});
+  }
 
   note(event: RoomEvent, visit: number) {
     const visits = this.bySender.get(event.sender) ?? new Map<number, Seen[]>();
@@ -52,6 +76,7 @@ export class SeenEvents {
         1,
       );
     this.bySender.set(event.sender, visits.set(visit, seen));
+    this.saveSoon();
   }
 
   /** The capped events that a cut must name so as to keep all those that count. */
@@ -64,16 +89,38 @@ export class SeenEvents {
   }
 
   /** Replaces what this page has saved before. The tips of other pages stay. */
-  save(counts: (id: string) => boolean) {
+  save(counts: (id: string) => boolean): SavedTip[] {
     const tips = this.savedByOthers().filter(([, id]) => counts(id));
     for (const sender of this.bySender.keys()) {
       const actions = this.ownTipsOf(sender, (id, isAction) => isAction && counts(id));
       for (const { id, order, isAction } of [...this.ownTipsOf(sender, counts), ...actions])
         tips.push([timeOf(order), id, sender, this.page, isAction]);
     }
+    return this.share(tips);
+  }
+
+  private share(tips: SavedTip[]): SavedTip[] {
     // Where two pages have one tip, the other's stays: this page drops its own for a later one.
     const distinct = [...new Map(tips.reverse().map((tip) => [tip[1], tip])).values()];
-    this.shelf.put("seen tips", distinct.sort(([a], [b]) => a - b).slice(-SAVED_TIPS_MAX));
+    const latest = distinct.sort(([a], [b]) => a - b).slice(-SAVED_TIPS_MAX);
+    this.shelf.put("seen tips", latest);
+    return latest;
+  }
+
+  private saveSoon() {
+    if (!this.durable || this.isUnsaved) return;
+    const { room, table, counts } = this.durable;
+    this.isUnsaved = true;
+    this.rest = this.rest.then(async () => {
+      this.isUnsaved = false;
+      await table.put([{ room, tips: this.save(counts) }]).catch(() => {});
+      await pause(SAVE_GAP_MILLIS);
+    });
+  }
+
+  private async restore() {
+    const [kept] = (await this.durable?.table.all(this.durable.room)) ?? [];
+    if (kept) this.share([...this.savedByOthers(), ...kept.tips]);
   }
 
   private savedByOthers(): SavedTip[] {

@@ -47,6 +47,7 @@ export class Session {
   private readonly listeners = new Set<MessageListener>();
   private stopped = false;
   private showsSavedHistory = false;
+  private hasSynced = false;
 
   constructor(
     readonly user: string,
@@ -55,7 +56,7 @@ export class Session {
     /** Only for a browser that keeps its own key, and so can use any host. */
     readonly hosts?: Hosts,
   ) {
-    this.deliveries = hosts?.signer.deliveries ?? new Deliveries();
+    this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.blocked = new BlockList(user, request, this.shelf);
     this.outbox = new Outbox(this.shelf.within("outbox"), request, {
@@ -166,6 +167,8 @@ export class Session {
     // It may be a day old, and keeping it on show would mean loading all that was said since.
     if (this.showsSavedHistory) for (const room of this.rooms.value) room.timeline.clear();
     this.showsSavedHistory = false;
+    const saved = this.hasSynced ? undefined : this.shelf.get<SavedHistory>("history");
+    this.hasSynced = true;
     if (sync["chat.harbor.afresh"]) {
       // What the user has written stays in sight, even at a node that lacks its room.
       this.rooms.value = this.rooms.value.filter(
@@ -178,6 +181,7 @@ export class Session {
     for (const [id, part] of Object.entries(invite)) this.open(id).invite(part.invite_state.events);
     for (const [id, part] of Object.entries({ ...join, ...leave })) {
       const room = this.open(id);
+      if (saved?.rooms[id]) room.timeline.remember(saved.rooms[id]["chat.harbor.superseded"]);
       for (const event of room.apply(part)) {
         if (!isMessage(event) || event.sender === this.user || this.blocked.has(event.sender))
           continue;

@@ -1,3 +1,5 @@
+import { signal } from "@preact/signals";
+
 /**
  * Records that survive a killed browser or a flat battery. `localStorage` does not promise that:
  * Chromium writes it to the disk about once a minute, and says nothing if the disk is full.
@@ -13,6 +15,9 @@ export interface Table<T> {
 
 const STORE = "events";
 
+/** Safari can lose its database process while a tab sleeps. Nothing opens then, until a reload. */
+export const isDatabaseLost = signal(false);
+
 /** An IndexedDB database. Its transactions are the only lock among tabs that plain HTTP has too. */
 export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
   // Opened for each use, since a browser may close a connection while the page sleeps.
@@ -25,7 +30,11 @@ export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
       opening.onupgradeneeded = () => opening.result.createObjectStore(STORE, { keyPath });
       opening.onsuccess = () => opened(opening.result);
       opening.onerror = () => failed(opening.error);
+    }).catch((failure) => {
+      isDatabaseLost.value = failure?.name === "UnknownError";
+      throw failure;
     });
+    isDatabaseLost.value = false;
     return new Promise<R>((done, failed) => {
       const transaction = database.transaction(STORE, mode, { durability: "strict" });
       const result = work(transaction.objectStore(STORE));

@@ -27,6 +27,8 @@ export interface TimelineListener {
   arrived(event: RoomEvent): void;
   /** The members whom a page names. */
   named(members: RoomEvent[]): void;
+  /** Whether an event that was shown is to stay so at a host that lacks it. */
+  outlivesHost?(event: RoomEvent): boolean;
   /** That was all, for this answer. */
   changed(): void;
 }
@@ -41,6 +43,8 @@ export interface TimelineListener {
  */
 export class Timeline {
   private readonly byId = new Map<string, RoomEvent>();
+  /** What an earlier visit showed. Each is asked about if the history turns out to lack it. */
+  private remembered: RoomEvent[] = [];
   private readonly sorted = signal<readonly RoomEvent[]>([]);
   private readonly shownFrom = signal(END);
   private readonly trueFrom = signal(END);
@@ -121,9 +125,17 @@ export class Timeline {
 
   /** For when the user may no longer read what is held: its absence then says nothing. */
   forgetAllBut(keep: (event: RoomEvent) => boolean) {
+    this.remembered = [];
     this.change(() => {
       for (const [id, event] of this.byId) if (!keep(event)) this.byId.delete(id);
     });
+  }
+
+  /** Takes what an earlier visit has shown. */
+  remember(events: readonly RoomEvent[]) {
+    this.remembered = events.filter(
+      (each) => amendedBy(each) || this.listener.outlivesHost?.(each),
+    );
   }
 
   clear() {
@@ -167,10 +179,20 @@ export class Timeline {
     return this.unlessVoided(this.fetch(id), (event, overtaken) => {
       if (overtaken.has(id)) return;
       const held = this.byId.get(id);
-      if (held && !verdictOf(held)) return;
-      if (!event) this.byId.delete(id);
+      if (held && !verdictOf(held) && !held.unsigned["chat.harbor.absent"]) return;
+      if (!event && held && this.listener.outlivesHost?.(held)) this.keepAbsent(id);
+      else if (!event) this.byId.delete(id);
       else if (verdictOf(event)) this.byId.set(id, marker(held ?? event, verdictOf(event)!));
     });
+  }
+
+  /** A host that lacks a message lacks its edits and its deletion too, so those count again as well. */
+  private keepAbsent(id: string) {
+    const held = this.byId.get(id)!;
+    if (verdictOf(held) !== UNEXPLAINED) return;
+    this.byId.set(id, absent(held));
+    for (const event of this.byId.values())
+      if (amendedBy(event) === id) this.keepAbsent(event.event_id);
   }
 
   private loadPage(limit: number): Promise<void> {
@@ -212,6 +234,10 @@ export class Timeline {
 
   /** The node counts just `events` between two keys, unless a later sync has said otherwise. */
   private settle(events: RoomEvent[], from: string, until: string, overtaken: Set<string>) {
+    for (const event of this.remembered)
+      if (orderOf(event) >= from && !this.byId.has(event.event_id))
+        this.byId.set(event.event_id, event);
+    this.remembered = this.remembered.filter((event) => orderOf(event) < from);
     const counted = new Set(events.map((event) => event.event_id));
     for (const [id, held] of this.byId) {
       if (orderOf(held) < from || orderOf(held) >= until) continue;
@@ -236,6 +262,13 @@ export class Timeline {
 
 // A page reaches to its place, which may lie well before its first event if withdrawn ones were passed.
 const keyAt = (place: string | undefined) => place?.slice(1) ?? START;
+
+const amendedBy = (event: RoomEvent) => event.redacts ?? event.content["m.relates_to"]?.event_id;
+
+const absent = (event: RoomEvent): RoomEvent => ({
+  ...event,
+  unsigned: { ...event.unsigned, "chat.harbor.withdrawn": undefined, "chat.harbor.absent": true },
+});
 
 const marker = (event: RoomEvent, verdict: string): RoomEvent => ({
   ...event,

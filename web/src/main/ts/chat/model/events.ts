@@ -29,6 +29,8 @@ export interface RoomEvent {
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;
     "chat.harbor.edits"?: string;
+    /** Set by the page, on a message that it has shown and that its present host lacks. */
+    "chat.harbor.absent"?: boolean;
     transaction_id?: string;
     redacted_because?: RoomEvent;
     "m.relations"?: { "m.replace"?: RoomEvent };

@@ -17,6 +17,8 @@ export interface Message {
   deletion?: RoomEvent;
   /** The verdict, if it is withdrawn. */
   withdrawn?: string;
+  /** Whether it was read at another host, and this one lacks it. */
+  isAbsent?: boolean;
   reactions?: RoomEvent[];
 }
 
@@ -76,6 +78,7 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
     mentioned: mentions && (mentions.user_ids ?? []),
     deletion,
     withdrawn,
+    isAbsent: event.unsigned["chat.harbor.absent"],
   };
 }
 

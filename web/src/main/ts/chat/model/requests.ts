@@ -1,4 +1,5 @@
 import { callUnlessSilent, CLIENT, Refusal } from "../../common/api";
+import { isDatabaseLost } from "./Table";
 
 /** Calls the client API as the user. The path is whole, or what follows `/_matrix/client/v3`. */
 export type Request = <T>(method: string, path: string, body?: unknown) => Promise<T>;
@@ -17,8 +18,11 @@ export const BEHIND = "CHAT.HARBOR_BEHIND";
 /** In a request for new levels: the one user whose level it is to change. */
 export const MEMBER = "chat.harbor.member";
 
-export const NOT_STORED = "This browser has no room to store it, so it was not sent.";
-export const browserIsFull = () => new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", NOT_STORED);
+export const whyNotStored = () =>
+  isDatabaseLost.value
+    ? "This browser has lost its storage, so it was not sent. Reload the page to mend that."
+    : "This browser has no room to store it, so it was not sent.";
+export const notStored = () => new Refusal(507, "CHAT.HARBOR_BROWSER_FULL", whyNotStored());
 
 /** The browser has signed it, and no host has said that it has it. It goes to the next that will. */
 export class Unconfirmed extends Error {

@@ -98,9 +98,9 @@ export class Hosts {
       method === "GET" ? send(method, path) : this.signer.write(send, method, path, body),
     );
 
-  /** See `Signer.sendAgain`. */
+  /** See `Resender.sendAgain`. */
   sendAgain() {
-    return this.atOneHost((send) => this.signer.sendAgain(send));
+    return this.atOneHost((send) => this.signer.resender.sendAgain(send));
   }
 
   /** One request may be several exchanges, and all must go to the same host. */
@@ -173,8 +173,11 @@ export class Hosts {
     try {
       const fitter = await this.fitterThan(connection, fitness);
       if (connection !== this.last) return;
-      if (fitter !== undefined) this.search({ preferred: fitter, askedLast: connection.address });
-      else await this.signer.followUp(joining(connection)).catch(unlessDiskFull);
+      if (fitter !== undefined)
+        return this.search({ preferred: fitter, askedLast: connection.address });
+      const { uploader } = this.signer;
+      await uploader.followUp(joining(connection)).catch(unlessDiskFull);
+      if (fitness >= WELL) await uploader.askWhatIsAtHome(joining(connection));
     } catch {
       if (connection === this.last) this.search();
     } finally {
@@ -206,7 +209,8 @@ export class Hosts {
     for (const address of this.addresses()) void fitnessAt(address);
   }
 
-  private addresses(): string[] {
+  /** Of all the venue's hosts. */
+  addresses(): string[] {
     return [ORIGIN, ...(this.options.shelf.get<string[]>("hosts") ?? [])];
   }
 
@@ -285,7 +289,7 @@ export class Hosts {
     }
     const connection = { address, token };
     // A host with a full disk can still be read from.
-    await this.signer.uploadAll(joining(connection), address).catch(unlessDiskFull);
+    await this.signer.uploader.uploadAll(joining(connection), address).catch(unlessDiskFull);
     this.current.value = await this.probe(address, token, JOIN_PATIENCE_MILLIS);
     if (token !== this.last?.token) this.abort(() => true);
     [this.last, this.searching] = [connection, false];

@@ -1,7 +1,6 @@
 /** The events of others that a browser keeps, because its own cannot show without them. */
 import { HARBOR } from "../../common/api";
 import type { Request } from "../model/requests";
-import type { Table } from "../model/Table";
 import { hashOf, idOf, kindOf, parse } from "./drafts";
 import type { Need } from "./SignedLog";
 import { fromBase64, SIGNATURE_BYTES } from "./signing";
@@ -25,19 +24,17 @@ function keyOf(room: string, event: string): string {
   return `${room} $${idOf(parse(bytes), bytes.subarray(-SIGNATURE_BYTES))}`;
 }
 
-export const needsIn = (table: Table<Need>, room: string) => table.all(`${room} `);
-
 /**
- * What a draft needs and the table lacks. It must be stored all at once, since a need that is held
+ * What a draft needs and is not stored yet. It must be stored all at once, since a need that is held
  * is taken to be held with its own.
  */
 export async function newNeeds(
   send: Request,
-  table: Table<Need>,
+  stored: Need[],
   room: string,
   first: NeedsPage,
 ): Promise<Need[]> {
-  const held = new Set((await needsIn(table, room)).map(({ key }) => key));
+  const held = new Set(stored.map(({ key }) => key));
   const found: Need[] = [];
   let wanted: string[] = [];
   for (let page = first, pages = 1, length = 0; ; pages++) {

@@ -8,8 +8,9 @@ export function keepAppOffline() {
 /** The host lets the browser cache the app for days, so nothing else would renew it. */
 async function renewCopy() {
   const renew = async (file: string) => (await fetch(file, { cache: "no-cache" })).blob();
-  // This shows that the host answers: a request to a silent one would lock the cached copy.
-  await renew("/_matrix/client/versions");
+  // A request to a silent host would lock the cached copy, and a captive portal's page would replace it.
+  const versions = await fetch("/_matrix/client/versions", { cache: "no-store" });
+  if (!(await versions.json()).unstable_features["chat.harbor"]) return;
   if (location.protocol === "https:") {
     // Under a new address, so that it is fetched anew. Chromium takes a page to be as public or as
     // local as the server that its worker came from, and lets no public one call the gateways.

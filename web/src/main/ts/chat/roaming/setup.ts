@@ -1,22 +1,27 @@
 /** Ties a browser that keeps its own key to the page: its storage, its visibility, its notices. */
 import { computed, effect } from "@preact/signals";
 import { amendLogin, identityOf, keptLogin, type Login } from "../entry/login";
+import { storage } from "../entry/storage";
 import { type Session, shelfOf } from "../model/Session";
+import { Shelf } from "../model/Shelf";
 import { toast } from "../ui/Toasts";
 import { Hosts } from "./Hosts";
 import { shareSettings } from "./sharedSettings";
-import { signedLogOf } from "./SignedLog";
+import { logTablesOf } from "./SignedLog";
 import { Signer } from "./Signer";
 import type { DeviceKey } from "./signing";
 
 /** The history is also saved whenever the page is hidden, so this matters only in a crash. */
 const SAVE_EVERY_MILLIS = 30_000;
 
+/** The logouts that hosts are still owed, whoever is signed in now. */
+export const owedLogouts = new Shelf(storage, "harbor.logouts/");
+
 export function hostsFor(login: Login, device: DeviceKey): Hosts {
   const kept = () => (identityOf(keptLogin()) === identityOf(login) ? keptLogin() : undefined);
   return new Hosts({
     device,
-    signer: new Signer(login.user, device, signedLogOf(login.user)),
+    signer: new Signer(login.user, device, logTablesOf(login.user)),
     shelf: shelfOf(login.user, localStorage),
     originToken: { get: () => kept()?.token, set: (token) => amendLogin(login, { token }) },
     isVisible: () => !document.hidden,

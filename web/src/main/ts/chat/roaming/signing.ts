@@ -1,9 +1,8 @@
 /** Keys and statements, as in docs/protocol.md, 1.2. Bytes travel and are kept as base64url. */
-import { getPublicKey, hashes, sign } from "@noble/ed25519";
-import { sha512 } from "@noble/hashes/sha2.js";
-
 // crypto.subtle is not there over plain HTTP.
-hashes.sha512 = sha512;
+import { ed25519 } from "@noble/curves/ed25519.js";
+
+export const { getPublicKey, sign, verify } = ed25519;
 
 export const KEY_BYTES = 32;
 export const SIGNATURE_BYTES = 64;

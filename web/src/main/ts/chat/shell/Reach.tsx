@@ -4,6 +4,7 @@ import { useRef } from "preact/hooks";
 import { keepsNothing } from "../entry/storage";
 import type { Status } from "../model/events";
 import type { Session } from "../model/Session";
+import { isDatabaseLost } from "../model/Table";
 import { unsentIn } from "../rooms/counts";
 import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
@@ -21,7 +22,7 @@ export function Reach({ session }: { session: Session }) {
   ).value;
   const status = session.connection.value === "live" ? session.status.value : undefined;
   const otherGuests = Math.max(0, (session.hosts?.current.value?.users ?? 0) - 1);
-  const waiting = session.hosts?.signer.waiting.value.size ?? 0;
+  const waiting = session.hosts?.signer.uploader.waiting.value.size ?? 0;
   const sights = status ? sightsIn(status, otherGuests) : [];
   const cutOff = !status || isCutOff(status);
   const catchingUp = status?.catching_up && !cutOff;
@@ -45,6 +46,13 @@ export function Reach({ session }: { session: Session }) {
         {session.connection.value === "lost" && <Note icon="warning" text={lostText(session)} />}
         {status?.storage_full && (
           <Note icon="warning" text="Storage is full: nothing new is saved" />
+        )}
+        {isDatabaseLost.value && (
+          <Note icon="warning" text="This browser has lost its storage: nothing can be sent">
+            <button type="button" onClick={loadAnew}>
+              Reload
+            </button>
+          </Note>
         )}
         {keepsNothing && (
           <Note
@@ -97,6 +105,13 @@ export function Reach({ session }: { session: Session }) {
       )}
     </aside>
   );
+}
+
+/** Unlike a reload, a visit from another address may use the cached app if its host is down. */
+function loadAnew() {
+  const { href } = location;
+  history.replaceState(null, "", "?");
+  location.replace(href);
 }
 
 function lostText(session: Session): string {

@@ -142,7 +142,7 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
   const atRisk = useSignal(0);
   useEffect(() => {
     if (!asking.value) return;
-    session.hosts?.signer.messagesAtRisk().then(
+    session.hosts?.signer.uploader.messagesAtRisk().then(
       (count) => (atRisk.value = count),
       () => {},
     );

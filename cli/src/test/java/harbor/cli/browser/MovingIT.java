@@ -80,7 +80,7 @@ class MovingIT extends BrowserTest {
     ana.choose(ana.message("A question"), "Reply");
     east.toBrowsers().cut();
     ana.tab().awaitNotice("Now connected through West.");
-    assertThat(ana.message("A question")).hasCount(0);
+    assertThat(ana.message("A question")).containsText("Not on this gateway yet");
     ana.send("The answer");
     assertThat(ana.row("The answer")).containsText("has not got what you answered");
     ana.send("See you");

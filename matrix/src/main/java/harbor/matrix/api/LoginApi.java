@@ -66,6 +66,7 @@ final class LoginApi {
     api.addOpenExtension("POST", "/badge/login", call -> admit(call, reception::admit));
     api.addOpenExtension("POST", "/device/challenge", this::challengeDevice);
     api.addOpenExtension("POST", "/device/login", call -> admit(call, reception::admitBrowser));
+    api.addOpenExtension("POST", "/device/logout", this::logOutDevice);
     api.addExtension("POST", "/password", this::drawPassword);
     api.add("POST", "/logout", this::logOut);
     api.add("GET", "/account/whoami", this::whoAmI);
@@ -174,6 +175,15 @@ final class LoginApi {
   private CompletableFuture<JsonNode> logOut(Exchange exchange) {
     String token = requireNonNull(exchange.call().accessToken());
     return sessions.close(exchange.session(), token).thenApply(done -> Json.object());
+  }
+
+  private CompletableFuture<JsonNode> logOutDevice(Call call) {
+    Enrolment enrolment = enrolmentIn(call.body());
+    byte[] proof = Secrets.bytes(call.body().text("proof"));
+    return reception
+        .verifyLogout(enrolment, proof, checks.forCaller(call.peer()))
+        .thenCompose(proved -> sessions.closeAll(enrolment.device()))
+        .thenApply(done -> Json.object());
   }
 
   private CompletableFuture<JsonNode> whoAmI(Exchange exchange) {

@@ -17,6 +17,7 @@ import harbor.node.Node;
 import harbor.node.Request;
 import harbor.node.RoomSetUp;
 import harbor.node.Upload;
+import harbor.node.store.Delivery;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -162,6 +163,7 @@ final class SigningApi {
       outcomes.add(
           upload
               .outcome()
+              .thenCompose(outcome -> withHomeReceipt(upload.event(), outcome))
               .handle((outcome, failure) -> describe(upload.event(), outcome, failure)));
     }
     writes.addAll(outcomes);
@@ -204,12 +206,28 @@ final class SigningApi {
       return json.put(
           "verdict", outcome.verdict() == null ? "waiting" : Ids.word(outcome.verdict()));
     }
-    if (failure instanceof Refused refusal
+    if (failure != null
+        && failure.getCause() instanceof Refused refusal
         && (refusal.reason() == Refused.Reason.MALFORMED
             || refusal.reason() == Refused.Reason.ALLOWANCE_SPENT)) {
       return json.put("verdict", Ids.word(refusal.reason()));
     }
-    throw new CompletionException(failure);
+    throw failure instanceof CompletionException wrapped
+        ? wrapped
+        : new CompletionException(failure);
+  }
+
+  /** A node follows only the events that came in through it. This may have come in elsewhere. */
+  private CompletableFuture<Upload.Outcome> withHomeReceipt(
+      RoomEvent event, Upload.Outcome outcome) {
+    if (outcome.delivery() != Delivery.LEFT_THIS_DEVICE) return completedFuture(outcome);
+    return node.ask(
+        replica -> {
+          Placed placed = replica.history().placed(event.id());
+          return placed != null && replica.isAtHome(placed, true)
+              ? new Upload.Outcome(Delivery.REACHED_HOME, outcome.verdict())
+              : outcome;
+        });
   }
 
   /** In one commit, so that no crash leaves a new room without its name. */

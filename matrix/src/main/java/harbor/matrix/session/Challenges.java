@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class Challenges {
   static final long LIFE_MILLIS = 120_000;
-  private static final String PURPOSE = "login";
+  static final String PURPOSE = "login";
   private static final int BYTES = 32;
 
   private final Clock clock;

@@ -1,5 +1,6 @@
 package harbor.matrix.session;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import harbor.matrix.http.MatrixError;
@@ -71,6 +72,17 @@ public final class Reception {
             device ->
                 Durably.write(node, (replica, done) -> replica.publish(enrolment, done))
                     .thenApply(held -> device));
+  }
+
+  /** The proof needs no challenge, since to repeat it ends only what its signer has ended. */
+  public CompletableFuture<Void> verifyLogout(Enrolment enrolment, byte[] proof, Executor caller) {
+    return venue.thenAcceptAsync(
+        here -> {
+          byte[] statement = here.statement(Challenges.PURPOSE, "logout".getBytes(US_ASCII));
+          if (!enrolment.isGenuine(here) || !enrolment.deviceKey().verifies(statement, proof))
+            throw MatrixError.forbidden("That is no proof of the device.");
+        },
+        caller);
   }
 
   private CompletableFuture<Void> verify(

@@ -210,7 +210,7 @@ public final class Sessions {
     Object holder = session.keyInBrowser() ? device.id() : device.user();
     String token = holder + "_" + Secrets.text(Secrets.draw(32));
     return revise(
-            device,
+            device.id(),
             (replica, lines) -> {
               String password = Objects.toString(livePassword(replica, device.id()), "");
               String proved = proof.passwordNote();
@@ -227,9 +227,19 @@ public final class Sessions {
     if (isPassword(token)) throw MatrixError.forbidden("The password cannot be logged out.");
     String hash = hash(token);
     return revise(
-        session.device(),
+        session.device().id(),
         (replica, lines) ->
             lines.removeIf(line -> line.startsWith(hash) || parentOf(line).equals(hash)));
+  }
+
+  /** Ends every session of a device. If it has none here, nothing is written. */
+  public CompletableFuture<@Nullable Void> closeAll(DeviceId device) {
+    return node.ask(replica -> lines(replica.note(sessionsOf(device))).isEmpty())
+        .thenCompose(
+            hasNone ->
+                hasNone
+                    ? completedFuture(null)
+                    : revise(device, (replica, lines) -> lines.clear()));
   }
 
   /** A thief must not push out the session whose logout would end the thief's own. */
@@ -267,12 +277,12 @@ public final class Sessions {
   }
 
   private CompletableFuture<@Nullable Void> revise(
-      Device device, BiConsumer<Replica, List<String>> change) {
+      DeviceId device, BiConsumer<Replica, List<String>> change) {
     return Durably.write(
         node,
         (replica, done) ->
             replica.reviseNote(
-                sessionsOf(device.id()),
+                sessionsOf(device),
                 note -> {
                   List<String> lines = lines(note);
                   change.accept(replica, lines);
