@@ -320,3 +320,31 @@ test("an entry is not given up while another tab's try is under way", async (t) 
   await wait();
   assert.equal(entry().refusal?.errcode, "M_NOT_FOUND");
 });
+
+test("what slow mode refuses goes by itself, in order", async (t) => {
+  const [wait, node] = [virtualTime(t), fakeNode()];
+  let turns = 1;
+  const request = (async (_, path, content) => {
+    if (turns === 0) throw new Refusal(403, "M_FORBIDDEN", "Slow mode is on.", 9_999_000);
+    turns--;
+    return node.take(path, content);
+  }) as Request;
+  const outbox = new Outbox(new Shelf(memoryStorage(), ""), request);
+  for (const text of ["one", "two", "three"]) await post(outbox, text);
+  await wait();
+  assert.deepEqual(node.texts(), ["one"]);
+
+  turns = 2;
+  await wait();
+  assert.deepEqual(node.texts(), ["one", "two", "three"]);
+});
+
+test("without a signer, only what was never tried can be cancelled", async (t) => {
+  const wait = virtualTime(t);
+  const outbox = new Outbox(new Shelf(memoryStorage(), ""), () => Promise.reject(new TypeError()));
+  for (const text of ["may have arrived", "behind it"]) await post(outbox, text);
+  await wait();
+
+  const ids = outbox.entries.value.map(({ id }) => id);
+  assert.deepEqual([await outbox.cancel(ids[0]!), await outbox.cancel(ids[1]!)], [false, true]);
+});

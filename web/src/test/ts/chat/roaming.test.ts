@@ -710,3 +710,32 @@ test("a link that drops for ten seconds moves no page", async (context) => {
   }
   assert.equal(hosts.current.value?.name, "East");
 });
+
+test("what waits for a host can be cancelled, and what is signed cannot", async (context) => {
+  const { east, west, openTab, pass } = venue(context);
+  const { outbox, say } = openTab();
+  east.isFull = west.isFull = true;
+  for (const text of ["signed", "regretted", "kept"]) await say(text);
+  await pass(1_000);
+  const [signed, regretted] = outbox.entries.value;
+
+  assert.deepEqual(
+    [await outbox.cancel(signed!.id), await outbox.cancel(regretted!.id)],
+    [false, true],
+  );
+  east.isFull = west.isFull = false;
+  await pass(10_000);
+  assert.deepEqual(new Set([...east.texts(), ...west.texts()]), new Set(["signed", "kept"]));
+});
+
+test("a second tap on a reaction that waits takes it back", async (context) => {
+  const { east, west, openTab } = venue(context);
+  east.power = west.power = "off";
+  const { outbox } = openTab();
+  const tap = () => outbox.add(ROOM, { kind: "react", key: "+", target: "$1" });
+  const counts = [];
+  for (let taps = 0; taps < 3; taps++)
+    counts.push(await tap().then(() => outbox.entries.value.length));
+
+  assert.deepEqual(counts, [1, 0, 1]);
+});

@@ -1,6 +1,7 @@
 import type { Deed, Outgoing } from "../model/Outbox";
 import type { Room } from "../model/Room";
 import { Icon } from "../ui/Icon";
+import { toast } from "../ui/Toasts";
 import { nodeOf } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Text } from "./Text";
@@ -28,6 +29,8 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
     room.draft.restore(deed);
     outbox.discard(id);
   };
+  const cancel = async (then = () => {}) =>
+    (await outbox.cancel(id)) ? then() : toast("It is on its way. Delete it once it shows.");
   return (
     <article
       class="message own"
@@ -64,6 +67,14 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
               </>
             )}
             <button onClick={() => outbox.giveUp(id)}>Stop trying</button>
+          </div>
+        )}
+        {waiting && !refusal && !obstacle && outbox.mayCancel(entry) && (
+          <div class="remedies">
+            {editable && (
+              <button onClick={() => cancel(() => room.draft.restore(deed))}>Edit</button>
+            )}
+            <button onClick={() => cancel()}>Cancel</button>
           </div>
         )}
         {refusal && (

@@ -52,6 +52,7 @@ export const lacksQuote = ({ errcode }: Objection, { deed }: Outgoing) =>
 
 export function whyHeldUp(obstacle: Objection, entry: Outgoing, node: string): string {
   if (obstacle.errcode === "CHAT.HARBOR_STORAGE_FULL") return whyRefused(obstacle, node);
+  if (obstacle.errcode === "M_FORBIDDEN") return "Slow mode is on. It goes when its turn comes.";
   if (!lacksQuote(obstacle, entry)) return `This ${node} has not yet got all that you have seen.`;
   const millis = entry.asideSince === undefined ? TARGET_PATIENCE_MILLIS : ASIDE_PATIENCE_MILLIS;
   const then =

@@ -45,6 +45,8 @@ export interface Objection {
   verdict?: string;
 }
 
+const CANCELLED: Objection = { errcode: "M_FORBIDDEN", error: "It was stopped." };
+
 export interface Outgoing {
   /** The transaction id. These sort in the order of writing. */
   id: string;
@@ -139,6 +141,12 @@ export class Outbox {
 
   /** False if the browser could not store it. It is then not sent either. */
   async add(room: string, deed: Deed, seen?: string[], after?: number): Promise<boolean> {
+    const twin = [...this.stored(), ...this.taken.values()].find((each) => repeats(deed, each));
+    if (twin) {
+      // A second tap takes a reaction back, if it still can.
+      if (deed.kind === "react") await this.cancel(twin.id);
+      return true;
+    }
     const time = Date.now();
     // The clock may stand still, or be set back.
     const last = [this.stored().pop(), this.entries.value.slice(-1)[0]];
@@ -176,6 +184,21 @@ export class Outbox {
     this.reload();
     if (obstacle && !this.isBeingTried(id))
       void this.refuse(id, obstacle).then(() => this.reload());
+  }
+
+  /** Whether `cancel` may succeed. Without a signer, a try that got no answer may have sent it. */
+  mayCancel(entry: Outgoing): boolean {
+    const first = this.stored().find((each) => this.queueOf(each) === this.queueOf(entry));
+    const isUntried = first !== undefined && first.id < entry.id && !this.isBeingTried(entry.id);
+    return !entry.eventId && (this.options.signer !== undefined || isUntried);
+  }
+
+  /** Takes back what is still on its way. False if it is too late, since a node may have it. */
+  async cancel(id: string): Promise<boolean> {
+    const entry = this.shelf.get<Outgoing>(id);
+    if (!entry || !this.mayCancel(entry) || !(await this.refuse(id, CANCELLED))) return false;
+    this.discard(id);
+    return true;
   }
 
   /** Says whether a reply is to wait for its target however long that takes, or not at all. */
@@ -283,7 +306,8 @@ export class Outbox {
         const hasLeftQueue = await this.meet(failure, entry, queue);
         failures = hasLeftQueue ? 0 : failures + 1;
         this.show(queue, failures > 0);
-        if (failures > 0) await pauseAfter(failure, failures);
+        // Slow mode may be turned off long before its wait is over.
+        if (failures > 0) await pauseAfter(isSlowed(failure) ? undefined : failure, failures);
         continue;
       }
       this.note(entry, undefined);
@@ -340,7 +364,7 @@ export class Outbox {
   private mayPass(failure: unknown): boolean {
     if (!(failure instanceof Refusal)) return false;
     if (failure.errcode === "CHAT.HARBOR_STORAGE_FULL") return this.options.roams === true;
-    return failure.status === 404 || failure.errcode === BEHIND;
+    return isSlowed(failure) || failure.status === 404 || failure.errcode === BEHIND;
   }
 
   private noteMissing(deed: Deed) {
@@ -449,6 +473,14 @@ export function requestOf(room: string, id: string, deed: Deed): { path: string;
   const type = deed.kind === "react" ? "m.reaction" : "m.room.message";
   return { path: roomPath(room, "send", type, id), body: contentOf(deed) };
 }
+
+const isSlowed = (failure: unknown) =>
+  failure instanceof Refusal && failure.status === 403 && failure.retryAfterMillis !== undefined;
+
+const repeats = (deed: Deed, queued: Outgoing) =>
+  (deed.kind === "react" || deed.kind === "redact") &&
+  !queued.refusal &&
+  JSON.stringify(deed) === JSON.stringify(queued.deed);
 
 /** A node that has lost its disk says that it is catching up, for as long as it is alone. */
 const mayLackTarget = (failure: unknown) =>
