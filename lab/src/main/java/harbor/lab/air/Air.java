@@ -9,6 +9,7 @@ import harbor.lab.scenario.Places;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import harbor.lab.time.Agenda;
+import harbor.lab.time.Agendas;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Agenda} decides whether time is virtual or real. Every station is off at first.
  */
 public final class Air {
-  private final Agenda agenda;
+  private final Agendas agendas;
   private final Map<String, Station> stations = new HashMap<>();
   private final List<String> nodeIds;
   private final Map<String, Cell> cells = new LinkedHashMap<>();
@@ -42,10 +43,16 @@ public final class Air {
   private @Nullable String home;
 
   public Air(Scenario scenario, Agenda agenda, SplittableRandom random) {
-    this.agenda = agenda;
+    this(scenario, () -> agenda, random);
+  }
+
+  /** All its methods belong to the world's agenda. */
+  public Air(Scenario scenario, Agendas agendas, SplittableRandom random) {
+    this.agendas = agendas;
+    Halls halls = new Halls(scenario, agendas);
     this.nodeIds = scenario.nodes().stream().map(NodeSpec::id).toList();
     for (NodeSpec node : scenario.nodes()) {
-      stations.put(node.id(), new Station(node.id(), stations.size(), agenda));
+      stations.put(node.id(), new Station(node.id(), stations.size(), halls.ofNode(node.id())));
       byAddress.add(station(node.id()));
       station(node.id()).setScreenOn(!node.pocket());
       if (node.role() == NodeSpec.Role.HOME) home = node.id();
@@ -54,6 +61,7 @@ public final class Air {
     for (CellSpec cell : scenario.cells()) {
       if (cell.medium() == Link.Medium.WIFI) wellKnown.put(cell.id(), wellKnownIn(cell, scenario));
       SplittableRandom own = random.split();
+      Agenda agenda = halls.ofCell(cell.id());
       open(
           cell.floor() == null
               ? new Cell(cell, agenda, own)
@@ -100,20 +108,24 @@ public final class Air {
   }
 
   public void enter(String cell, List<String> nodes) {
+    agendas.alignHalls();
     nodes.forEach(node -> station(node).enter(cell(cell)));
   }
 
   /** The home server is the far end of every internet cell, and cannot leave one. */
   public void exit(String cell, List<String> nodes) {
+    agendas.alignHalls();
     boolean internet = cell(cell).spec.medium() == Link.Medium.INTERNET;
     for (String node : nodes) if (!(internet && node.equals(home))) station(node).exit(cell(cell));
   }
 
   public void tune(String cell, Conditions conditions) {
+    agendas.alignHalls();
     cell(cell).tune(conditions);
   }
 
   public void take(Step.Deafness step) {
+    agendas.alignHalls();
     for (String node : step.nodes()) {
       Set<String> unheard = station(node).unheard;
       step.others().forEach(step.deaf() ? unheard::add : unheard::remove);
@@ -122,13 +134,16 @@ public final class Air {
   }
 
   public void take(Step.Pocket step) {
+    agendas.alignHalls();
     for (String node : step.nodes()) station(node).setScreenOn(!step.inPocket());
   }
 
   /** Reports what each cell carried since the last reading. Silent cells are left out. */
   public void readMeters(Consumer<? super Line.Air> reader) {
-    for (Cell cell : cells.values()) cell.meter.read(agenda.nowSeconds(), reader);
-    usage.sample(Math.round(agenda.nowSeconds()));
+    agendas.alignHalls();
+    double now = agendas.world().nowSeconds();
+    for (Cell cell : cells.values()) cell.meter.read(now, reader);
+    usage.sample(Math.round(now));
   }
 
   /** It is right only if the meters have been read once a second. */
@@ -153,7 +168,9 @@ public final class Air {
   }
 
   private Radio radio(Station station, CellSpec kind) {
-    if (kind.medium() == Link.Medium.INTERNET) return new Modem(station, kind, agenda, home);
+    if (kind.medium() == Link.Medium.INTERNET)
+      return new Modem(station, kind, agendas.world(), home);
+    Agenda agenda = station.agenda;
     if (kind.medium() == Link.Medium.WIFI)
       return new WifiRadio(station, kind, agenda, byAddress, cell -> toldTo(station, cell));
     return kind.mode() == Link.Mode.BROADCAST

@@ -57,6 +57,11 @@ public final class Station {
     this.agenda = agenda;
   }
 
+  /** Its radios' agenda. That of its streams is the world's. */
+  public Agenda agenda() {
+    return agenda;
+  }
+
   /** One for each kind of cell that the node ever stands in. */
   public List<Link> links() {
     return List.copyOf(radios.values());
@@ -104,7 +109,7 @@ public final class Station {
   }
 
   boolean canHear(Station sender) {
-    return !unheard.contains(sender.id);
+    return unheard.isEmpty() || !unheard.contains(sender.id);
   }
 
   void superviseConnections() {

@@ -9,6 +9,7 @@ import harbor.lab.scenario.Step;
 import harbor.lab.setup.Setup;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
+import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 public final class Director {
   private static final long SAMPLE_GAP_MICROS = 60 * Micros.SECOND;
   private static final int SAMPLE_NODES = 5;
+  private static final int GREAT_CROWD_NODES = 400;
 
   private final Scenario scenario;
   private final Setup setup;
@@ -55,13 +57,13 @@ public final class Director {
   }
 
   /**
-   * Nodes are switched on at once. So that the scenario begins on a settled mesh, the agenda should
+   * Nodes are switched on first. So that the scenario begins on a settled mesh, the agenda should
    * start well before zero. If it is later, the nodes were off until now, and skipped their steps.
    */
   public void begin(Line.Mode mode) {
     Agenda agenda = stage.agenda();
     long endMicros = Micros.ofSeconds(scenario.durationSeconds());
-    agenda.after(0, this::switchOn);
+    agenda.after(0, () -> switchOn(mode == Line.Mode.SIMULATED ? switchOnGapMicros() : 0));
     // Meters come before the steps of the same moment, whose frames belong to the next second.
     agenda.at(0, () -> air.readMeters(ofWarmUp -> {}));
     for (long t = Micros.SECOND; t <= endMicros; t += Micros.SECOND) {
@@ -118,12 +120,29 @@ public final class Director {
     return new Attacker(node, setup, air.station(node), stage.agenda(), own, dials, stage::write);
   }
 
-  private void switchOn() {
+  private void switchOn(long gapMicros) {
+    long delayMicros = 0;
     for (NodeSpec node : scenario.nodes()) {
       if (node.fresh()) continue;
-      if (stage.now() > 0) attendee(node.id()).resume();
-      else attendee(node.id()).switchOn();
+      Attendee attendee = attendee(node.id());
+      if (stage.now() > 0) attendee.resume();
+      else if (gapMicros == 0) attendee.switchOn();
+      else stage.agenda().after(delayMicros, attendee::switchOn);
+      delayMicros += gapMicros;
     }
+  }
+
+  /**
+   * A great crowd that all hear each other, and start in one instant, make more frames than their
+   * scenario does. So they start in turn, over the first third of the warm-up.
+   */
+  private long switchOnGapMicros() {
+    boolean crowded =
+        scenario.cells().stream()
+            .filter(cell -> cell.mode() == Link.Mode.BROADCAST)
+            .filter(cell -> cell.floor() == null && cell.pairs() == null)
+            .anyMatch(cell -> cell.nodes().size() >= GREAT_CROWD_NODES);
+    return crowded ? -stage.agenda().nowMicros() / 3 / scenario.nodes().size() : 0;
   }
 
   private void sampleViews() {

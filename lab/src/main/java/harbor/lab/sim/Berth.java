@@ -15,4 +15,7 @@ interface Berth {
 
   /** Runs on the world's side, {@link Engine#lagMicros} after the node's present time. */
   void toWorld(Runnable effect);
+
+  /** As {@link #toWorld}, for what touches nothing but the radios of the node's hall. */
+  void toHall(Runnable effect);
 }

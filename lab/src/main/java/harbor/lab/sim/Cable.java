@@ -3,14 +3,13 @@ package harbor.lab.sim;
 import harbor.lab.air.Receiver;
 import harbor.sync.link.Link;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a node to the world from one start to the next power cut: what its radios hear goes in, and
  * its effects come out. Those still on their way are lost with the power.
  */
-final class Cable implements Receiver, Executor {
+final class Cable implements Receiver {
   private final Berth berth;
 
   /** On the node's side. */
@@ -31,12 +30,18 @@ final class Cable implements Receiver, Executor {
     cut = true;
   }
 
-  @Override
-  public void execute(Runnable effect) {
-    berth.toWorld(
-        () -> {
-          if (!cut) effect.run();
-        });
+  void toWorld(Runnable effect) {
+    berth.toWorld(unlessCut(effect));
+  }
+
+  void toHall(Runnable effect) {
+    berth.toHall(unlessCut(effect));
+  }
+
+  private Runnable unlessCut(Runnable effect) {
+    return () -> {
+      if (!cut) effect.run();
+    };
   }
 
   @Override

@@ -93,8 +93,9 @@ final class Client implements Listener {
 
   private void display(Placed message, boolean accepted) {
     outbox.execute(() -> audit.tellsOf(message.id()));
-    if (accepted) outbox.execute(() -> screen.shows(textOf(message), message.id()));
-    else outbox.execute(() -> screen.withdraws(textOf(message)));
+    String text = textOf(message);
+    if (accepted) outbox.execute(() -> screen.shows(text, message.id()));
+    else outbox.execute(() -> screen.withdraws(text));
   }
 
   private void display(Placed message, Delivery delivery) {

@@ -11,24 +11,31 @@ import java.util.concurrent.Executor;
  */
 final class Outbox implements Executor {
   private final SlowDisk disk;
-  private final Executor world;
+  private final Cable cable;
   private final Queue<Runnable> held = new ArrayDeque<>();
   private boolean closed;
 
-  Outbox(SlowDisk disk, Executor world) {
+  Outbox(SlowDisk disk, Cable cable) {
     this.disk = disk;
-    this.world = world;
+    this.cable = cable;
   }
 
   @Override
   public void execute(Runnable effect) {
     if (closed) return;
-    if (disk.isSyncing()) held.add(effect);
-    else world.execute(effect);
+    if (disk.isSyncing()) held.add(() -> cable.toWorld(effect));
+    else cable.toWorld(effect);
+  }
+
+  /** See {@link Berth#toHall}. */
+  void toHall(Runnable effect) {
+    if (closed) return;
+    if (disk.isSyncing()) held.add(() -> cable.toHall(effect));
+    else cable.toHall(effect);
   }
 
   void release() {
-    while (!held.isEmpty()) world.execute(held.remove());
+    while (!held.isEmpty()) held.remove().run();
   }
 
   /** Even in the midst of a release: an effect may be the one that destroys the node. */

@@ -2,27 +2,32 @@ package harbor.lab.sim;
 
 import harbor.sync.link.Link;
 import java.util.OptionalInt;
+import java.util.concurrent.Executor;
 
 /** A link of the air as a simulated node holds it: behind its outbox. */
 final class OutboxLink implements Link {
   private final Link link;
-  private final Outbox outbox;
+  private final Medium medium;
+  private final Mode mode;
+  private final Executor outbox;
   private final Audit audit;
 
   OutboxLink(Link link, Outbox outbox, Audit audit) {
     this.audit = audit;
     this.link = link;
-    this.outbox = outbox;
+    this.medium = link.medium();
+    this.mode = link.mode();
+    this.outbox = medium == Medium.INTERNET ? outbox : outbox::toHall;
   }
 
   @Override
   public Medium medium() {
-    return link.medium();
+    return medium;
   }
 
   @Override
   public Mode mode() {
-    return link.mode();
+    return mode;
   }
 
   @Override

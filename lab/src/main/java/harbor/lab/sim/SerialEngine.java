@@ -5,7 +5,12 @@ import harbor.lab.time.Agenda;
 /** The world and every node on one agenda and one thread. Each learns at once what another does. */
 record SerialEngine(Agenda agenda) implements Engine, Berth {
   @Override
-  public Berth berth() {
+  public Agenda world() {
+    return agenda;
+  }
+
+  @Override
+  public Berth berth(Agenda hall) {
     return this;
   }
 
@@ -26,6 +31,11 @@ record SerialEngine(Agenda agenda) implements Engine, Berth {
 
   @Override
   public void toWorld(Runnable effect) {
+    effect.run();
+  }
+
+  @Override
+  public void toHall(Runnable effect) {
     effect.run();
   }
 }

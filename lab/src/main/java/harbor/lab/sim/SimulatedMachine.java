@@ -65,7 +65,7 @@ final class SimulatedMachine implements Machine {
     this.wallAtZeroMillis = world.setup.wallAtZeroMillis(node);
     this.node = node;
     this.world = world;
-    this.berth = world.engine.berth();
+    this.berth = world.engine.berth(station.agenda());
     this.station = station;
     this.disk = disk;
     this.seeds = new Random(seed);
@@ -75,6 +75,7 @@ final class SimulatedMachine implements Machine {
 
   @Override
   public void start(Screen screen) {
+    world.engine.alignHalls();
     Cable plugged = new Cable(berth);
     cable = plugged;
     LinkStack started =
@@ -105,6 +106,7 @@ final class SimulatedMachine implements Machine {
 
   @Override
   public void kill() {
+    world.engine.alignHalls();
     Objects.requireNonNull(cable).cut();
     berth.toNode(
         () -> {
@@ -116,6 +118,7 @@ final class SimulatedMachine implements Machine {
 
   @Override
   public void setPaused(boolean paused) {
+    world.engine.alignHalls();
     Objects.requireNonNull(links).setPaused(paused);
     berth.toNode(() -> running().uptime.setPaused(paused));
   }

@@ -32,8 +32,8 @@ public final class Simulation {
   private static final long WARM_UP_MICROS = 60 * Micros.SECOND;
   private static final double MIB = 1 << 20;
 
-  /** Fewer take under a minute on one thread, where no effect need lag. */
-  private static final int PARALLEL_FROM_NODES = 600;
+  /** Fewer take seconds on one thread, where no effect need lag. */
+  private static final int PARALLEL_FROM_NODES = 400;
 
   /** On a floor each node hears many relays, and so does several times the work. */
   private static final int PARALLEL_FROM_NODES_ON_FLOORS = 200;
@@ -55,7 +55,7 @@ public final class Simulation {
     prepared.freeze();
     random = new SplittableRandom(scenario.seed());
     world = new SimulatedMachine.World(setup, engine, notary);
-    air = new Air(scenario, agenda, random.split());
+    air = new Air(scenario, engine, random.split());
     air.shortenFlights(engine.lagMicros());
   }
 

@@ -47,6 +47,12 @@ public final class Agenda {
     return items.isEmpty() ? Micros.NEVER : items.element().dueMicros;
   }
 
+  /** Moves to a time, and leaves what is due at that very moment for later. */
+  public void runUpTo(long micros) {
+    runUntil(micros - 1);
+    nowMicros = Math.max(nowMicros, micros);
+  }
+
   /** Runs all that is due by then, each task at its own time. */
   public void runUntil(long micros) {
     while (!items.isEmpty() && nextMicros() <= micros) {

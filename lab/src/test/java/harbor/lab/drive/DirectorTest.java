@@ -4,6 +4,8 @@ import static harbor.lab.Scenarios.befalls;
 import static harbor.lab.Scenarios.chat;
 import static harbor.lab.Scenarios.hall;
 import static harbor.lab.Scenarios.send;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.air.Air;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -151,8 +154,35 @@ class DirectorTest {
         .containsExactly(20.0, 60.0, 180.0, 200.0);
   }
 
+  @Test
+  void aGreatCrowdIsSwitchedOnInTurnOverTwentySeconds() {
+    List<String> crowd = IntStream.range(0, 399).mapToObj(i -> "p" + i).collect(toList());
+    crowd.add("ben");
+    String json =
+        """
+        {"name": "crowd", "duration_s": 1, "nodes": [%s], "steps": [],
+         "rooms": [{"id": "talk", "creator": "ben", "members": []}],
+         "cells": [{"id": "hall", "kind": "bluetooth", "mode": "broadcast", "nodes": ["%s"],
+                    "channel_kbit": 1000, "link_kbit": 100, "rtt_ms": 2000, "loss": 0, "mtu": 244}]}
+        """;
+    String nodes =
+        crowd.stream()
+            .map("{\"id\": \"%s\", \"role\": \"phone\"}"::formatted)
+            .collect(joining(","));
+
+    begin(Scenario.parse(json.formatted(nodes, String.join("\",\"", crowd))));
+
+    runUntil(-41);
+    assertThat(ben.calls).isEmpty();
+    runUntil(-40);
+    assertThat(ben.calls).containsExactly("start");
+  }
+
   private Director begin(String... steps) {
-    Scenario scenario = hall(steps);
+    return begin(hall(steps));
+  }
+
+  private Director begin(Scenario scenario) {
     Setup setup = new Setup(scenario, 1_800_000_000_000L, new MemoryStore(), Notary.PLAIN);
     talk = setup.room("talk");
     Air air = new Air(scenario, agenda, new SplittableRandom(1));

@@ -14,7 +14,10 @@ import harbor.lab.scenario.Scenario;
 import harbor.lab.time.Agenda;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParallelEngineTest {
   /** The first of the fuzzer's scenarios that have enough nodes to keep several threads busy. */
@@ -83,11 +87,22 @@ class ParallelEngineTest {
 
   @Test
   void aCrashOnAnyThreadEndsTheRun() {
-    List<Integer> jobs = IntStream.range(0, 1_000).boxed().toList();
+    int[] jobs = IntStream.range(0, 1_000).toArray();
     try (Crew crew = new Crew(4)) {
-      assertThatThrownBy(() -> crew.forEach(jobs, job -> jobs.get(job + 1)))
+      assertThatThrownBy(() -> crew.forEach(jobs, 1, job -> jobs[job + 1] = 0))
           .isInstanceOf(IndexOutOfBoundsException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 40, 1_000})
+  void eachJobIsDoneOnceHoweverThePilesFall(int count) {
+    int[] jobs = new Random(count).ints(0, 5_000).distinct().limit(count).toArray();
+    Queue<Integer> done = new ConcurrentLinkedQueue<>();
+    try (Crew crew = new Crew(7)) {
+      crew.forEach(jobs, 1, done::add);
+    }
+    assertThat(done).containsExactlyInAnyOrderElementsOf(IntStream.of(jobs).boxed().toList());
   }
 
   private static double waitSeconds(List<Line> record) {
