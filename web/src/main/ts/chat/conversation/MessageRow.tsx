@@ -3,7 +3,7 @@ import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar, tintOf } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
-import { DeliveryMark } from "./DeliveryMark";
+import { AbsentMark, DeliveryMark } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { Text } from "./Text";
@@ -73,6 +73,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
             <Content room={room} message={message} />
             <span class="meta">
               {late && <span class="late">Arrived late</span>}
+              {message.isAbsent && <AbsentMark room={room} id={id} />}
               {edit && <span>edited</span>}
               <time>{clockOf(message.time)}</time>
               {delivery && <DeliveryMark delivery={delivery} session={session} spelt={last} />}
@@ -97,7 +98,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
 }
 
 function Content({ room, message }: { room: Room; message: Message }) {
-  const { id, sender, text, deletion, withdrawn } = message;
+  const { id, sender, text, mentioned, edit, deletion, withdrawn } = message;
   if (withdrawn) {
     // Only the user's own come here. They may want the words, to say them again.
     const event = room.timeline.get(id);
@@ -110,6 +111,6 @@ function Content({ room, message }: { room: Room; message: Message }) {
       </p>
     );
   }
-  if (!deletion) return <Text text={text} mention={room.mention.value} />;
+  if (!deletion) return <Text room={room} text={text} mentioned={mentioned} edit={edit} />;
   return <p class="text">Message deleted{deletion.sender !== sender && " by a moderator"}</p>;
 }

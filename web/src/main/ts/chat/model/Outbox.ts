@@ -1,10 +1,11 @@
 import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
+import type { Named } from "../text/names";
 import type { RoomEvent } from "./events";
 import {
   BEHIND,
-  browserIsFull,
   isFinal,
+  notStored,
   pauseAfter,
   Rejected,
   roomPath,
@@ -25,7 +26,15 @@ export const ASIDE_PATIENCE_MILLIS = 15 * 60_000;
 const TRY_MILLIS_MAX = 60_000;
 
 export type Deed =
-  | { kind: "post"; text: string; replyTo?: string }
+  | {
+      kind: "post";
+      text: string;
+      replyTo?: string;
+      /** Those who were chosen from the list of names. */
+      picked?: Named[];
+      /** All whom it mentions. They are looked up as it is sent, when a host can name the members. */
+      mentioned?: string[];
+    }
   | { kind: "edit"; text: string; target: string }
   | { kind: "react"; key: string; target: string }
   | { kind: "redact"; target: string };
@@ -35,6 +44,8 @@ export interface Objection {
   error: string;
   verdict?: string;
 }
+
+const CANCELLED: Objection = { errcode: "M_FORBIDDEN", error: "It was stopped." };
 
 export interface Outgoing {
   /** The transaction id. These sort in the order of writing. */
@@ -75,11 +86,13 @@ interface Try {
 
 /** Whatever signs entries in this browser: see `Signer`. */
 export interface EntrySigner {
-  nameOf(eventId: string): string | undefined;
   noteSeen(room: string, time: number): void;
   keepPlace(id: string, room: string): Promise<void>;
-  bar(id: string): Promise<boolean>;
-  unbar(id: string): Promise<void>;
+  log: {
+    nameOf(eventId: string): string | undefined;
+    bar(id: string): Promise<boolean>;
+    unbar(id: string): Promise<void>;
+  };
 }
 
 interface Options {
@@ -88,6 +101,7 @@ interface Options {
   durable?: Table<Kept>;
   /** Whether another node may take what this one has no room for. */
   roams?: boolean;
+  mentionedIn?(room: string, text: string, picked?: Named[]): Promise<string[]>;
 }
 
 /**
@@ -127,6 +141,12 @@ export class Outbox {
 
   /** False if the browser could not store it. It is then not sent either. */
   async add(room: string, deed: Deed, seen?: string[], after?: number): Promise<boolean> {
+    const twin = [...this.stored(), ...this.taken.values()].find((each) => repeats(deed, each));
+    if (twin) {
+      // A second tap takes a reaction back, if it still can.
+      if (deed.kind === "react") await this.cancel(twin.id);
+      return true;
+    }
     const time = Date.now();
     // The clock may stand still, or be set back.
     const last = [this.stored().pop(), this.entries.value.slice(-1)[0]];
@@ -153,7 +173,7 @@ export class Outbox {
       this.amend(id, { refusal: undefined, isStopping: undefined, isRetried: true, asideSince });
       this.reload();
     };
-    if (this.options.signer) void this.options.signer.unbar(id).then(resume, resume);
+    if (this.options.signer) void this.options.signer.log.unbar(id).then(resume, resume);
     else resume();
   }
 
@@ -164,6 +184,21 @@ export class Outbox {
     this.reload();
     if (obstacle && !this.isBeingTried(id))
       void this.refuse(id, obstacle).then(() => this.reload());
+  }
+
+  /** Whether `cancel` may succeed. Without a signer, a try that got no answer may have sent it. */
+  mayCancel(entry: Outgoing): boolean {
+    const first = this.stored().find((each) => this.queueOf(each) === this.queueOf(entry));
+    const isUntried = first !== undefined && first.id < entry.id && !this.isBeingTried(entry.id);
+    return !entry.eventId && (this.options.signer !== undefined || isUntried);
+  }
+
+  /** Takes back what is still on its way. False if it is too late, since a node may have it. */
+  async cancel(id: string): Promise<boolean> {
+    const entry = this.shelf.get<Outgoing>(id);
+    if (!entry || !this.mayCancel(entry) || !(await this.refuse(id, CANCELLED))) return false;
+    this.discard(id);
+    return true;
   }
 
   /** Says whether a reply is to wait for its target however long that takes, or not at all. */
@@ -183,7 +218,7 @@ export class Outbox {
   echoed(event: RoomEvent) {
     const { signer } = this.options;
     // A hostile host could name an entry that was never signed, and so have it forgotten.
-    const id = signer ? signer.nameOf(event.event_id) : event.unsigned.transaction_id;
+    const id = signer ? signer.log.nameOf(event.event_id) : event.unsigned.transaction_id;
     const entry = this.entries.value.find((each) => each.id === id);
     if (!entry) return;
     this.taken.delete(entry.id);
@@ -261,7 +296,7 @@ export class Outbox {
         if (entry.tentative) {
           // Whichever tab wrote it may be gone, or may take it back in its turn.
           if (await this.inTurn(() => this.confirm(entry))) continue;
-          throw browserIsFull();
+          throw notStored();
         }
         const { event_id } = await this.try(entry);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
@@ -271,7 +306,8 @@ export class Outbox {
         const hasLeftQueue = await this.meet(failure, entry, queue);
         failures = hasLeftQueue ? 0 : failures + 1;
         this.show(queue, failures > 0);
-        if (failures > 0) await pauseAfter(failure, failures);
+        // Slow mode may be turned off long before its wait is over.
+        if (failures > 0) await pauseAfter(isSlowed(failure) ? undefined : failure, failures);
         continue;
       }
       this.note(entry, undefined);
@@ -321,14 +357,14 @@ export class Outbox {
   /** False if another tab has signed it meanwhile, so that it goes after all. */
   private async refuse(id: string, refusal: Objection): Promise<boolean> {
     const { signer } = this.options;
-    return (!signer || (await signer.bar(id))) && this.amend(id, { refusal });
+    return (!signer || (await signer.log.bar(id))) && this.amend(id, { refusal });
   }
 
   /** Whether a refusal tells only of this node, as it is now. */
   private mayPass(failure: unknown): boolean {
     if (!(failure instanceof Refusal)) return false;
     if (failure.errcode === "CHAT.HARBOR_STORAGE_FULL") return this.options.roams === true;
-    return failure.status === 404 || failure.errcode === BEHIND;
+    return isSlowed(failure) || failure.status === 404 || failure.errcode === BEHIND;
   }
 
   private noteMissing(deed: Deed) {
@@ -399,7 +435,10 @@ export class Outbox {
   }
 
   private async put(entry: Outgoing): Promise<{ event_id: string }> {
-    const { id, room, deed, seen, after = 0 } = entry;
+    const { id, room, seen, after = 0 } = entry;
+    let { deed } = entry;
+    if (deed.kind === "post" && this.options.mentionedIn)
+      deed = { ...deed, mentioned: await this.options.mentionedIn(room, deed.text, deed.picked) };
     // Another tab may have written it, or this page before it was closed.
     this.options.signer?.noteSeen(room, after);
     const send = (deed: Deed) => {
@@ -435,6 +474,14 @@ export function requestOf(room: string, id: string, deed: Deed): { path: string;
   return { path: roomPath(room, "send", type, id), body: contentOf(deed) };
 }
 
+const isSlowed = (failure: unknown) =>
+  failure instanceof Refusal && failure.status === 403 && failure.retryAfterMillis !== undefined;
+
+const repeats = (deed: Deed, queued: Outgoing) =>
+  (deed.kind === "react" || deed.kind === "redact") &&
+  !queued.refusal &&
+  JSON.stringify(deed) === JSON.stringify(queued.deed);
+
 /** A node that has lost its disk says that it is catching up, for as long as it is alone. */
 const mayLackTarget = (failure: unknown) =>
   failure instanceof Refusal &&
@@ -454,6 +501,7 @@ function contentOf(deed: Exclude<Deed, { kind: "redact" }>) {
         // A node takes what begins so for a copy of what is answered, and drops one such copy.
         ...text(deed.replyTo && /^> (\* )?<@/.test(deed.text) ? `> <@\n\n${deed.text}` : deed.text),
         "m.relates_to": deed.replyTo && { "m.in_reply_to": { event_id: deed.replyTo } },
+        ...(deed.mentioned?.length && { "m.mentions": { user_ids: deed.mentioned } }),
       };
     case "edit":
       return {

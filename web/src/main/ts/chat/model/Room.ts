@@ -2,6 +2,7 @@ import { computed, signal } from "@preact/signals";
 import { Draft } from "./Draft";
 import {
   firstFrom,
+  mayBeBy,
   orderOf,
   verdictOf,
   type Membership,
@@ -9,15 +10,16 @@ import {
   type RoomSync,
   type StateEvent,
 } from "./events";
-import { mentionPattern } from "./mentions";
+import { Mentions } from "./Mentions";
 import { isMessage, isReadable, messagesIn, type Message } from "./messages";
 import type { Deed } from "./Outbox";
 import { Reading } from "./Reading";
 import { Roll } from "./Roll";
 import { RoomState } from "./RoomState";
-import { SeenEvents, timeOf } from "./SeenEvents";
+import { type SavedTips, SeenEvents, timeOf } from "./SeenEvents";
 import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
+import { tableOf } from "./Table";
 import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
@@ -31,6 +33,7 @@ export class Room {
   readonly timeline: Timeline;
   readonly reading: Reading;
   readonly draft: Draft;
+  readonly mentions: Mentions;
   /** The messages that are loaded, in the one true order. */
   readonly messages = computed<readonly Message[]>(() =>
     messagesIn(
@@ -49,9 +52,6 @@ export class Room {
       !this.state.archived.value &&
       this.state.may(this.session.user, "events_default"),
   );
-  readonly mention = computed(() =>
-    mentionPattern(this.session.user, this.state.nameOf(this.session.user)),
-  );
   /** The message that the conversation is to go to. It clears this when it has. */
   readonly wanted = signal<string | undefined>(undefined);
   /** Whether it is an invitation from someone who is blocked. */
@@ -67,14 +67,22 @@ export class Room {
     readonly session: Session,
     readonly shelf: Shelf,
   ) {
-    this.seen = new SeenEvents(shelf);
+    this.seen = new SeenEvents(
+      shelf,
+      session.hosts && {
+        room: id,
+        table: tableOf<SavedTips>(`harbor/${session.user}/seen`, "room"),
+        counts: (id) => this.counts(id),
+      },
+    );
     this.state = new RoomState(new Roll(id, session.request));
+    this.mentions = new Mentions(session.user, this.state.roll);
     this.timeline = new Timeline(id, session.request, {
       named: (members) => this.state.roll.fill(members),
       given: (event) => {
         session.deliveries.noteIn(
           event,
-          session.hosts?.signer.nameOf(event.event_id) !== undefined,
+          session.hosts?.signer.log.nameOf(event.event_id) !== undefined,
         );
         session.outbox.echoed(event);
         this.reading.given(event);
@@ -85,6 +93,7 @@ export class Room {
         this.reading.arrived(event);
         this.arrivals.push(event);
       },
+      outlivesHost: (event) => isMessage(event) && event.sender !== session.user,
       changed: () => {
         this.reading.changed();
         this.shareSeenTime();
@@ -180,16 +189,18 @@ export class Room {
   mentionsUser(message: Message): boolean {
     const { user } = this.session;
     if (message.sender === user) return false;
-    const answered = this.timeline.get(message.replyTo ?? "");
-    return answered?.sender === user || this.mention.value.test(message.text);
+    const { replyTo = "" } = message;
+    const answered = this.timeline.get(replyTo)?.sender;
+    const answersUser = answered ? answered === user : mayBeBy(replyTo, user);
+    return answersUser || this.mentions.includeUser(message);
   }
 
   /** Brings back the markers of watched messages that the loaded history turns out to lack. */
   async recallWithdrawn() {
     const signer = this.session.hosts?.signer;
     // A browser that is killed can lose the end of its list, but not of the signer's log.
-    const safe = signer ? (await signer.safeIn(this.id)).slice(-WATCHED_MAX) : [];
-    const rejected = signer?.rejectedIn(this.id) ?? [];
+    const safe = signer ? (await signer.uploader.safeIn(this.id)).slice(-WATCHED_MAX) : [];
+    const rejected = signer?.uploader.rejectedIn(this.id) ?? [];
     for (const [id, order] of new Map([...this.watched(), ...rejected, ...safe])) {
       if (!this.timeline.covers(order) || this.timeline.get(id)) continue;
       await this.timeline.explain(id);

@@ -9,12 +9,16 @@ export interface Message {
   /** Empty if it is deleted or withdrawn. */
   text: string;
   replyTo?: string;
+  /** The ids of those whom it mentions, if its sender has listed them. */
+  mentioned?: string[];
   /** The edit that it reads as. */
   edit?: RoomEvent;
   /** The redaction that deleted it. */
   deletion?: RoomEvent;
   /** The verdict, if it is withdrawn. */
   withdrawn?: string;
+  /** Whether it was read at another host, and this one lacks it. */
+  isAbsent?: boolean;
   reactions?: RoomEvent[];
 }
 
@@ -62,7 +66,8 @@ export const isReadable = (message: Message) => !message.deletion && !message.wi
 
 function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
   const withdrawn = verdictOf(event);
-  const { body = "", "m.relates_to": relation } = deletion || withdrawn ? {} : event.content;
+  const content = deletion || withdrawn ? {} : event.content;
+  const { body = "", "m.relates_to": relation, "m.mentions": mentions } = content;
   return {
     id: event.event_id,
     order: orderOf(event),
@@ -70,8 +75,10 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
     time: event.origin_server_ts,
     text: body,
     replyTo: relation?.["m.in_reply_to"]?.event_id,
+    mentioned: mentions && (mentions.user_ids ?? []),
     deletion,
     withdrawn,
+    isAbsent: event.unsigned["chat.harbor.absent"],
   };
 }
 
