@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
+import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,17 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
 
   RoomEvent checkAndSign(Group group) throws Refused {
     readiness.check(request, archive.history());
+    if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser(group);
     return sign(group);
+  }
+
+  /** An organiser's rights rest on an official join, and that on the device's enrolment. */
+  private void prepareOrganiser(Group group) throws Refused {
+    archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
+    Action action = request.action();
+    if (action instanceof Action.Join || action instanceof Action.Leave) return;
+    if (archive.history().lacksOfficialJoin(request.author(), request.room()))
+      with(new Request(request.author(), request.room(), new Action.Join(), null)).sign(group);
   }
 
   RoomEvent sign(Group group) throws Refused {

@@ -4,6 +4,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
 import harbor.room.identity.UserId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ public sealed interface Action {
       this(user, "");
     }
   }
+
+  /** In {@link EventId#VENUE}: ends an attendee's badge, which is lost or stolen. */
+  record Retire(UserId user, Revocation.Reason why) implements Action {}
 
   record Unban(UserId user, String reason) implements Action {
     public Unban(UserId user) {

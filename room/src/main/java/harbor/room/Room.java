@@ -40,6 +40,9 @@ public interface Room {
 
   @Nullable Member member(UserId user);
 
+  /** Whether the user is in it by an organiser's official join, and so has every right. */
+  boolean isOfficial(UserId user);
+
   /** Everyone whose membership is not {@link Membership#NONE}, by number. */
   List<Member> members();
 

@@ -1,14 +1,12 @@
 import { MEMBER, roomPath, SEEN } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Member } from "../model/Roll";
-import type { Levels } from "../model/RoomState";
+import { CREATOR, ORGANISER, type Levels } from "../model/RoomState";
 import type { Session } from "../model/Session";
 import type { IconName } from "../ui/Icon";
 
 const MODERATOR = 50;
 const ADMIN = 100;
-/** As the node shows it: above every level that can be given. */
-const CREATOR = 1_000_001;
 
 /** Something that the user may do to a member. */
 export interface Deed {
@@ -23,7 +21,7 @@ export interface Deed {
 }
 
 export function titleOf(level: number): string | undefined {
-  if (level >= CREATOR) return "Creator";
+  if (level >= CREATOR) return level === ORGANISER ? "Organiser" : "Creator";
   return level >= ADMIN ? "Admin" : level >= MODERATOR ? "Moderator" : undefined;
 }
 
@@ -128,7 +126,7 @@ function changesOfLevel(room: Room, { user, name, membership }: Member): Deed[] 
   return [
     ...(mayRaiseTo(MODERATOR) ? [promotion(MODERATOR, "moderator")] : []),
     ...(mayRaiseTo(ADMIN) ? [promotion(ADMIN, "admin")] : []),
-    ...(theirs > levels.users_default ? [demotion] : []),
+    ...(theirs > levels.users_default && theirs < CREATOR ? [demotion] : []),
   ];
 }
 

@@ -4,6 +4,10 @@ import type { Roll } from "./Roll";
 
 export type Right = "events_default" | "state_default" | "invite" | "redact" | "kick" | "ban";
 
+/** As the node shows them: above every level that can be given. */
+export const CREATOR = 1_000_001;
+export const ORGANISER = 1_000_002;
+
 export type Levels = Record<Right | "users_default", number> & {
   users: Record<string, number>;
   events: Record<string, number>;
@@ -71,8 +75,11 @@ export class RoomState {
     return this.roll.nameOf(user);
   }
 
+  /** An organiser has every right in a public room, even one whose levels list her as less. */
   levelOf(user: string): number {
-    return this.levels.value?.users[user] ?? this.levels.value?.users_default ?? 0;
+    const level = this.levels.value?.users[user] ?? this.levels.value?.users_default ?? 0;
+    const isOfficial = this.joinRule.value === "public" && this.roll.isStaff(user);
+    return isOfficial && level !== CREATOR ? ORGANISER : level;
   }
 
   may(user: string, right: Right): boolean {

@@ -15,6 +15,7 @@ import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
+import { useOfficialJoin } from "./useOfficialJoin";
 import { UrgentButton } from "./Urgent";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
@@ -56,6 +57,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
 function Heading({ room }: { room: Room }) {
   const { name, topic, joinedCount, joinRule } = room.state;
   const joined = room.membership.value === "join";
+  useOfficialJoin(room);
   return (
     <Bar>
       <RoomAvatar room={room} size="small" />

@@ -70,6 +70,8 @@ final class StateChanges {
 
     // What a node that is behind takes for the present state may have been replaced since.
     if (replica.status().catchingUp()) return null;
+    if (action instanceof Action.Join
+        && replica.history().lacksOfficialJoin(exchange.session().device(), room.id())) return null;
     ClientEvent current = equivalent(action, view, user);
     return current != null && current.placed().roomEvent().sender().equals(user) ? current : null;
   }

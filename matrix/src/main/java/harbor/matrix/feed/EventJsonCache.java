@@ -9,7 +9,6 @@ import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
-import harbor.room.event.PowerLevels;
 import harbor.room.state.Verdict;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ final class EventJsonCache {
       boolean hidesRedactionReason,
       @Nullable StateKey slot,
       ClientEvent.@Nullable Subject subject,
-      @Nullable PowerLevels levels,
+      ClientEvent.@Nullable Levels levels,
       @Nullable Verdict answered,
       @Nullable Key previous) {}
 

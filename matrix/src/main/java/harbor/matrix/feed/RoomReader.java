@@ -71,6 +71,9 @@ final class RoomReader {
     Placed placed = entry.placed();
     Verdict verdict = entry.verdict();
     if (placed.subject() != null) people.add(placed.subject());
+    // The levels that a client is shown list the organisers who are in the room.
+    if (placed.subject() != null && view.isOrganiser(placed.subject()) && view.mayRead())
+      slots.add(StateKey.sole(StateKey.LEVELS));
     if (placed.kind() == Kind.REDACTION
         && (verdict.isAccepted() || news.before() == Verdict.ACCEPTED)) {
       // A redacted name or topic is a change of state.

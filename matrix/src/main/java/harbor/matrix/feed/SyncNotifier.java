@@ -160,7 +160,7 @@ final class SyncNotifier implements Listener {
 
   @Override
   public void placed(Placed placed) {
-    membershipsUnsure |= placed.kind().isState() || placed.kind() == Kind.REVOCATION;
+    membershipsUnsure |= placed.kind().isState() || placed.kind().revokes();
   }
 
   @Override

@@ -256,6 +256,7 @@ final class UnreadCounter {
       UserId sender = entry.placed().roomEvent().sender();
       boolean mayNotifyRoom =
           sender.equals(room.creation().roomEvent().sender())
+              || view.hasEveryRight(sender)
               || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
       if (eventJson.size() > 2 * EVENTS_MAX) eventJson.clear();
       JsonNode json =

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.StateKey;
 import harbor.room.event.PowerLevels;
@@ -17,6 +18,8 @@ import java.util.TreeMap;
 public final class LevelsJson {
   /** Stock clients do not know that a creator is above every level, so they are told a number. */
   private static final int CREATOR_LEVEL = PowerLevels.LEVEL_MAX + 1;
+
+  private static final int ORGANISER_LEVEL = CREATOR_LEVEL + 1;
 
   private static final Map<String, Right> RIGHTS =
       Map.of(
@@ -40,7 +43,8 @@ public final class LevelsJson {
 
   private LevelsJson() {}
 
-  static ObjectNode write(PowerLevels levels, UserId creator) {
+  static ObjectNode write(ClientEvent.Levels shown, UserId creator) {
+    PowerLevels levels = shown.table();
     ObjectNode json = Json.object();
     for (Right right : Right.values()) {
       if (right != Right.GOVERN) json.put(fieldOf(right), levels.neededFor(right));
@@ -49,12 +53,17 @@ public final class LevelsJson {
         .put(StateKey.LEVELS, levels.neededFor(Right.GOVERN))
         .put(StateKey.JOIN_RULE, levels.neededFor(Right.GOVERN));
     json.put("users_default", levels.usersDefault());
-    ObjectNode users = json.putObject("users").put(Ids.user(creator), CREATOR_LEVEL);
+    ObjectNode users = json.putObject("users");
+    for (UserId user : shown.organisers()) users.put(Ids.user(user), ORGANISER_LEVEL);
+    users.put(Ids.user(creator), CREATOR_LEVEL);
     levels.users().forEach((user, level) -> users.put(Ids.user(user), level));
     return json;
   }
 
-  /** What is left out takes its usual value. An entry for the creator changes nothing. */
+  /**
+   * What is left out takes its usual value. An entry for the creator changes nothing, nor one at an
+   * organiser's level.
+   */
   public static PowerLevels read(Fields content, UserId creator) {
     Fields events = content.object("events");
     Map<Right, Integer> needed = new EnumMap<>(Right.class);
@@ -69,6 +78,7 @@ public final class LevelsJson {
       users.put(Ids.parseUser(user), listed.number(user, usersDefault));
     }
     users.remove(creator);
+    users.values().removeIf(level -> level == ORGANISER_LEVEL);
     PowerLevels levels = new PowerLevels(needed, usersDefault, users);
     Fields notifications = content.object("notifications");
     for (String kind : notifications.names()) {

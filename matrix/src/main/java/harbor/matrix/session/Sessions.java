@@ -88,6 +88,7 @@ public final class Sessions {
 
                   @Override
                   public void placed(Placed placed) {
+                    if (placed.kind() == Kind.RETIRE) known.clear();
                     if (placed.kind() != Kind.BAN) return;
                     if (replica.history().isBanned(requireNonNull(placed.subject()))) known.clear();
                   }

@@ -36,7 +36,7 @@ public record ClientEvent(
     UserId creator,
     @Nullable StateKey slot,
     @Nullable Subject subject,
-    @Nullable PowerLevels levels,
+    @Nullable Levels levels,
     @Nullable OwnEvent own,
     @Nullable Verdict answered,
     @Nullable ClientEvent previous,
@@ -50,6 +50,11 @@ public record ClientEvent(
    * @param direct it is an invitation to a direct chat
    */
   public record Subject(Membership membership, @Nullable Person person, boolean direct) {}
+
+  /**
+   * @param organisers the members who have every right by their badges, and are not in the table
+   */
+  public record Levels(PowerLevels table, List<UserId> organisers) {}
 
   public record ThreadSummary(ClientEvent latest, int count, boolean readerParticipated) {}
 

@@ -6,6 +6,7 @@ import harbor.room.Change;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class Names implements Listener {
   private final Map<UserId, Bearer> bearers = new HashMap<>();
   private final Map<String, List<Bearer>> bySkeleton = new HashMap<>();
   private final Set<UserId> numbered = new HashSet<>();
+  private final Set<UserId> staff = new HashSet<>();
   private Consumer<UserId> watcher = user -> {};
   private boolean loaded;
 
@@ -48,16 +50,25 @@ public final class Names implements Listener {
 
   /** Null if the node holds no badge of theirs. */
   public @Nullable Person of(UserId user) {
-    if (!loaded) {
-      for (UserId each : replica.history().users()) index(each);
-      for (List<Bearer> namesakes : bySkeleton.values()) renumber(namesakes);
-      loaded = true;
-    }
+    load();
     Bearer bearer = bearers.get(user);
     if (bearer == null) return null;
     if (bearer.name().isEmpty()) return new Person(user.toString(), bearer.staff());
     String number = numbered.contains(user) ? " (" + user + ")" : "";
     return new Person(bearer.name() + number, bearer.staff());
+  }
+
+  /** The organisers whose badges are valid. */
+  Set<UserId> staff() {
+    load();
+    return staff;
+  }
+
+  private void load() {
+    if (loaded) return;
+    for (UserId each : replica.history().users()) index(each);
+    for (List<Bearer> namesakes : bySkeleton.values()) renumber(namesakes);
+    loaded = true;
   }
 
   @Override
@@ -67,7 +78,9 @@ public final class Names implements Listener {
 
   @Override
   public void changed(Change change) {
-    if (change.placed().room().equals(EventId.VENUE)) update(change.placed().subject());
+    Placed placed = change.placed();
+    if (placed.event() instanceof Revocation revocation) revocation.users().forEach(this::update);
+    else if (placed.room().equals(EventId.VENUE)) update(placed.subject());
   }
 
   private void update(@Nullable UserId user) {
@@ -90,13 +103,15 @@ public final class Names implements Listener {
     Bearer bearer =
         new Bearer(user, Confusables.tidy(name), Confusables.skeleton(name), history.isStaff(user));
     bearers.put(user, bearer);
+    if (bearer.staff()) staff.add(user);
+    else staff.remove(user);
     bySkeleton.computeIfAbsent(bearer.skeleton(), key -> new ArrayList<>(1)).add(bearer);
   }
 
   private void renumber(List<Bearer> namesakes) {
-    long staff = namesakes.stream().filter(Bearer::staff).count();
+    long organisers = namesakes.stream().filter(Bearer::staff).count();
     for (Bearer each : namesakes) {
-      boolean ambiguous = each.staff() ? staff > 1 : namesakes.size() > 1 || isSuspect(each);
+      boolean ambiguous = each.staff() ? organisers > 1 : namesakes.size() > 1 || isSuspect(each);
       boolean changed = ambiguous ? numbered.add(each.user()) : numbered.remove(each.user());
       if (changed && loaded) watcher.accept(each.user());
     }

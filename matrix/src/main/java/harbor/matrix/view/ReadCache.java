@@ -72,7 +72,7 @@ public final class ReadCache implements Listener {
 
   @Override
   public void placed(Placed placed) {
-    if (placed.kind() == Kind.ENROLMENT || placed.kind() == Kind.REVOCATION) officialByRoom.clear();
+    if (placed.kind() == Kind.ENROLMENT || placed.kind().revokes()) officialByRoom.clear();
   }
 
   @Override
@@ -82,7 +82,7 @@ public final class ReadCache implements Listener {
     ThreadIndex threads = threadsByRoom.get(placed.room());
     if (threads != null) threads.note(placed);
     if (placed.kind() == Kind.SETTING) stateHistory.note(placed);
-    if (placed.kind().isState() || placed.kind() == Kind.REVOCATION) invitedByRoom.clear();
+    if (placed.kind().isState() || placed.kind().revokes()) invitedByRoom.clear();
     // Only these change how an earlier event reads.
     if (change.before() != null || placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION) {
       forget();

@@ -110,7 +110,7 @@ final class SqlEventStore implements EventStore {
         kind.isState() ? placed.room().hint() : null,
         subject == null ? null : subject.number(),
         annotatedHint(placed),
-        kind == Kind.CREATE || kind == Kind.REVOCATION ? kind.ordinal() : null,
+        kind.isListed() ? kind.ordinal() : null,
         arrival);
     latestArrival = arrival;
     if (arrivalNumbers != null) arrivalNumbers.add(arrival);
@@ -356,6 +356,11 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<Placed> revocations() {
     return select(PLACED + "listing = ?" + FORWARD, Kind.REVOCATION.ordinal());
+  }
+
+  @Override
+  public List<Placed> retirements() {
+    return select(PLACED + "listing = ?" + FORWARD, Kind.RETIRE.ordinal());
   }
 
   /** A revocation has no author, so its id ends in two bytes that no other id does. */

@@ -30,6 +30,10 @@ public final class Enrolment extends Event {
   private final int labelAt;
 
   Enrolment(byte[] bytes, WireReader in) {
+    this(bytes, in, true);
+  }
+
+  private Enrolment(byte[] bytes, WireReader in, boolean hasLabel) {
     super(Kind.ENROLMENT, bytes);
     boolean isOld = version() < VERSION;
     Badge bare = Badge.readBare(in);
@@ -38,7 +42,7 @@ public final class Enrolment extends Event {
     boolean hasEncryptionKey = isOld ? in.remaining() > 0 : in.bool();
     encryptionKey = hasEncryptionKey ? EncryptionKey.read(in) : null;
     labelAt = signatureAt() - in.remaining();
-    badge = bare.hasOldForm() || in.remaining() == 0 ? bare : bare.withLabel(in);
+    badge = bare.hasOldForm() || !hasLabel ? bare : bare.withLabel(in);
     id = EventId.of(badge.user(), signedContent(), signature());
     device = DeviceId.of(badge.user(), deviceKey);
   }
@@ -57,9 +61,13 @@ public final class Enrolment extends Event {
     return (Enrolment) Event.sign(printed.venue(), printed.secret(), out);
   }
 
-  /** The same event with the name left out, unless its badge has the old form. */
-  public Enrolment withoutLabel() {
-    return (Enrolment) decode(new WireWriter().bytes(signedContent()).bytes(signature()).toBytes());
+  /**
+   * The same event with the name left out, unless its badge has the old form. {@link Event#decode}
+   * refuses those bytes, or a relay could strip names.
+   */
+  public Enrolment stub() {
+    byte[] bytes = new WireWriter().bytes(signedContent()).bytes(signature()).toBytes();
+    return new Enrolment(bytes, new WireReader(bytes, 1, labelAt), false);
   }
 
   @Override

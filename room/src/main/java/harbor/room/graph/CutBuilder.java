@@ -102,7 +102,8 @@ public final class CutBuilder {
 
   /** An invitation, a power event but a creation, a {@code KEEP}, or a redaction of another's. */
   private static boolean isActionOnOthers(Placed placed) {
-    if (placed.room().equals(EventId.VENUE)) return placed.kind() == Kind.BAN;
+    if (placed.room().equals(EventId.VENUE))
+      return placed.kind() == Kind.BAN || placed.kind() == Kind.RETIRE;
     return switch (placed.kind()) {
       case CREATE, JOIN, LEAVE -> false;
       case REDACTION -> !requireNonNull(placed.target()).author().equals(placed.id().author());
@@ -186,11 +187,11 @@ public final class CutBuilder {
     return cutOf(tips, tipsMax);
   }
 
-  public Cut forRevocation() {
-    Set<EventId> tips = keeping(Chain::end, Cut.TIPS_MAX);
+  public Cut forRevocation(int tipsMax) {
+    Set<EventId> tips = keeping(Chain::end, tipsMax);
     nameGrantsByOthers(tips);
-    spread(Math.min(Cut.TIPS_MAX, tips.size() + BAN_TIPS_MAX), talk::contains, tips);
-    return cutOf(tips, Cut.TIPS_MAX);
+    spread(Math.min(tipsMax, tips.size() + BAN_TIPS_MAX), talk::contains, tips);
+    return cutOf(tips, tipsMax);
   }
 
   /** One tip for each chain. If they are too many, what others depend on goes first. */

@@ -104,6 +104,9 @@ public interface EventStore extends ArrivalOrder {
 
   List<Placed> revocations();
 
+  /** Every {@code RETIRE}, in any room. */
+  List<Placed> retirements();
+
   /** The revocations that are held and not placed, by id. */
   List<Revocation> waitingRevocations();
 }

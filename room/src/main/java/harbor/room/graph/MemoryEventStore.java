@@ -44,10 +44,7 @@ public final class MemoryEventStore implements EventStore {
     arrivals = new MemoryArrivals();
     bySubject = new SortedEvents<>(Placed::subject);
     for (Relation each : Relation.values()) related.add(new SortedEvents<>(each::parentOf));
-    landmarks =
-        new SortedEvents<>(
-            each ->
-                each.kind() == Kind.CREATE || each.kind() == Kind.REVOCATION ? each.kind() : null);
+    landmarks = new SortedEvents<>(each -> each.kind().isListed() ? each.kind() : null);
   }
 
   private MemoryEventStore(MemoryEventStore original) {
@@ -302,6 +299,11 @@ public final class MemoryEventStore implements EventStore {
   @Override
   public List<Placed> revocations() {
     return landmarks.all(Kind.REVOCATION);
+  }
+
+  @Override
+  public List<Placed> retirements() {
+    return landmarks.all(Kind.RETIRE);
   }
 
   @Override

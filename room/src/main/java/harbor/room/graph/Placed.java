@@ -68,6 +68,7 @@ public record Placed(
       case REVOCATION -> ((Revocation) event).user();
       case CREATE, JOIN, LEAVE, PROFILE -> roomEvent().sender();
       case BAN, KICK, UNBAN, INVITE -> ((Body.SetMembership) roomEvent().body()).subject();
+      case RETIRE -> ((Body.Retire) roomEvent().body()).subject();
       default -> null;
     };
   }

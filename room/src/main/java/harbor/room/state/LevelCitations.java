@@ -77,8 +77,6 @@ public final class LevelCitations {
       }
       named.add(lower.id());
     }
-    // Of two settings, the one that names the later levels wins.
-    if (body.kind() == Kind.SETTING) named.add(walk.levelsEvent().id());
     named.remove(power.id());
     if (unlisting != null) named.add(unlisting.id());
     return named;
@@ -86,11 +84,15 @@ public final class LevelCitations {
 
   /** Whether the levels in force allow it. The ones that it cites may be from before a raise. */
   public boolean allow(Body body) {
-    // The ban or kick of an official member might stand, but it would not put them out.
-    if (body instanceof Body.SetMembership change
-        && (change.kind() == Kind.BAN || change.kind() == Kind.KICK)
-        && roster.isOfficial(change.subject())) return false;
+    // Such an event might stand, but it would not bind them.
+    if (sanctionedBy(body).stream().anyMatch(roster::isOfficial)) return false;
     return roster.isOfficial(author) || walk.levels().of(author) >= walk.levels().requiredFor(body);
+  }
+
+  private Set<UserId> sanctionedBy(Body body) {
+    if (body instanceof Body.SetPower change) return walk.levels().demotedBy(change.levels());
+    boolean removes = body.kind() == Kind.BAN || body.kind() == Kind.KICK;
+    return removes ? Set.of(((Body.SetMembership) body).subject()) : Set.of();
   }
 
   private Placed latest(Predicate<Levels> suits) {

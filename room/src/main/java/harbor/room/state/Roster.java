@@ -66,13 +66,6 @@ public final class Roster {
     return officialJoinOf(user) != null && !revocations.coverWholeBadge(user);
   }
 
-  /** Those who {@link #isOfficial are official}, by number. */
-  public Set<UserId> officials() {
-    Set<UserId> users = new TreeSet<>(lastOfficialAct.keySet());
-    users.removeIf(user -> !isOfficial(user));
-    return users;
-  }
-
   /** The user's last own act that counts, if that is an official join. */
   private @Nullable Placed officialJoinOf(UserId user) {
     Placed official = lastOfficialAct.get(user);

@@ -79,7 +79,7 @@ class BadgeFormsTest {
   void anEnrolmentWithoutItsLabelIsTheSameEventAndHoldsNoName() {
     for (PrintedBadge printed : List.of(BY_VENUE, BY_DESK)) {
       Enrolment whole = Device.enrol(printed, DEVICE).enrolment();
-      Enrolment bare = whole.withoutLabel();
+      Enrolment bare = whole.stub();
       String name = Hex.toHexString(printed.badge().name().getBytes(UTF_8));
 
       assertThat(bare.id()).isEqualTo(whole.id());

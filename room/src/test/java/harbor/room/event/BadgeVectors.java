@@ -53,7 +53,6 @@ final class BadgeVectors {
     Cut cut = Cut.at(List.of(usual.id()));
     Map<String, Event> events = new LinkedHashMap<>();
     events.put("enrolment", usual);
-    events.put("enrolment without its label", usual.withoutLabel());
     events.put("enrolment with no encryption key", Enrolment.sign(BY_VENUE, DEVICE.verifyingKey()));
     events.put("enrolment of a desk's badge", Device.enrol(BY_DESK, DEVICE).enrolment());
     events.put("enrolment of an old badge", Device.enrol(Samples.PRINTED, DEVICE).enrolment());
@@ -77,6 +76,7 @@ final class BadgeVectors {
         misfit("a number above the desk's range", OUT_OF_RANGE, ofDesk("0a20", "0509")),
         misfit("a desk's range up to 65,535", OUT_OF_RANGE, ofDesk("0720", "05ffff03")),
         misfit("no word on an encryption key", TRUNCATED, "60" + bare),
+        misfit("no label", TRUNCATED, "60" + bare + "00"),
         misfit("half a label", TRUNCATED, "60" + bare + "00" + "5555"),
         misfit("another name", BAD_KEY, "60" + bare + "00" + salt + "0161"),
         misfit("a name of 65 bytes", TOO_LARGE, "60" + bare + "00" + salt + "41" + "61".repeat(65)),
