@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
+import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.LagFile;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
@@ -36,6 +37,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +183,26 @@ class VenueCommandTest {
         .execute("venue", "revoke", folder.toString(), "u1", "--history=" + data);
 
     assertThat(said.toString()).contains("holds 1 messages of u1");
+  }
+
+  @Test
+  void aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard() throws Exception {
+    Device ana = enrol("Ana");
+    venue(0, "badge", "Ben", "Cy");
+    Device east = enrol("East", "--role=gateway");
+    Device west = enrol("West", "--role=gateway");
+    enrol("Far", "--role=gateway");
+    fillData(east, List.of(ana.enrolment()));
+    new LagFile(data).say(LagFile.Lag.LEVEL);
+    new GatewaysFile(data).say(Set.of(west.user()));
+    hearAnotherNode();
+
+    assertThat(venue(0, "revoke", "u1", "--history=" + data)).contains("not at all: Far (u6).");
+    assertThat(venue(2, "revoke", "u2", "--keep-nothing", "--reason=lost")).contains("--history");
+    venue(0, "revoke", "u2", "--keep-nothing");
+    venue(0, "revoke", "u3", "--keep-nothing", "--reason=ended");
+
+    assertThat(venue(0, "list")).contains("u1 (lost)", "u2 (stolen)", "u3 (ended)");
   }
 
   private void hearAnotherNode() throws IOException {

@@ -30,13 +30,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine.ParseResult;
 
 class VenueMakeTest {
@@ -295,7 +295,7 @@ class VenueMakeTest {
     assertThat(sheet(2)).extracting(each -> each.badge().user()).containsExactly(new UserId(10));
     Room lunch = room(node(), "Lunch");
     assertThat(lunch.setting("topic")).isEqualTo("Soup");
-    assertThat(lunch.levels().users().values()).containsExactly(100, 50, 100);
+    assertThat(lunch.levels().users().values()).containsExactly(50);
   }
 
   @Test
@@ -432,28 +432,23 @@ class VenueMakeTest {
   }
 
   @Test
-  void aTopicThatWasOverruledPrevailsOnceANodeIsNamed() throws Exception {
+  void soItDoesWithNoNodeAtHand() throws Exception {
     make(0);
     Path data = desk.resolve("elsewhere");
     setTopicInTheApp(data, true, 0);
     replace(conf, "Who is eating where", "Soup");
-    assertThat(make(0)).contains("--history");
-    topicAt(data);
-
-    venue(0, "make", conf.toString(), csv.toString(), "--history=" + data);
+    make(0);
 
     assertThat(topicAt(data)).isEqualTo("Soup");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soItDoesIfThatNodesClockIsAhead(boolean promotes) throws Exception {
+  void soItDoesIfANamedNodesClockIsAhead(boolean promotes) throws Exception {
     make(0);
     Path data = desk.resolve("elsewhere");
     setTopicInTheApp(data, promotes, 600_000);
     replace(conf, "Who is eating where", "Soup");
-    make(0);
-    assertThat(topicAt(data)).isEqualTo("From the app");
 
     venue(0, "make", conf.toString(), csv.toString(), "--history=" + data);
     assertThat(topicAt(data)).isEqualTo("Soup");
@@ -462,11 +457,30 @@ class VenueMakeTest {
     assertThat(venue(0, "make", conf.toString(), csv.toString(), "--history=" + data))
         .contains("'Lunch' keeps the topic that was set in the app");
     assertThat(topicAt(data)).isEqualTo("From the app");
+
+    replace(conf, "Soup", "Salad");
+    make(0);
+    assertThat(topicAt(data)).as("the node is remembered").isEqualTo("Salad");
+  }
+
+  @Test
+  void anUnchangedFileRevertsNothingAtANodeThatGotTheAppsTopicFirst() throws Exception {
+    make(0);
+    Path data = desk.resolve("elsewhere");
+    setTopicInTheApp(data, false, 600_000);
+    replace(conf, "Who is eating where", "Soup");
+    make(0);
+    topicAt(data);
+    byte[] events = Files.readAllBytes(fest.resolve("venue.events"));
+
+    venue(0, "make", conf.toString(), csv.toString(), "--history=" + data);
+
+    assertThat(fest.resolve("venue.events")).hasBinaryContent(events);
   }
 
   @Test
   void aRunThatCannotAffordNewLevelsStillMakesBadgesRoomsAndTopics() throws Exception {
-    assertThat(addOrganisersBeyondTheAllowance()).contains("Promote the newcomers in the app");
+    assertThat(addToAVastVenue("attendee")).contains("Promote the newcomers in the app");
     assertThat(fest.resolve("badges.csv")).content().contains(",Late 7,");
 
     Files.writeString(conf, "topic = Soup\n[room Jobs]\n", StandardOpenOption.APPEND);
@@ -475,36 +489,59 @@ class VenueMakeTest {
   }
 
   @Test
-  @ExpectedToFail("N118: the founder's badge has an allowance like any organiser's")
   void anyNumberOfRunsCanAddAnOrganiser() throws Exception {
-    addOrganisersBeyondTheAllowance();
+    assertThat(addToAVastVenue("organiser")).doesNotContain("Note");
 
-    assertThat(room(node(), "R39").levels().users()).hasSize(508);
+    History node = node();
+    Room room = room(node, "R39");
+    Device last = Device.enrol(sheet(9).get(0), SigningKey.generate(new Random(1)));
+    node.add(last.enrolment());
+    node.add(node.compose(last, room.id(), new Action.Join(), 0));
+    node.add(node.compose(last, room.id(), new Action.Ban(new UserId(2)), 0));
+    assertThat(room.levelsEvent()).as("no levels were signed").isEqualTo(room.creation());
   }
 
-  /** Returns what the last run said. So many organisers make each change of levels heavy. */
-  private String addOrganisersBeyondTheAllowance() throws IOException {
-    StringBuilder rooms = new StringBuilder("name = Fest\nhome = a.example\n");
-    for (int i = 0; i < 40; i++) rooms.append("[room R").append(i).append("]\n");
-    Files.writeString(conf, rooms);
-    StringBuilder people = new StringBuilder("name,role\n");
-    for (int i = 0; i < 500; i++) people.append("Early ").append(i).append(",organiser\n");
-    Files.writeString(csv, people);
-    String said = make(0);
-    for (int i = 0; i < 8; i++) {
-      Files.writeString(csv, "Late " + i + ",organiser\n", StandardOpenOption.APPEND);
+  /**
+   * Adds one person in each of eight runs to 500 like them, and returns what the last run said.
+   * Attendees moderate every room, which makes each change of levels heavy.
+   */
+  private String addToAVastVenue(String role) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < 500; i++) names.add("Early " + i);
+    String said = "";
+    for (int run = 0; run <= 8; run++) {
+      StringBuilder rooms = new StringBuilder("name = Fest\nhome = a.example\n");
+      for (int i = 0; i < 40; i++) {
+        rooms.append("[room R").append(i).append("]\n");
+        if (role.equals("attendee"))
+          rooms.append("moderators = " + String.join(", ", names) + "\n");
+      }
+      Files.writeString(conf, rooms);
+      Files.writeString(csv, "name,role\n" + String.join("," + role + "\n", names) + "," + role);
       said = make(0);
+      names.add("Late " + run);
     }
     return said;
   }
 
   @Test
-  void aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone() throws Exception {
+  void aServersFolderThatAnEarlierBuildNamedIsKeptUpInAnyLocale() throws Exception {
+    Files.writeString(conf, "name = Fest\ngateways = Süd");
     make(0);
-    setTopicInTheApp(fest.resolve("setup/home/data"), false, 0);
-    replace(conf, "Who is eating where", "Soup");
+    ProcessBuilder rename =
+        new ProcessBuilder("sh", "-c", "mv gateway-* \"$(printf 'gateway-s\\303\\274d')\"");
+    assertThat(rename.directory(fest.resolve("setup").toFile()).start().waitFor()).isZero();
+    Files.writeString(conf, "\n[room Jobs]", StandardOpenOption.APPEND);
 
-    assertThat(make(0)).contains("--history");
+    make(0);
+
+    try (Stream<Path> setups = Files.list(fest.resolve("setup"))) {
+      assertThat(setups.map(each -> each.resolve("venue.events")).toList())
+          .singleElement()
+          .satisfies(
+              events ->
+                  assertThat(Files.mismatch(events, fest.resolve("venue.events"))).isNegative());
+    }
   }
 
   @Test
@@ -517,18 +554,6 @@ class VenueMakeTest {
     Files.write(data.resolve(DataFolder.DATABASE), database);
 
     assertThat(make(0)).contains("cannot be read");
-  }
-
-  @Test
-  @ExpectedToFail("The folder cannot cite levels that it has no way to learn")
-  void soItDoesWithNoNodeAtHand() throws Exception {
-    make(0);
-    Path data = desk.resolve("elsewhere");
-    setTopicInTheApp(data, true, 0);
-    replace(conf, "Who is eating where", "Soup");
-    make(0);
-
-    assertThat(topicAt(data)).isEqualTo("Soup");
   }
 
   private void setTopicInTheApp(Path data, boolean promotes, long aheadMillis) throws Exception {

@@ -18,6 +18,7 @@ import harbor.room.event.Notary;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.Sync;
 import harbor.sync.custody.Receipted;
 import harbor.sync.held.Holdings;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -518,6 +520,10 @@ public final class Replica {
         catchingUp ? Math.max(sync.missingCount(), homeCount.missingCount()) : 0,
         !canStore(),
         sync.heldCount());
+  }
+
+  public Set<UserId> gatewaysNear() {
+    return sync().outlook().gateways();
   }
 
   public int neighboursOn(Link link) {

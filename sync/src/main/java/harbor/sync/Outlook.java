@@ -2,11 +2,14 @@ package harbor.sync;
 
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Timers;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +23,7 @@ public final class Outlook {
   private final Local local;
   private final Supplier<List<Lane>> lanes;
   private long takenAt = Timers.LONG_AGO;
-  private boolean gateway;
+  private final Set<UserId> gateways = new TreeSet<>();
   private boolean neighbourOnline;
   private long unknownItems;
 
@@ -31,7 +34,13 @@ public final class Outlook {
 
   public boolean hasGateway() {
     refresh();
-    return gateway;
+    return !gateways.isEmpty();
+  }
+
+  /** The badges of the gateways among its neighbours. */
+  public Set<UserId> gateways() {
+    refresh();
+    return new TreeSet<>(gateways);
   }
 
   /** Whether a neighbour says that it has a stream. Only broadcast links carry that word. */
@@ -52,11 +61,11 @@ public final class Outlook {
   private void refresh() {
     if (local.timers.since(takenAt) < FRESH_MILLIS) return;
     takenAt = local.timers.now();
-    gateway = false;
+    gateways.clear();
     neighbourOnline = false;
     for (Lane lane : lanes.get()) {
       for (Neighbour each : Census.nearOn(lane)) {
-        gateway = gateway || isGateway(each.device);
+        if (isGateway(each.device)) gateways.add(each.device.user());
         neighbourOnline |= each.saysOnline();
       }
     }

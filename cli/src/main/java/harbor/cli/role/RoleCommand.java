@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import harbor.cli.venue.KnownNodes;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
@@ -7,6 +8,7 @@ import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
+import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
 import harbor.node.link.Network;
@@ -33,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -189,6 +192,7 @@ abstract class RoleCommand implements Callable<Integer> {
       for (Path file : imports)
         importers.add(new Importer(file, device.venue(), node, end, Replica::importEvent));
       for (Importer importer : importers) importer.start();
+      for (Path file : imports) KnownNodes.noteImport(file, data);
       Importer restorer =
           new Importer(data.resolve(DataFolder.RESTORED), device.venue(), node, end);
       Path unsent = data.resolve(DataFolder.RESTORED_UNSENT);
@@ -197,6 +201,7 @@ abstract class RoleCommand implements Callable<Integer> {
       Path carried = data.resolve(DataFolder.RESTORED_CARRIED);
       Importer carriedRestorer = new Importer(carried, device.venue(), node, end, Replica::adopt);
       HeardFile heard = new HeardFile(data, Clock.SYSTEM);
+      GatewaysFile gateways = new GatewaysFile(data);
       try (LagFile lag = new LagFile(data)) {
         lag.say(lagOf(node));
         if (!end.isDone()) announce(facts, device);
@@ -206,7 +211,8 @@ abstract class RoleCommand implements Callable<Integer> {
           carriedRestorer.consume();
           restorer.consume();
           lag.say(lagOf(node));
-          heard.say(lastHeardBy(node));
+          heard.say(answerOf(node, Replica::lastHeardAt, OptionalLong.empty()));
+          gateways.say(answerOf(node, Replica::gatewaysNear, Set.of()));
         }
       }
     }
@@ -241,16 +247,13 @@ abstract class RoleCommand implements Callable<Integer> {
 
   /** A node that is too busy to say counts as behind. */
   private static LagFile.Lag lagOf(Node node) {
-    return node.ask(LagFile.Lag::of)
-        .completeOnTimeout(LagFile.Lag.BEHIND, POLL_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(died -> LagFile.Lag.BEHIND)
-        .join();
+    return answerOf(node, LagFile.Lag::of, LagFile.Lag.BEHIND);
   }
 
-  private static OptionalLong lastHeardBy(Node node) {
-    return node.ask(Replica::lastHeardAt)
-        .completeOnTimeout(OptionalLong.empty(), POLL_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(died -> OptionalLong.empty())
+  private static <T> T answerOf(Node node, Function<Replica, T> question, T ifBusy) {
+    return node.ask(question)
+        .completeOnTimeout(ifBusy, POLL_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(died -> ifBusy)
         .join();
   }
 

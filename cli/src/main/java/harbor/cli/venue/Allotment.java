@@ -22,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Which badge is whose. All keep the one that they have, unless it is revoked.
  *
  * @param fresh those that are not in the register yet
+ * @param replacements of this run and of earlier ones, by the badge that is now held
  */
-record Allotment(Map<Holder, Register.Entry> badges, List<Register.Entry> fresh) {
+record Allotment(
+    Map<Holder, Register.Entry> badges,
+    List<Register.Entry> fresh,
+    Map<UserId, Replacement> replacements) {
   private static final int NAMES_SHOWN = 5;
 
   static Allotment of(List<Holder> holders, VenueFolder venue, Consumer<String> notes)
@@ -41,30 +45,46 @@ record Allotment(Map<Holder, Register.Entry> badges, List<Register.Entry> fresh)
     int nextSheet = register.sheets() + 1;
     Map<Holder, Register.Entry> badges = new LinkedHashMap<>();
     List<Register.Entry> fresh = new ArrayList<>();
+    Map<UserId, Replacement> replacements = new LinkedHashMap<>();
     for (Holder holder : holders) {
       List<Register.Entry> issued = latestFirst.getOrDefault(holder.key(), List.of());
       Register.Entry held =
           heldBy(holder, issued, sharers.getOrDefault(holder.key(), 0L) > 1, revoked);
       unclaimed.remove(held);
+      Register.Entry entry;
       if (held != null && !revoked.contains(held.user())) {
         compare(holder, held, notes);
-        badges.put(holder, held);
-        continue;
+        entry = held;
+      } else {
+        UserId user = register.numberAfter(fresh.size());
+        int sheet = holder.isPerson() ? nextSheet : 0;
+        entry = new Register.Entry(user, holder.role(), holder.name(), holder.key(), sheet);
+        if (held != null) {
+          notes.accept(
+              "%s gets %s, since %s is revoked.".formatted(holder.name(), user, held.user()));
+        }
+        fresh.add(entry);
       }
-      UserId user = register.numberAfter(fresh.size());
-      int sheet = holder.isPerson() ? nextSheet : 0;
-      Register.Entry entry =
-          new Register.Entry(user, holder.role(), holder.name(), holder.key(), sheet);
-      if (held != null) {
-        notes.accept(
-            "%s gets %s, since %s is revoked.".formatted(holder.name(), user, held.user()));
-      }
-      fresh.add(entry);
       badges.put(holder, entry);
+      List<Register.Entry> earlier = revokedBefore(entry, issued, revoked);
+      if (holder.isPerson() && !earlier.isEmpty())
+        replacements.put(entry.user(), new Replacement(entry, earlier, !entry.equals(held)));
     }
     unclaimed.removeIf(each -> revoked.contains(each.user()));
     if (!unclaimed.isEmpty()) notes.accept(aboutTheUnlisted(List.copyOf(unclaimed)));
-    return new Allotment(badges, fresh);
+    return new Allotment(badges, fresh, replacements);
+  }
+
+  /** The same person's, of those that were issued under one key. */
+  private static List<Register.Entry> revokedBefore(
+      Register.Entry badge, List<Register.Entry> issued, Set<UserId> revoked) {
+    return issued.stream()
+        .filter(each -> revoked.contains(each.user()) && each.user().compareTo(badge.user()) < 0)
+        .filter(
+            each ->
+                each.name().equalsIgnoreCase(badge.name())
+                    || Spelling.mayCorrect(each.name(), badge.name()))
+        .toList();
   }
 
   /**

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     name = "room",
     description = {
       "Create a room, and print its id.",
-      "The organisers' badges issued so far have every right in it, so issue those first."
+      "Organisers have every right in it. For --kind invite, issue their badges first."
     })
 final class CreateRoom extends Chore {
   @Parameters(index = "1", paramLabel = "NAME", description = "The room's name.")

@@ -9,17 +9,19 @@ import harbor.cli.venue.print.BadgeSheet;
 import harbor.cli.venue.print.StartScript;
 import harbor.matrix.view.Ids;
 import harbor.node.folder.PrivateFiles;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The files that leave a venue's folder. Each run writes them all afresh. */
 record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) {
@@ -38,7 +40,10 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
             .add(new BadgeSheet.Card(holder, badge));
         table.append(row(holder, badge));
       } else {
-        mention(out, setUp(holder, badge) + "/", "copy to " + holder.name() + ", and ./start");
+        for (Path setup : setupsOf(holder)) {
+          setUp(setup, holder, badge);
+          mention(out, setup + "/", "copy to " + holder.name() + ", and ./start");
+        }
       }
     }
     for (Map.Entry<Integer, List<BadgeSheet.Card>> sheet : sheets.entrySet()) {
@@ -75,24 +80,35 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     mention(out, file, badges.size() + (isNew ? " new, to print" : " from an earlier run"));
   }
 
-  private Path setUp(Holder server, PrintedBadge badge) throws IOException {
-    Path setup = setupOf(server);
+  private void setUp(Path setup, Holder server, PrintedBadge badge) throws IOException {
     write(setup.resolve(StartScript.BADGE), plan.codeWithGateways(badge) + "\n");
     PrivateFiles.write(setup.resolve(StartScript.EVENTS), Files.readAllBytes(venue.eventsFile()));
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
-    return setup;
   }
 
-  /** Earlier builds named the folder by the key, and a server may be running from that one. */
-  private Path setupOf(Holder server) {
-    Path all = folder.resolve("setup");
-    try {
-      Path older = all.resolve(server.key());
-      return Files.isDirectory(older) ? older : all.resolve(server.folderName());
-    } catch (InvalidPathException beyondTheLocale) {
-      return all.resolve(server.folderName());
+  /**
+   * Earlier builds put letters beyond ASCII into a folder's name, and a server may be running from
+   * that one. Not every locale can spell such a name, so it is known by the badge in it.
+   */
+  private List<Path> setupsOf(Holder server) throws IOException {
+    Path usual = folder.resolve("setup").resolve(server.folderName());
+    List<Path> setups = new ArrayList<>();
+    for (Path each : KnownNodes.entriesOf(folder.resolve("setup"))) {
+      boolean isAscii = String.valueOf(each.getFileName()).matches("[ -~&&[^?]]*");
+      if (!isAscii && server.key().equals(holderOf(each))) setups.add(each);
     }
+    if (setups.isEmpty() || Files.isDirectory(usual)) setups.add(usual);
+    return setups;
+  }
+
+  private @Nullable String holderOf(Path setup) throws IOException {
+    Path file = setup.resolve(StartScript.BADGE);
+    BadgeLink link = Files.exists(file) ? BadgeLink.find(Files.readString(file)) : null;
+    if (link == null) return null;
+    UserId user = link.printed().badge().user();
+    venue.register().requireIssued(user);
+    return venue.register().entries().get(user.number()).holder();
   }
 
   private String row(Holder holder, PrintedBadge badge) {

@@ -32,7 +32,11 @@ final class ListAll extends Chore {
       if (data != null) listDevices(venue, data, out);
       for (Event event : venue.events()) {
         if (event instanceof Revocation each) {
-          out.printf("revoked  %s%n", Objects.requireNonNullElse(each.device(), each.user()));
+          Revocation.Reason reason = each.reason();
+          out.printf(
+              "revoked  %s%s%n",
+              Objects.requireNonNullElse(each.device(), each.user()),
+              reason == null ? "" : " (" + lower(reason) + ")");
         } else if (event.kind() == Kind.CREATE) {
           Room room = Objects.requireNonNull(venue.history().room(event.id()));
           out.printf(

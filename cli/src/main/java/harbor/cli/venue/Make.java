@@ -2,13 +2,11 @@ package harbor.cli.venue;
 
 import harbor.cli.venue.plan.Plan;
 import harbor.room.Refused;
-import harbor.room.event.Event;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,18 +25,25 @@ final class Make extends Chore {
   @Parameters(index = "2", paramLabel = "CSV", description = "Like examples/attendees.csv.")
   Path csv;
 
-  // Lets the file's topic replace one from the app where no server runs from the venue's folder. It
-  // is off because only the organiser knows where a node's data is. Give it when the command's
-  // note asks for it. There is no figure for the gain. See
-  // journal/bug-n92-venue-make-loses-to-the-app.md.
+  // Shows what was done in the app where no node on this machine uses the venue's folder. It is off
+  // because only the organiser knows where a node's data is. Give it when the command's note asks
+  // for it. There is no figure for the gain. See journal/venue-folder-and-the-app.md.
   @Option(
       names = "--history",
       paramLabel = "DATA",
       description = {
-        "A gateway's data folder, so that a changed topic replaces one that was set in the app.",
-        "Default: those of the servers that were started in FOLDER/setup."
+        "A gateway's data folder, from which a replacement badge gets its bans and levels.",
+        "Default: that of a node which runs in FOLDER, imports from it, or was named before."
       })
   @Nullable Path data;
+
+  // Replaces a badge by a history that is out of date, or by the file alone. It is off because that
+  // can lift a ban or undo a demotion. Turn it on before the doors open, or if the badge cannot
+  // wait. There is no figure for the gain. See journal/venue-folder-and-the-app.md.
+  @Option(
+      names = "--force",
+      description = "Replace badges even if the latest bans and demotions may not be known.")
+  boolean force;
 
   /** What is handed out follows from what was saved before it, so a kill anywhere is harmless. */
   @Override
@@ -46,12 +51,15 @@ final class Make extends Chore {
     List<String> notes = new ArrayList<>();
     Plan plan = Plan.read(venueFile, csv, notes::add);
     if (!VenueFolder.exists(path)) VenueFolder.create(path, VenueFolder.USUAL_FOUNDER_NAME);
-    try (VenueFolder venue = new VenueFolder(path)) {
+    try (VenueFolder venue = new VenueFolder(path);
+        LiveVenue live = LiveVenue.open(path, venue, data, notes::add)) {
       Allotment allotment = Allotment.of(plan.holders(), venue, notes::add);
       venue.enter(allotment.fresh());
-      Set<Event> earlier = Set.copyOf(venue.events());
-      int newRooms = new RoomKeeper(venue, allotment, notes::add).follow(plan);
-      new OverruledSettings(venue, earlier, notes::add).repeatAll(path, data);
+      RoomKeeper keeper = new RoomKeeper(venue, live, allotment, notes::add);
+      int newRooms = keeper.follow(plan);
+      if (data != null) keeper.noteWhatStays();
+      new Handover(venue, live, notes::add)
+          .toAll(List.copyOf(allotment.replacements().values()), force);
       venue.save();
       out.printf(
           "%s: %d rooms (%d new), %d badges (%d new).%n",

@@ -108,6 +108,10 @@ public final class NodeHistory implements Closeable {
       events.add(event);
       if (event instanceof RoomEvent signed) enrolments.addAll(history.enrolments(signed.device()));
       for (EventId need : event.needs()) if (met.add(need)) open.add(need);
+      // Talk is placed, and kept, only by way of its links.
+      Placed placed = store.events().placed(id);
+      EventId link = placed == null ? null : placed.previous();
+      if (link != null && met.add(link)) open.add(link);
     }
     events.addAll(0, enrolments);
     return events;

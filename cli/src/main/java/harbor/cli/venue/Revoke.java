@@ -1,19 +1,27 @@
 package harbor.cli.venue;
 
+import harbor.matrix.view.Ids;
 import harbor.node.Clock;
+import harbor.node.folder.DataFolder;
+import harbor.node.folder.GatewaysFile;
 import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
 import harbor.room.History;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Revocation;
+import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +33,8 @@ import picocli.CommandLine.Parameters;
     name = "revoke",
     description = {
       "Revoke a badge, or one of its devices. This cannot be undone.",
-      "What it wrote stays if the node named by --history holds it. All else is withdrawn."
+      "What it wrote stays if the node named by --history holds it. All else is withdrawn,",
+      "but the messages of a lost badge come back if another server had them in time."
     })
 final class Revoke extends Chore {
   private static final Pattern TARGET = Pattern.compile("u?(\\d{1,9})(?:\\.([0-9a-f]{1,6}))?");
@@ -48,6 +57,13 @@ final class Revoke extends Chore {
           "The data folder of a node that is running, in touch with others and up to date.")
   @Nullable Path data;
 
+  @Option(
+      names = "--reason",
+      paramLabel = "REASON",
+      description =
+          "lost (the default with --history), stolen (the default with --keep-nothing), or ended.")
+  @Nullable Reason givenReason;
+
   // Undoes all that a thief did with the badge, and needs no running node. It is off because it
   // also withdraws the owner's honest messages, for good. Turn it on for a badge that was never
   // used, or a stolen one with no history from before the theft. There is no figure for the gain.
@@ -69,22 +85,49 @@ final class Revoke extends Chore {
     Matcher parts = TARGET.matcher(target);
     require(parts.matches(), "'" + target + "' is neither a badge nor a device");
     require(keepNothing == (data == null), "Give either --history or --keep-nothing");
+    Reason usual = keepNothing ? Reason.STOLEN : Reason.LOST;
+    Reason reason = Objects.requireNonNullElse(givenReason, usual);
+    require(
+        !keepNothing || reason != Reason.LOST, "A lost badge keeps its messages: give --history");
     UserId user = new UserId(Integer.parseInt(parts.group(1)));
     require(!user.equals(VenueFolder.FOUNDER), "Badge u0 is the venue itself");
     DeviceId device =
         parts.group(2) == null ? null : new DeviceId(user, Integer.parseInt(parts.group(2), 16));
     try (VenueFolder venue = new VenueFolder(path)) {
       venue.register().requireIssued(user);
+      if (data != null) nameUnheardGateways(data, venue, reason, out);
       Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
       long now = System.currentTimeMillis();
       venue.add(
           device == null
-              ? Revocation.ofBadge(venue.organiser(), user, Revocation.Reason.STOLEN, cut, now)
-              : Revocation.ofDevice(venue.organiser(), device, Revocation.Reason.STOLEN, cut, now));
+              ? Revocation.ofBadge(venue.organiser(), user, reason, cut, now)
+              : Revocation.ofDevice(venue.organiser(), device, reason, cut, now));
+      if (data != null) KnownNodes.remember(path, data);
       venue.save();
       out.printf(
-          "Revoked %s. It takes effect once a node imports %s.%n", target, venue.eventsFile());
+          "Revoked %s as %s. It takes effect once a node imports %s.%n",
+          target, Ids.word(reason), venue.eventsFile());
     }
+  }
+
+  /** A node that hears only its own side of a split cannot tell what it lacks. */
+  private void nameUnheardGateways(Path data, VenueFolder venue, Reason reason, PrintWriter out)
+      throws IOException {
+    if (LagFile.read(data) == LagFile.Lag.STOPPED) return;
+    Set<UserId> heard = new HashSet<>(GatewaysFile.read(data));
+    heard.add(DataFolder.deviceOf(data).user());
+    List<String> unheard =
+        venue.servers().stream()
+            .filter(each -> each.role() == Role.GATEWAY && !heard.contains(each.user()))
+            .map(each -> each.name() + " (" + each.user() + ")")
+            .toList();
+    if (unheard.isEmpty()) return;
+    out.printf(
+        "That node hears these gateways only through others, or not at all: %s. %s%n",
+        String.join(", ", unheard),
+        reason == Reason.LOST
+            ? "One that is cut off brings back the messages that it has, but no ban or other change."
+            : "All that only a gateway which is cut off has of " + target + " is withdrawn.");
   }
 
   /** A history that does not know the target would keep nothing, which is rarely what was meant. */
@@ -121,7 +164,7 @@ final class Revoke extends Chore {
           node.messageCountOf(user), user, history.displayName(user));
       Cut cut = history.cutOf(user);
       // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
-      venue.carry(node.needsNotAtHome(cut.tips()));
+      venue.carry(node.needsNotAtHome(cut.all()));
       return cut;
     }
   }

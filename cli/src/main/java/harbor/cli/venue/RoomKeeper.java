@@ -7,6 +7,7 @@ import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body.Setting;
 import harbor.room.event.PowerLevels;
+import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import java.io.IOException;
@@ -15,9 +16,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Signs just the events that bring a venue's rooms to what its file says. */
-record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes) {
+/**
+ * Signs just what has changed in a venue's file. The folder's own events are the record of what it
+ * has applied, so an unchanged line never undoes what was done in the app.
+ */
+record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consumer<String> notes) {
   /** Levels can be changed in the app too, so they leave this much for new rooms and settings. */
   private static final long RESERVED_WEIGHT = 4 << 20;
 
@@ -39,7 +44,26 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
     for (Room room : unlisted) {
       notes.accept("The room '" + room.setting(Setting.NAME) + "' is not listed, but it stays.");
     }
+    venue.events().forEach(live.history()::add);
     return venue.rooms().size() - before;
+  }
+
+  /** Says where the app's name or topic is in force, and not the file's. */
+  void noteWhatStays() {
+    for (Room own : venue.rooms()) {
+      for (String key : List.of(Setting.NAME, Setting.TOPIC)) {
+        Placed inForce = inForce(own, key);
+        if (inForce == null || inForce.roomEvent().sender().equals(VenueFolder.FOUNDER)) continue;
+        notes.accept(
+            "'%s' keeps the %s that was set in the app, until you change the file's."
+                .formatted(own.setting(Setting.NAME), key));
+      }
+    }
+  }
+
+  private @Nullable Placed inForce(Room own, String key) {
+    Room room = live.history().room(own.id());
+    return room == null ? null : room.settings().get(key);
   }
 
   private static String reasonFor(Exception failure) {
@@ -71,7 +95,9 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
     set(room, Setting.NAME, plan.name());
     set(room, Setting.TOPIC, plan.topic());
     List<UserId> moderators = moderatorsOf(plan);
-    PowerLevels levels = RoomKind.raise(room.levels(), venue.organisers(), moderators);
+    List<UserId> newcomers = new ArrayList<>(moderators);
+    newcomers.removeIf(user -> wasPromotedWithEarlierBadge(user, room));
+    PowerLevels levels = RoomKind.raise(room.levels(), newcomers, RoomKind.MODERATOR_LEVEL);
     if (!levels.equals(room.levels())) setLevels(room, plan, levels);
     Set<UserId> revoked = venue.revokedBadges();
     for (UserId user : levels.users().keySet()) {
@@ -79,6 +105,14 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
       if (moderators.contains(user) || revoked.contains(user)) continue;
       notes.accept(user + " still moderates '" + plan.name() + "': demote them in the app.");
     }
+  }
+
+  /** That line of the file has been applied. What became of the level since is for a handover. */
+  private boolean wasPromotedWithEarlierBadge(UserId user, Room room) {
+    Replacement replacement = allotment.replacements().get(user);
+    return replacement != null
+        && replacement.earlier().stream()
+            .anyMatch(each -> room.levels().of(each.user()) == RoomKind.MODERATOR_LEVEL);
   }
 
   private void setLevels(Room room, RoomPlan plan, PowerLevels levels) throws Refused {
@@ -95,7 +129,10 @@ record RoomKeeper(VenueFolder venue, Allotment allotment, Consumer<String> notes
 
   private void set(Room room, String key, String value) throws Refused {
     if (value.equals(Objects.requireNonNullElse(room.setting(key), ""))) return;
-    venue.act(room.id(), new Action.Configure(key, value));
+    // The room's order may run ahead of this machine's clock.
+    Placed inForce = inForce(room, key);
+    long timeMin = inForce == null ? 0 : inForce.time() + 1;
+    venue.act(room.id(), new Action.Configure(key, value), timeMin);
   }
 
   private List<UserId> moderatorsOf(RoomPlan plan) {

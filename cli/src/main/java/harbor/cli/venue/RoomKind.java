@@ -21,7 +21,9 @@ enum RoomKind {
   static final int MODERATOR_LEVEL = 50;
 
   EventId create(VenueFolder venue, String name, Collection<UserId> moderators) throws Refused {
-    PowerLevels levels = raise(PowerLevels.USUAL, venue.organisers(), moderators);
+    PowerLevels levels = raise(PowerLevels.USUAL, moderators, MODERATOR_LEVEL);
+    // In a public room an organiser's badge is enough.
+    if (this == INVITE) levels = raise(levels, venue.organisers(), ORGANISER_LEVEL);
     if (this == ANNOUNCEMENTS) levels = levels.requiring(Right.POST, ORGANISER_LEVEL);
     JoinRule rule = this == INVITE ? JoinRule.INVITE : JoinRule.PUBLIC;
     EventId room = venue.act(EventId.VENUE, new Action.Create(rule, levels));
@@ -31,12 +33,8 @@ enum RoomKind {
   }
 
   /** Lowers nobody: this folder has not seen what they did, so a demotion would undo all of it. */
-  static PowerLevels raise(
-      PowerLevels levels, Collection<UserId> organisers, Collection<UserId> moderators) {
-    for (UserId each : moderators) {
-      levels = levels.with(each, Math.max(levels.of(each), MODERATOR_LEVEL));
-    }
-    for (UserId each : organisers) levels = levels.with(each, ORGANISER_LEVEL);
+  static PowerLevels raise(PowerLevels levels, Collection<UserId> users, int level) {
+    for (UserId each : users) levels = levels.with(each, Math.max(levels.of(each), level));
     return levels;
   }
 }

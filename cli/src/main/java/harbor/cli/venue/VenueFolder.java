@@ -8,6 +8,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -59,6 +60,11 @@ final class VenueFolder implements Closeable {
 
   static boolean exists(Path path) {
     return Files.exists(path.resolve(EVENTS));
+  }
+
+  /** A server's set-up folder has the events too, but never this. */
+  static boolean hasRegister(Path path) {
+    return exists(path) && Files.exists(path.resolve(REGISTER));
   }
 
   /** The events are written last. Until then, running this again finishes the work. */
@@ -147,7 +153,7 @@ final class VenueFolder implements Closeable {
     return new Mint(organiser);
   }
 
-  /** Those who are to have every right in a room, besides the founder. */
+  /** Those whose badges are valid, besides the founder. */
   List<UserId> organisers() {
     List<UserId> organisers = new ArrayList<>(register.organisers());
     organisers.remove(FOUNDER);
@@ -158,9 +164,28 @@ final class VenueFolder implements Closeable {
   Set<UserId> revokedBadges() {
     Set<UserId> revoked = new HashSet<>();
     for (Event event : events) {
-      if (event instanceof Revocation each && each.device() == null) revoked.add(each.user());
+      if (event instanceof Revocation each && each.device() == null) revoked.addAll(each.users());
     }
     return revoked;
+  }
+
+  /** Whether a revocation of this badge went by a node's history. */
+  boolean keepsAnythingOf(Register.Entry badge) {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event instanceof Revocation each
+                    && each.coversBadge(badge.user())
+                    && !each.cut().equals(Cut.KEEPS_NOTHING));
+  }
+
+  /** The gateways and the home server whose badges are valid. */
+  List<Register.Entry> servers() {
+    Set<UserId> revoked = revokedBadges();
+    return register.entries().stream()
+        .filter(each -> each.role() == Role.GATEWAY || each.role() == Role.HOME)
+        .filter(each -> !revoked.contains(each.user()))
+        .toList();
   }
 
   /** As the founder made them: this folder hears nothing of what happens in them. */
@@ -181,9 +206,14 @@ final class VenueFolder implements Closeable {
    * anyway, so it is not ordered by this machine's clock, which nobody has checked.
    */
   EventId act(EventId room, Action action) throws Refused {
+    return act(room, action, 0);
+  }
+
+  /** The same, no earlier in the room's order than this. */
+  EventId act(EventId room, Action action, long timeMin) throws Refused {
     long now = System.currentTimeMillis();
-    Event event =
-        history.compose(device, room, action, now, newRooms.contains(room) ? 0 : now, null);
+    long time = newRooms.contains(room) ? timeMin : Math.max(timeMin, now);
+    Event event = history.compose(device, room, action, now, time, null);
     if (event.kind() == Kind.CREATE) newRooms.add(event.id());
     history.add(event);
     events.add(event);

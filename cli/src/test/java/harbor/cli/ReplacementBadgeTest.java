@@ -1,0 +1,254 @@
+package harbor.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.cli.venue.KnownNodes;
+import harbor.node.folder.Bundle;
+import harbor.node.folder.DataFolder;
+import harbor.node.folder.LagFile;
+import harbor.node.folder.LagFile.Lag;
+import harbor.node.link.badge.BadgeLink;
+import harbor.node.store.Sqlite;
+import harbor.node.store.Store;
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Notary;
+import harbor.room.event.PowerLevels;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ben moderates the lobby by the venue's file, and one gateway of two is on this machine. */
+class ReplacementBadgeTest {
+  @TempDir Path desk;
+  private Path fest;
+  private Path data;
+  private DataFolder folder;
+  private Store store;
+  private History node;
+  private Room lobby;
+  private Device olga;
+
+  @BeforeEach
+  void openTheDoors() throws Exception {
+    fest = desk.resolve("fest");
+    data = desk.resolve("east");
+    Files.writeString(
+        desk.resolve("conf"), "name = Fest\ngateways = East, West\n[room Lobby]\nmoderators = Ben");
+    Files.writeString(desk.resolve("csv"), "name,role\nOlga,organiser\nBen,\nCy,\nEve,\n");
+    venue(0, "make", desk + "/conf", desk + "/csv");
+    folder = new DataFolder(data);
+    store = folder.openStore(Sqlite.NO_QUOTA);
+    Device gateway = deviceFor(Files.readString(fest.resolve("setup/gateway-east/badge")));
+    folder.enrol(gateway);
+    node = new History(gateway.venue(), store.events(), Notary.PLAIN, new History.Observer() {});
+    importAll();
+    KnownNodes.noteImport(fest.resolve("setup/gateway-east/venue.events"), data);
+    new LagFile(data).say(Lag.LEVEL);
+    lobby =
+        node.directory().stream()
+            .filter(each -> "Lobby".equals(each.setting("name")))
+            .findAny()
+            .orElseThrow();
+    olga = enrol("Olga");
+    act(olga, lobby.id(), new Action.Join());
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+    folder.close();
+  }
+
+  @Test
+  void itHasTheBansAndLevelsThatTheAppGaveAndNotTheFiles() throws Exception {
+    setLevel("Ben", 0);
+    setLevel("Cy", 75);
+    act(olga, lobby.id(), new Action.Ban(userOf("Eve"), "Spam"));
+
+    replace("Ben", "Cy", "Eve");
+
+    assertThat(levelOf("Ben")).isZero();
+    assertThat(levelOf("Cy")).isEqualTo(75);
+    assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void soHasTheNextOneAndARerunSignsNothing() throws Exception {
+    act(olga, lobby.id(), new Action.Ban(userOf("Eve")));
+    replace("Ben", "Eve");
+    replace("Ben", "Eve");
+    byte[] events = Files.readAllBytes(fest.resolve("venue.events"));
+
+    make(0);
+
+    assertThat(fest.resolve("venue.events")).hasBinaryContent(events);
+    assertThat(levelOf("Ben")).isEqualTo(50);
+    assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void whatModeratorsDecideAboutTheNewBadgeStays() throws Exception {
+    act(olga, lobby.id(), new Action.Ban(userOf("Eve")));
+    replace("Ben", "Eve");
+    act(olga, lobby.id(), new Action.Unban(userOf("Eve")));
+    act(olga, lobby.id(), new Action.SetPower(PowerLevels.USUAL));
+
+    make(0);
+    replace("Ben", "Eve");
+
+    assertThat(levelOf("Ben")).isZero();
+    assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.NONE);
+  }
+
+  @Test
+  void soItIsInAnAttendeesRoomAndInTheWholeVenue() throws Exception {
+    Device cy = enrol("Cy");
+    EventId id = act(cy, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    act(cy, id, new Action.Ban(userOf("Ben")));
+    act(olga, EventId.VENUE, new Action.Ban(userOf("Eve")));
+
+    replace("Ben", "Eve");
+    replace("Cy");
+
+    Room room = requireNonNull(node.room(id));
+    assertThat(room.membership(userOf("Ben"))).isEqualTo(Membership.BANNED);
+    assertThat(room.levels().of(userOf("Cy"))).as("its creator").isEqualTo(100);
+    assertThat(room.membership(new UserId(0))).isEqualTo(Membership.LEFT);
+    assertThat(node.isBanned(userOf("Eve"))).isTrue();
+  }
+
+  @Test
+  void aBanThatComesInLateIsHandedOnAndKeepsWhatWasSaid() throws Exception {
+    Event late = node.compose(olga, lobby.id(), new Action.Ban(userOf("Eve")), 0);
+    replace("Eve");
+    Device eve = enrol("Eve");
+    act(eve, lobby.id(), new Action.Join());
+    EventId said = act(eve, lobby.id(), new Action.Post("Back", null));
+    node.add(late);
+
+    new LagFile(data).say(Lag.BEHIND);
+    make(0);
+    assertThat(lobby.membership(eve.user())).as("no blind cut").isEqualTo(Membership.JOINED);
+    new LagFile(data).say(Lag.LEVEL);
+    make(0);
+
+    assertThat(lobby.membership(eve.user())).isEqualTo(Membership.BANNED);
+    assertThat(node.verdict(requireNonNull(node.placed(said))).isAccepted()).isTrue();
+  }
+
+  @Test
+  void noneIsIssuedByANodeThatIsOutOfTouchUnlessItIsForced() throws Exception {
+    UserId eve = userOf("Eve");
+    act(olga, lobby.id(), new Action.Ban(eve));
+    venue(0, "revoke", eve.toString(), "--keep-nothing");
+    new LagFile(data).say(Lag.ALONE);
+
+    assertThat(make(1)).contains("--force");
+    assertThat(userOf("Eve")).isEqualTo(eve);
+    make(0, "--force");
+
+    assertThat(userOf("Eve")).isNotEqualTo(eve);
+    assertThat(lobby.membership(userOf("Eve"))).isEqualTo(Membership.BANNED);
+  }
+
+  @Test
+  void withNoHistoryAtHandNobodyIsPromotedUntilOneIsNamed() throws Exception {
+    Files.move(fest.resolve("nodes"), desk.resolve("forgotten"));
+
+    assertThat(replace("Ben")).contains("--history");
+    assertThat(levelOf("Ben")).isZero();
+    make(0, "--history=" + data);
+
+    assertThat(levelOf("Ben")).isEqualTo(50);
+  }
+
+  private String replace(String... names) throws IOException {
+    for (String name : names) {
+      String history = "--history=" + data;
+      boolean isKnown = node.displayName(userOf(name)) != null;
+      store.commit();
+      venue(0, "revoke", userOf(name).toString(), isKnown ? history : "--keep-nothing", "--force");
+    }
+    new LagFile(data).say(Lag.LEVEL);
+    return make(0);
+  }
+
+  private String make(int exitCode, String... options) throws IOException {
+    store.commit();
+    List<String> arguments = new ArrayList<>(List.of(desk + "/conf", desk + "/csv"));
+    arguments.addAll(List.of(options));
+    String said = venue(exitCode, "make", arguments.toArray(String[]::new));
+    importAll();
+    return said;
+  }
+
+  private void importAll() throws IOException {
+    Bundle.read(fest.resolve("setup/gateway-east/venue.events")).events().forEach(node::add);
+  }
+
+  private void setLevel(String name, int level) throws IOException, Refused {
+    act(olga, lobby.id(), new Action.SetPower(lobby.levels().with(userOf(name), level)));
+  }
+
+  private int levelOf(String name) throws IOException {
+    return lobby.levels().of(userOf(name));
+  }
+
+  private EventId act(Device author, EventId room, Action action) throws Refused {
+    Event event = node.compose(author, room, action, System.currentTimeMillis());
+    node.add(event);
+    return event.id();
+  }
+
+  private Device enrol(String name) throws IOException {
+    Device device = deviceFor(codeOf(name));
+    node.add(device.enrolment());
+    return device;
+  }
+
+  private UserId userOf(String name) throws IOException {
+    return deviceFor(codeOf(name)).user();
+  }
+
+  private String codeOf(String name) throws IOException {
+    List<String> rows = Files.readAllLines(fest.resolve("badges.csv"));
+    return rows.stream().filter(row -> row.contains("," + name + ",")).findAny().orElseThrow();
+  }
+
+  private static Device deviceFor(String text) {
+    PrintedBadge badge = requireNonNull(BadgeLink.find(text)).printed();
+    return Device.enrol(badge, SigningKey.generate(new Random(text.hashCode())));
+  }
+
+  private String venue(int exitCode, String chore, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("venue", chore, fest.toString()));
+    command.addAll(List.of(arguments));
+    StringWriter said = new StringWriter();
+    PrintWriter out = new PrintWriter(said);
+    int exited =
+        Harbor.commandLine().setOut(out).setErr(out).execute(command.toArray(String[]::new));
+    assertThat(exited).as(said.toString()).isEqualTo(exitCode);
+    return said.toString();
+  }
+}
