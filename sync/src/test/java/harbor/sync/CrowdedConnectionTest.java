@@ -3,7 +3,6 @@ package harbor.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Body;
-import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -107,7 +106,7 @@ class CrowdedConnectionTest {
   private void hearTalk(long clock, long advance, List<EventId> parents) {
     EventId room = new EventId(1L << 32, 0, 0);
     Body body = new Body.Message("hello");
-    Draft draft = new Draft(room, 0, null, clock, null, Citations.INHERITED, parents, body);
+    Draft draft = new Draft(room, 0, null, clock, null, Samples.JOINED, parents, body);
     hear(Item.Slice.cut(Samples.BEN.sign(draft.advancedBy(advance)), 224, false, false, 0).get(0));
   }
 

@@ -3,7 +3,6 @@ package harbor.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Body;
-import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -107,7 +106,6 @@ class FedPhoneTest {
   private static Event elsewhere(int number) {
     EventId room = new EventId((long) (2 + number % 10) << 32, 0, 0);
     Body body = new Body.Message("hello");
-    return Samples.CY.sign(
-        new Draft(room, 0, null, number, null, Citations.INHERITED, List.of(), body));
+    return Samples.CY.sign(new Draft(room, 0, null, number, null, Samples.JOINED, List.of(), body));
   }
 }

@@ -19,6 +19,9 @@ import java.util.Random;
 
 /** Devices and events that are the same in every run. */
 public final class Samples {
+  /** Talk must name a basis, though nothing here looks for it. */
+  public static final Citations JOINED = new Citations(null, new EventId(-1, 0, 0), List.of());
+
   private static final SigningKey ORGANISER = SigningKey.generate(new Random(1));
 
   /** Its name takes the most bytes that a name can, and so leaves the least room in a frame. */
@@ -41,8 +44,7 @@ public final class Samples {
 
   public static Event message(long clock, String text) {
     Body body = new Body.Message(text);
-    return ANA.sign(
-        new Draft(EventId.VENUE, 0, null, clock, null, Citations.INHERITED, List.of(), body));
+    return ANA.sign(new Draft(EventId.VENUE, 0, null, clock, null, JOINED, List.of(), body));
   }
 
   /** Two events with one hint, which differ only in their last bytes. Sync checks no signatures. */

@@ -37,7 +37,7 @@ public final class CutBuilder {
   /** How many of its subject's latest actions on others a cut names, besides the cited ones. */
   private static final int ACTIONS_NAMED = 32;
 
-  /** How many more tips any other cut spends on talk, which it does not wait for either. */
+  /** The most tips that any other cut spends on talk, which it does not wait for either. */
   private static final int TALK_NAMED = 32;
 
   /** A ban names further events up to this many tips, since a larger one is slow on Bluetooth. */
@@ -114,7 +114,7 @@ public final class CutBuilder {
   /** For a closing. */
   public Cut keepingAll(int tipsMax) {
     Set<EventId> tips = keeping(Chain::end, tipsMax);
-    spread(Math.min(tipsMax, tips.size() + TALK_NAMED), talk::contains, tips);
+    spreadOverTalk(tipsMax, tips);
     return cutOf(tips, tipsMax);
   }
 
@@ -129,7 +129,7 @@ public final class CutBuilder {
   public Cut forSanction(int tipsMax) {
     Set<EventId> tips = keeping(Chain::end, tipsMax);
     nameActions(tips);
-    spread(Math.min(tipsMax, tips.size() + TALK_NAMED), talk::contains, tips);
+    spreadOverTalk(tipsMax, tips);
     return cutOf(tips, tipsMax);
   }
 
@@ -141,6 +141,12 @@ public final class CutBuilder {
     nameUpTo(limit * 3 / 4, actions, tips);
     spread(limit, id -> true, tips);
     return cutOf(tips, tipsMax);
+  }
+
+  /** It spends little of what the author can afford, since a moderator must be able to go on. */
+  private void spreadOverTalk(int tipsMax, Set<EventId> tips) {
+    int more = Math.min(TALK_NAMED, tipsMax / 8);
+    spread(Math.min(tipsMax, tips.size() + more), talk::contains, tips);
   }
 
   /**

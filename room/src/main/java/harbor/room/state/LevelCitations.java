@@ -61,6 +61,19 @@ public final class LevelCitations {
     return power.id();
   }
 
+  /**
+   * Whether talk can rely on the levels of its basis, and so save the bytes of naming any. It does
+   * not if its right has been raised since, or it would escape a demotion.
+   */
+  public boolean areInheritedFrom(Placed basis, Body body) {
+    Placed inherited = graph.powerOf(basis);
+    Levels levels = graph.levelsGrantedBy(inherited);
+    return walk.stands(inherited)
+        && walk.demotionsOf(author).isEmpty()
+        && levels.of(author) >= levels.requiredFor(body)
+        && levels.requiredFor(body) >= walk.levels().requiredFor(body);
+  }
+
   /** The other levels that an event must name in {@code after}. */
   public Set<EventId> after(Body body) {
     Set<EventId> named = new TreeSet<>();

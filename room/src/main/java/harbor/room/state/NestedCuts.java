@@ -42,12 +42,13 @@ final class NestedCuts {
 
   /** The steps that bind an event, which are the last of them all, less those that must keep it. */
   List<Step> toRead(List<Step> binding, List<Step> all, Placed event) {
-    // A node that holds only the newest talk could not check that cuts of talk are nested.
-    if (binding.size() <= READ_MAX || event.event().isTalk()) return binding;
+    if (binding.size() <= READ_MAX) return binding;
     int lastRead = all.size() - binding.size() + READ_MAX - 1;
-    boolean areKept =
-        startOfLastRun(all, event.roomEvent().sender()) <= lastRead
-            && all.get(lastRead).keeps(event, cuts);
+    // A node that holds only the newest talk could not check the nesting, so talk is spared that.
+    // Whatever the last cut that is read keeps was signed before it, and so is not backdated.
+    boolean areNested =
+        event.event().isTalk() || startOfLastRun(all, event.roomEvent().sender()) <= lastRead;
+    boolean areKept = areNested && all.get(lastRead).keeps(event, cuts);
     return areKept ? binding.subList(0, READ_MAX) : binding;
   }
 

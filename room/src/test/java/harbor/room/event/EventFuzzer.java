@@ -1,11 +1,15 @@
 package harbor.room.event;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.VerifyingKey;
+import harbor.room.wire.WireWriter;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /** Jazzer's target for {@link Event#decode}: what it accepts is what its fields encode to. */
 public final class EventFuzzer {
@@ -48,21 +52,28 @@ public final class EventFuzzer {
         new Draft(
             room != null ? room : Samples.id(event.roomHint()),
             event.sequence(),
-            event.previous(),
+            event.isTalk() ? event.link() : event.previous(),
             event.clock(),
             event.advance(),
             event.target(),
             event.citations(),
             event.parentHints().stream().map(Samples::id).toList(),
-            event.body());
+            event.body(),
+            event.linkAgeMillis());
     // The salt is any bytes, so it is copied.
-    return RoomEvent.encode(
-            event.device(),
-            draft,
-            unsalted -> {
-              int bodyAt = event.signatureAt() - BodyCodec.encode(event.body()).length;
-              return Arrays.copyOfRange(event.bytes(), bodyAt - RoomEvent.SALT_BYTES, bodyAt);
-            })
+    int bodyAt = event.signatureAt() - event.bodyLength();
+    UnaryOperator<byte[]> salter =
+        unsalted -> Arrays.copyOfRange(event.bytes(), bodyAt - RoomEvent.SALT_BYTES, bodyAt);
+    if (event.version() == 2) return Version2.encode(event.device(), draft, salter).toBytes();
+    byte[] encoded = RoomEvent.encode(event.device(), draft, salter).toBytes();
+    byte[] read = BodyCodec.encode(event.body());
+    // So are a body that cannot be read, and what follows the version of the rules.
+    boolean isUnread = event.isErasable() && new String(read, UTF_8).equals("\uFFFD");
+    if (!isUnread && event.kind() != Kind.RULES) return encoded;
+    int kept = isUnread ? encoded.length - read.length : encoded.length;
+    return new WireWriter()
+        .bytes(Arrays.copyOf(encoded, kept))
+        .bytes(Arrays.copyOfRange(event.bytes(), kept, event.signatureAt()))
         .toBytes();
   }
 

@@ -42,7 +42,7 @@ record Misfit(String name, Flaw flaw, String input) {
         body("a name of 65 bytes", TOO_LARGE, "50", "61".repeat(65)),
         body("version 0", UNKNOWN_VERSION, "0c", ""),
         body("version 1", UNKNOWN_VERSION, "2c", ""),
-        body("version 3", UNKNOWN_VERSION, "6c", ""),
+        body("version 4", UNKNOWN_VERSION, "8c", ""),
         body("a hash in place of the text", BAD_SHAPE, "4c80", "", LOW_ID),
         body("a message's options that say nothing", NOT_CANONICAL, "4c", SALT + "ff00000000"),
         body("message type 3", OUT_OF_RANGE, "4c", SALT + "ff03000000"),

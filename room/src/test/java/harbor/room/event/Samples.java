@@ -30,6 +30,7 @@ final class Samples {
   private EventId room = EventId.VENUE;
   private @Nullable EventId last;
   private int sequence;
+  private boolean isVersion2 = true;
 
   private Samples() {}
 
@@ -37,6 +38,7 @@ final class Samples {
     Samples story = new Samples();
     story.inTheVenue();
     story.inARoom();
+    story.inVersion3();
     return story.samples;
   }
 
@@ -133,6 +135,67 @@ final class Samples {
             credit));
   }
 
+  private void inVersion3() {
+    isVersion2 = false;
+    room = EventId.VENUE;
+    last = null;
+    sequence = 0;
+    EventId profile = add("3: profile", new Body.Profile("Ana 🌊"));
+    add("3: rules", new Body.Rules(3));
+    add("3: retire", new Body.Retire(BEN, Revocation.Reason.LOST, Cut.at(List.of(profile))));
+    last = null;
+    sequence = 0;
+    room = add("3: create", new Body.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    EventId join = add("3: join", new Body.Join(null));
+
+    Citations basis = new Citations(null, join, List.of());
+    last = null;
+    sequence = 0;
+    EventId first = addTalk("3: first message", new Body.Message("Hello"), null, basis);
+    EventId reply = addTalk("3: reply", new Body.Message("Grüße, 世界"), first, basis);
+    MessageOptions inThread = new MessageOptions(MessageOptions.Type.TEXT, first, List.of(), false);
+    addTalk("3: message in a thread", new Body.Message("Yes", inThread), null, basis);
+    MessageOptions notice =
+        new MessageOptions(MessageOptions.Type.NOTICE, first, List.of(BEN), true);
+    addTalk("3: notice in a thread", new Body.Message("Room is full", notice), reply, basis);
+    EventId edit = addTalk("3: edit", new Body.Edit(""), first, basis);
+    addTalk("3: reaction", new Body.Reaction("👍"), reply, basis);
+    addTalk("3: redaction", new Body.Redaction("Typo"), edit, basis);
+    Body keep = new Body.Keep(Stream.of(first, reply).sorted().toList());
+    addTalk("3: moderator's keep", keep, null, basis);
+    addTalk("3: server's keep", keep, null, Citations.INHERITED);
+    sign(
+        "3: talk with every field",
+        new Draft(
+            room,
+            256,
+            last,
+            Event.CLOCK_MAX,
+            WireReader.VARLONG_MAX,
+            reply,
+            new Citations(room, join, List.of(edit)),
+            List.of(id(0x80000000), id(0xffffffff), id(1)),
+            new Body.Message("!", notice),
+            Long.MAX_VALUE >> 16));
+
+    last = join;
+    sequence = 2;
+    Cut cut = Cut.at(List.of(join), List.of(first, reply));
+    add("3: ban", new Body.SetMembership(Kind.BAN, BEN, null, cut, "Spam"));
+    add("3: unban", new Body.SetMembership(Kind.UNBAN, BEN, null, Cut.KEEPS_NOTHING));
+    add(
+        "3: power levels",
+        new Body.SetPower(PowerLevels.USUAL.with(BEN, -1), cut, PowerLevels.USUAL));
+    add("3: closing", new Body.SetJoinRule(JoinRule.INVITE, null, List.of(BEN), cut));
+    add("3: unknown kind", new Body.Opaque(31, ByteBuffer.wrap(new byte[] {-1, 0})));
+  }
+
+  private EventId addTalk(String name, Body body, @Nullable EventId target, Citations cited) {
+    Draft draft =
+        new Draft(room, sequence, last, CLOCK + 60_000L * sequence, target, cited, List.of(), body);
+    return sign(name, draft.withLinkAge(sequence == 0 ? 0 : 60_000));
+  }
+
   private EventId add(String name, Body body) {
     return add(name, body, null, Citations.INHERITED);
   }
@@ -143,7 +206,7 @@ final class Samples {
   }
 
   private EventId sign(String name, Draft draft) {
-    RoomEvent event = DEVICE.sign(draft);
+    RoomEvent event = isVersion2 ? Version2.sign(DEVICE, draft) : DEVICE.sign(draft);
     samples.add(new Sample(name, event, draft));
     sequence++;
     last = event.id();

@@ -14,8 +14,10 @@ import harbor.room.identity.UserId;
 import harbor.room.identity.VerifyingKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 import org.bouncycastle.util.encoders.Hex;
+import org.jspecify.annotations.Nullable;
 
 /** What docs/vectors.json holds, as this code sees it. */
 final class VectorFile {
@@ -54,8 +56,15 @@ final class VectorFile {
           .putPOJO("device", revocation.device())
           .putPOJO("cut", revocation.cut());
     } else if (event instanceof RoomEvent inRoom) {
-      out.putPOJO("device", inRoom.device()).putPOJO("fields", sample.draft());
+      out.putPOJO("device", inRoom.device()).set("fields", fieldsOf(sample.draft(), inRoom));
+      if (inRoom.isErasable()) out.putPOJO("stub", inRoom.stub().bytes());
     }
+  }
+
+  private static ObjectNode fieldsOf(@Nullable Draft draft, RoomEvent event) {
+    ObjectNode fields = JSON.valueToTree(draft);
+    if (!event.isTalk()) fields.remove("linkAgeMillis");
+    return fields;
   }
 
   private static ObjectMapper mapper() {
@@ -67,7 +76,10 @@ final class VectorFile {
     writeAs(plain, ByteBuffer.class, each -> Hex.toHexString(bytesOf(each)));
     writeAs(plain, UserId.class, UserId::number);
     writeAs(plain, Badge.class, VectorFile::fieldsOf);
-    writeAs(plain, Cut.class, Cut::tips);
+    writeAs(
+        plain,
+        Cut.class,
+        cut -> cut.talkTips().isEmpty() ? cut.tips() : List.of(cut.tips(), cut.talkTips()));
     // JSON's numbers do not hold 64 bits everywhere.
     writeAs(
         plain,

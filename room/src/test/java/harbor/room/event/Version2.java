@@ -1,10 +1,12 @@
 package harbor.room.event;
 
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** Writes room events as the releases of version 2 did. The product only reads those. */
 public final class Version2 {
@@ -12,6 +14,11 @@ public final class Version2 {
 
   /** Whatever its kind, the draft's sequence, previous event and citations are a chain's. */
   public static RoomEvent sign(Device device, Draft draft) {
+    WireWriter unsigned = encode(device.id(), draft, bytes -> device.key().derive("salt", bytes));
+    return (RoomEvent) Event.sign(device.venue(), device.key(), unsigned);
+  }
+
+  static WireWriter encode(DeviceId device, Draft draft, UnaryOperator<byte[]> salter) {
     Citations cited = draft.citations();
     Set<Integer> parents = new TreeSet<>();
     for (EventId parent : draft.parents()) parents.add(parent.hint());
@@ -25,7 +32,7 @@ public final class Version2 {
             | (cited.after().isEmpty() ? 0 : 8)
             | parents.size() << 4
             | (draft.advance() != 0 ? 64 : 0));
-    device.id().write(out);
+    device.write(out);
     out.varint(draft.sequence()).fixed(Event.CLOCK_BYTES, draft.clock());
     if (draft.advance() < 0) out.varlong(0);
     if (draft.advance() != 0) out.varlong(Math.abs(draft.advance()));
@@ -39,13 +46,13 @@ public final class Version2 {
     byte[] encoded = encode(body);
     if (body.kind().isSalted(2)) {
       byte[] unsalted = new WireWriter().bytes(out.toBytes()).bytes(encoded).toBytes();
-      out.bytes(Arrays.copyOf(device.key().derive("salt", unsalted), RoomEvent.SALT_BYTES));
+      out.bytes(Arrays.copyOf(salter.apply(unsalted), RoomEvent.SALT_BYTES));
     }
-    return (RoomEvent) Event.sign(device.venue(), device.key(), out.bytes(encoded));
+    return out.bytes(encoded);
   }
 
   /** A cut has no talk tips, and a message's options name its thread. */
-  private static byte[] encode(Body body) {
+  static byte[] encode(Body body) {
     WireWriter out = new WireWriter();
     if (body instanceof Body.SetPower power) {
       power.levels().write(out);

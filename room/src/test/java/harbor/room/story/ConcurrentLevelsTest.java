@@ -16,6 +16,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.ArrayList;
@@ -268,7 +269,7 @@ class ConcurrentLevelsTest extends Story {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDemotedAdminCannotHideHisDemotionBehindOneOfHisOwn(boolean byMadeUpDefault) throws Refused {
-    Event note = hall.post(cy, "note");
+    Event note = hall.forgeInVersion2(cy, Citations.INHERITED, null, new Body.Message("note"));
     PowerLevels was =
         new PowerLevels(levels.needed(), 40, levels.users())
             .requiring(Right.GOVERN, 40)
@@ -294,7 +295,8 @@ class ConcurrentLevelsTest extends Story {
 
   private Event forkByAdmin(long clock, @Nullable EventId target, Citations citations, Body body) {
     return hall.add(
-        admin.sign(new Draft(hall.roomId, 0, null, clock, target, citations, List.of(), body)));
+        Version2.sign(
+            admin, new Draft(hall.roomId, 0, null, clock, target, citations, List.of(), body)));
   }
 
   /** An older Harbor let the promotion undo the demotion, and so let him go on. */

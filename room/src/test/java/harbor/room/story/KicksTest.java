@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KicksTest extends Story {
   @Test
@@ -97,7 +96,10 @@ class KicksTest extends Story {
     assertThat(hall.verdict(hall.forge(spare, new Body.Join(null)))).isEqualTo(Verdict.KICKED);
   }
 
-  /** So no rule can keep an expelled member's late message and refuse a backdated one. */
+  /**
+   * So no rule can keep an expelled member's late message and refuse a backdated one. A witness
+   * can: see {@link KeepTest}.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLateMessageAndABackdatedOneAreTheSameBytes(boolean isDemotion) throws Refused {
@@ -115,18 +117,5 @@ class KicksTest extends Story {
 
     assertThat(backdated.bytes()).isEqualTo(late.bytes());
     assertThat(hall.verdict(backdated)).isEqualTo(isDemotion ? Verdict.DEMOTED : Verdict.KICKED);
-  }
-
-  @Test
-  @ExpectedToFail("No rule can tell it from a backdated message, as the test above shows")
-  void aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit() throws Refused {
-    hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
-    Site garden = hall.split();
-    garden.post(ben, "earlier");
-    hall.act(mod, new Action.Kick(ben.user()));
-
-    hall.meet(garden);
-
-    assertThat(hall.texts()).containsExactly("earlier");
   }
 }

@@ -19,6 +19,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.graph.OrderKey;
@@ -79,7 +80,7 @@ class LimitsTest extends Story {
   @Test
   void aLateTipInAnotherRoomChangesNothingOnARunningNodeOrARestartedOne() throws Refused {
     hall.act(admin, new Action.SetJoinRule(JoinRule.INVITE));
-    hall.post(ben, "first");
+    hall.forgeInVersion2(ben, Citations.INHERITED, null, new Body.Message("first"));
     for (int i = 0; i < CUTS_READ; i++) kickBenAndLetHimBack();
     Event name = hall.history.compose(ben, EventId.VENUE, new Action.Rename("Ben"), 0);
     RoomEvent honest = hall.history.compose(mod, hall.roomId, new Action.Ban(ben.user()), 0);
@@ -261,7 +262,8 @@ class LimitsTest extends Story {
       Citations cited = random.nextInt(40) == 0 ? joined : Citations.INHERITED;
       long clock = start + random.nextInt(1_000_000);
       hall.add(
-          ben.sign(
+          Version2.sign(
+              ben,
               new Draft(
                   hall.roomId, 0, null, clock, null, cited, List.of(), new Body.Message("" + i))));
       if (i % 10 != 0) continue;

@@ -20,8 +20,9 @@ import org.junit.jupiter.api.Test;
 class MessagesTest extends Story {
   @Test
   void anUnknownKindIsStoredAndNotShownAndItsAuthorsChainGoesOn() throws Refused {
-    RoomEvent novel = hall.forge(ben, new Body.Opaque(25, ByteBuffer.wrap(new byte[] {-1})));
-    RoomEvent next = hall.post(ben, "after it");
+    RoomEvent novel = hall.forge(ben, new Body.Opaque(26, ByteBuffer.wrap(new byte[] {-1})));
+    hall.post(ben, "after it");
+    RoomEvent next = hall.act(ben, new Action.Leave());
     hall.meet(hall.split());
 
     assertThat(hall.verdict(novel)).isEqualTo(Verdict.UNKNOWN_KIND);

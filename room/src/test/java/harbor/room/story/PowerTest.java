@@ -81,7 +81,8 @@ class PowerTest extends Story {
     for (int i = 0; i < Cut.TIPS_MAX; i++) {
       long clock = conference.nowMillis();
       hall.add(
-          ben.sign(
+          craft(
+              ben,
               new Draft(hall.roomId, 0, null, clock, null, Citations.INHERITED, List.of(), noise)));
     }
 
@@ -142,7 +143,7 @@ class PowerTest extends Story {
   }
 
   @Test
-  void aSettingUnderNewerLevelsBeatsALaterOne() throws Refused {
+  void theLaterSettingWinsWhateverLevelsEachCites() throws Refused {
     Site garden = hall.split();
     hall.setLevel(admin, ben, 1);
     hall.act(mod, new Action.Configure("topic", "newer levels"));
@@ -150,15 +151,27 @@ class PowerTest extends Story {
 
     hall.meet(garden);
 
-    assertThat(hall.room.setting("topic")).isEqualTo("newer levels");
+    assertThat(hall.room.setting("topic")).isEqualTo("later");
   }
 
   @Test
-  void aChangeOfLevelsCostsEachDeviceOneCitation() throws Refused {
+  void talkNamesNewLevelsOnlyIfThoseOfItsJoinAreNotEnough() throws Refused {
+    hall.setLevel(admin, cy, 1);
+    assertThat(hall.post(ben, "one").citations().power()).isNull();
+
+    hall.act(ana, new Action.SetPower(hall.room.levels().requiring(Right.POST, 10)));
+    hall.join(stranger);
+    Event promotion = hall.setLevel(admin, stranger, 10);
+
+    assertThat(hall.post(stranger, "two").citations().power()).isEqualTo(promotion.id());
+  }
+
+  @Test
+  void aChangeOfLevelsCostsEachDevicesActsOneCitation() throws Refused {
     Event change = hall.setLevel(admin, cy, 1);
 
-    RoomEvent first = hall.post(ben, "one");
-    RoomEvent second = hall.post(ben, "two");
+    RoomEvent first = hall.act(mod, new Action.Configure("name", "one"));
+    RoomEvent second = hall.act(mod, new Action.Configure("name", "two"));
 
     assertThat(first.citations().power()).isEqualTo(change.id());
     assertThat(second.citations()).isEqualTo(Citations.INHERITED);

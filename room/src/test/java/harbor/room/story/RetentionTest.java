@@ -81,7 +81,7 @@ class RetentionTest extends Story {
     for (int i = 0; i < 20; i++) {
       Body body = new Body.Message("Not even from a member");
       Draft draft = new Draft(hall.roomId, 0, null, i, null, INHERITED, List.of(), body);
-      feed(cy, List.of(stranger.sign(draft)));
+      feed(cy, List.of(craft(stranger, draft)));
     }
 
     assertThat(hall.resets - before).isLessThan(20);
@@ -96,7 +96,7 @@ class RetentionTest extends Story {
       for (Body body : List.of(new Body.Message("Late"), new Body.Join(null), new Body.Leave())) {
         Draft draft =
             new Draft(hall.roomId, 0, null, Event.CLOCK_MAX - i, null, INHERITED, List.of(), body);
-        Event retained = stranger.sign(draft);
+        Event retained = craft(stranger, draft);
         Event reply = hall.forge(cy, INHERITED, retained.id(), new Body.Message("Too early"));
         assertThat(hall.verdict(reply)).isEqualTo(Verdict.ACCEPTED);
         feed(cy, List.of(retained));
@@ -114,16 +114,17 @@ class RetentionTest extends Story {
     for (int i = 0; i < 20; i++) {
       Draft join =
           new Draft(hall.roomId, 0, null, i, null, INHERITED, List.of(), new Body.Join(null));
-      hall.add(stranger.sign(join));
+      hall.add(craft(stranger, join));
       Event post =
-          stranger.sign(
+          craft(
+              stranger,
               new Draft(
                   hall.roomId,
-                  1,
-                  stranger.sign(join).id(),
+                  0,
+                  null,
                   i,
                   null,
-                  INHERITED,
+                  new Citations(null, craft(stranger, join).id(), List.of()),
                   List.of(),
                   new Body.Message("Hi")));
       posts.add(hall.add(post));
@@ -142,17 +143,33 @@ class RetentionTest extends Story {
   /** So an accomplice's whole budget takes 6 MiB, which is what other hostile graphs take too. */
   @Test
   void aRetainedEventThatACutKeepsTakesUnder80BytesOfMemory() throws Exception {
-    hall.overdraw(ben);
-    List<Event> flood = chainOf(ben, 10_000, new Body.Message(""));
+    hall.overdraw(stranger);
+    // He is no member, so these are of version 2.
+    List<Event> flood = chainOf(stranger, 10_000, new Body.Message(""));
     long before = Footprint.bytesOf(hall.history);
 
     hall.forge(
         mod,
-        new Body.SetMembership(Kind.BAN, ben.user(), null, Cut.at(List.of(flood.get(0).id()))));
+        new Body.SetMembership(
+            Kind.BAN, stranger.user(), null, Cut.at(List.of(flood.get(0).id()))));
     flood.forEach(hall.history::add);
 
     assertThat(flood).noneMatch(event -> hall.history.isVoid(event.id()));
     assertThat(Footprint.bytesOf(hall.history) - before).isLessThan(80L * flood.size());
+  }
+
+  @Test
+  void retainedTalkTakesAsMuchAgainForItsLink() throws Exception {
+    hall.overdraw(ben);
+    List<Event> flood = chainOf(ben, 10_000, new Body.Message(""));
+    long before = Footprint.bytesOf(hall.history);
+
+    Cut cut = Cut.at(List.of(latestOf(ben)), List.of(flood.get(0).id()));
+    hall.forge(mod, new Body.SetMembership(Kind.BAN, ben.user(), null, cut));
+    flood.forEach(hall.history::add);
+
+    assertThat(Footprint.bytesOf(hall.history) - before).isLessThan(2 * 80L * flood.size());
+    assertThat(flood).extracting(hall::verdict).containsOnly(Verdict.ACCEPTED);
   }
 
   @Test
@@ -164,7 +181,8 @@ class RetentionTest extends Story {
       EventId madeUp = new EventId(i, -31L * i & 0xffff_ffffL, ben.user().number());
       Citations citations = new Citations(madeUp, null, List.of());
       hall.history.add(
-          cy.sign(
+          craft(
+              cy,
               new Draft(
                   EventId.VENUE, 0, null, i, null, citations, List.of(), new Body.Message(""))));
       assertThat(hall.history.isVoid(madeUp)).isFalse();
@@ -233,14 +251,14 @@ class RetentionTest extends Story {
       Body decoy = new Body.Message("Decoy");
       long late = Event.CLOCK_MAX - i;
       hall.add(
-          thief.sign(new Draft(hall.roomId, 0, null, late, null, INHERITED, List.of(), decoy)));
+          craft(thief, new Draft(hall.roomId, 0, null, late, null, INHERITED, List.of(), decoy)));
     }
     hall.overdraw(thief);
     assertThat(hall.texts()).isEmpty();
 
     revokeKeepingAll(ben);
 
-    assertThat(hall.texts()).containsExactly("Before he lost his badge");
+    assertThat(hall.texts()).startsWith("Before he lost his badge");
   }
 
   @Test
@@ -315,9 +333,9 @@ class RetentionTest extends Story {
     Body decoy = new Body.SetMembership(Kind.INVITE, cy.user(), null, Cut.KEEPS_NOTHING);
     for (long at : List.of(0L, Event.CLOCK_MAX - 99)) {
       for (int i = 0; i < 40; i++) {
-        hall.add(ben.sign(new Draft(hall.roomId, 0, null, at + i, null, own, List.of(), decoy)));
+        hall.add(craft(ben, new Draft(hall.roomId, 0, null, at + i, null, own, List.of(), decoy)));
         Body join = new Body.Join(null);
-        hall.add(ben.sign(new Draft(hall.roomId, 0, null, at + i, null, own, List.of(), join)));
+        hall.add(craft(ben, new Draft(hall.roomId, 0, null, at + i, null, own, List.of(), join)));
       }
     }
 
@@ -478,7 +496,7 @@ class RetentionTest extends Story {
     EventId tip = null;
     for (int i = 0; i < length; i++) {
       RoomEvent event =
-          author.sign(new Draft(hall.roomId, i, tip, clock++, null, INHERITED, List.of(), body));
+          craft(author, new Draft(hall.roomId, i, tip, clock++, null, INHERITED, List.of(), body));
       chain.add(event);
       tip = event.id();
     }

@@ -122,6 +122,12 @@ final class Site implements History.Observer {
     return add(Version2.sign(author, draft.advancedBy(timeAfterLastOf(author))));
   }
 
+  RoomEvent forgeServersKeep(Device author, Body keep) {
+    long clock = conference.nowMillis();
+    return add(
+        author.sign(new Draft(roomId, 0, null, clock, null, Citations.INHERITED, List.of(), keep)));
+  }
+
   private long timeAfterLastOf(Device author) {
     Placed last = store.latestOf(roomId, author.id());
     return last == null ? 0 : last.time() + 1;

@@ -9,6 +9,7 @@ import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
@@ -160,13 +161,25 @@ class VenueTest extends Story {
   }
 
   @Test
-  void theDigestTellsWhetherTheTopicHasBeenDeleted() throws Refused {
+  void theDigestTellsWhetherVersion2HasDeletedTheTopic() throws Refused {
+    RoomEvent topic = hall.act(mod, new Action.Configure(Body.Setting.TOPIC, "Rude"));
+    EventId before = hall.room.stateDigest();
+
+    hall.forgeInVersion2(admin, Citations.INHERITED, topic.id(), new Body.Redaction());
+
+    assertThat(hall.room.setting(Body.Setting.TOPIC)).isNull();
+    assertThat(hall.room.stateDigest()).isNotEqualTo(before);
+  }
+
+  @Test
+  void aRedactionThatIsTalkHidesATopicsLineAndChangesNoState() throws Refused {
     RoomEvent topic = hall.act(mod, new Action.Configure(Body.Setting.TOPIC, "Rude"));
     EventId before = hall.room.stateDigest();
 
     hall.act(admin, new Action.Redact(topic.id(), ""));
 
-    assertThat(hall.room.stateDigest()).isNotEqualTo(before);
+    assertThat(hall.room.entry(hall.placed(topic)).redaction()).isNotNull();
+    assertThat(hall.room.stateDigest()).isEqualTo(before);
   }
 
   @Test

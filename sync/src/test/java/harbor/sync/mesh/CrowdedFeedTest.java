@@ -3,7 +3,6 @@ package harbor.sync.mesh;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Body;
-import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -256,7 +255,7 @@ class CrowdedFeedTest {
     EventId after = previous == null ? null : previous.id();
     Event event =
         Samples.BEN.sign(
-            new Draft(room, sequence, after, ++clock, null, Citations.INHERITED, List.of(), body));
+            new Draft(room, sequence, after, ++clock, null, Samples.JOINED, List.of(), body));
     bench.shelf.add(event);
     bench.local.held.add(event, false);
     return event;

@@ -3,7 +3,6 @@ package harbor.sync.mesh;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Body;
-import harbor.room.event.Citations;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -124,8 +123,7 @@ class SchedulerTest {
     bench.pass(5_000);
     Event needed = rush.get(190);
     Body body = new Body.Message("and another thing");
-    Draft draft =
-        new Draft(WANTED, 1, needed.id(), ++clock, null, Citations.INHERITED, List.of(), body);
+    Draft draft = new Draft(WANTED, 1, needed.id(), ++clock, null, Samples.JOINED, List.of(), body);
     Event talk = add(first, Samples.BEN.sign(draft), false);
     bench.pass(500);
     assertThat(sentTo(first)).containsSubsequence(needed, talk).hasSizeLessThan(100);
@@ -217,7 +215,7 @@ class SchedulerTest {
   private Event message(EventId room) {
     Body body = new Body.Message("hello");
     return Samples.BEN.sign(
-        new Draft(room, 0, null, ++clock, null, Citations.INHERITED, List.of(), body));
+        new Draft(room, 0, null, ++clock, null, Samples.JOINED, List.of(), body));
   }
 
   private Event store(Event event, boolean bulk) {
