@@ -26,8 +26,8 @@ final class TalkCuts {
   private final EventStore store;
   private final Predicate<EventId> isVoid;
 
-  private IdNumbers numbers = new IdNumbers();
-  private Ancestry ancestry = new Ancestry(numbers, this::previousOf);
+  private final IdNumbers numbers;
+  private Ancestry ancestry;
 
   /** What the last link led to, which is the next to be followed. */
   private @Nullable Placed reached;
@@ -41,7 +41,9 @@ final class TalkCuts {
   private final Set<EventId> danglingLinks = new HashSet<>();
   private final Set<UserId> followedAuthors = new HashSet<>();
 
-  TalkCuts(EventStore store, Predicate<EventId> isVoid) {
+  TalkCuts(EventStore store, IdNumbers numbers, Predicate<EventId> isVoid) {
+    this.numbers = numbers;
+    this.ancestry = new Ancestry(numbers, this::previousOf);
     this.store = store;
     this.isVoid = isVoid;
   }
@@ -82,7 +84,6 @@ final class TalkCuts {
   boolean redirectsLinks(Placed talk) {
     if (!followedAuthors.contains(talk.id().author())) return false;
     if (!danglingLinks.contains(talk.id().asLink()) && !hasTwin(talk.id())) return false;
-    numbers = new IdNumbers();
     ancestry = new Ancestry(numbers, this::previousOf);
     danglingLinks.remove(talk.id().asLink());
     forgetTips();
