@@ -15,18 +15,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The home server's word on what has reached it. A receipt is an event, so it finds its way like
- * any other, even by being carried. It also costs every phone air and disk, so receipts are
- * rationed: a few may follow at once on a quiet day, and in a busy hour each covers many messages.
+ * any other, even by being carried. A {@link ReceiptRation} says when one is due.
  */
 final class HomeReceipts {
   private static final String NOTE = "home.unacknowledged";
-  private static final double RATION_MAX = 3;
-  private static final double MILLIS_PER_RECEIPT = 45_000;
-  private static final double EVENTS_PER_RECEIPT = 30;
-  private static final long GAP_MILLIS = 2_000;
+  private static final Logger LOG = LoggerFactory.getLogger(HomeReceipts.class);
 
   private final Archive archive;
   private final Device device;
@@ -35,14 +33,14 @@ final class HomeReceipts {
   /** Only the last event of each chain: it stands for those before. */
   private final Set<EventId> tips = new LinkedHashSet<>();
 
-  private double ration = RATION_MAX;
-  private long issuedAt;
+  private final ReceiptRation ration;
+  private boolean warned;
 
   HomeReceipts(Archive archive, Device device, Clock clock) {
     this.archive = archive;
     this.device = device;
     this.clock = clock;
-    this.issuedAt = clock.steadyMillis();
+    this.ration = new ReceiptRation(clock.steadyMillis());
     reload();
   }
 
@@ -56,8 +54,16 @@ final class HomeReceipts {
   }
 
   long dueAt() {
-    if (tips.isEmpty()) return Timers.NEVER;
-    return issuedAt + Math.max(GAP_MILLIS, (long) Math.ceil((1 - ration) * MILLIS_PER_RECEIPT));
+    return tips.isEmpty() ? Timers.NEVER : ration.dueAt();
+  }
+
+  /** Whether the home server's badge has signed all the receipts that it may. */
+  boolean areSpent() {
+    return weightLeft() < ReceiptRation.RESERVED_WEIGHT;
+  }
+
+  private long weightLeft() {
+    return archive.history().honestShareLeft(device.user());
   }
 
   /** Adds what is due to the group. Call it once all of the group's other events are added. */
@@ -69,7 +75,7 @@ final class HomeReceipts {
           && !event.device().equals(device.id())) {
         tips.remove(placed.previous());
         tips.add(placed.id());
-        ration += 1 / EVENTS_PER_RECEIPT;
+        ration.earn(weightLeft());
         changed = true;
       }
     }
@@ -88,16 +94,23 @@ final class HomeReceipts {
     List<EventId> some =
         new ArrayList<>(tips).subList(0, Math.min(tips.size(), Body.HomeReceipt.COUNT_MAX));
     some.forEach(tips::remove);
-    long now = clock.steadyMillis();
-    ration = Math.max(0, Math.min(RATION_MAX, ration + (now - issuedAt) / MILLIS_PER_RECEIPT) - 1);
-    issuedAt = now;
+    ration.spend(clock.steadyMillis());
+    if (areSpent()) {
+      warn("its badge has signed all that it may. Start it with a new home badge");
+      return;
+    }
     try {
       archive.timeCreditor.prepareFor(device, EventId.VENUE, null);
       Action action = new Action.Acknowledge(some);
       Event receipt = archive.history().compose(device, EventId.VENUE, action, clock.wallMillis());
       archive.add(new Arrival(receipt, null, false, false, 0));
-    } catch (Refused revoked) {
-      // A revoked home server's word is worth nothing, so there is nothing to say.
+    } catch (Refused refusal) {
+      warn(String.valueOf(refusal.getMessage()));
     }
+  }
+
+  private void warn(String reason) {
+    if (!warned) LOG.warn("The home server can give no more receipts: {}", reason);
+    warned = true;
   }
 }
