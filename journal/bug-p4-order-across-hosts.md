@@ -41,3 +41,5 @@ X and "second" are the same bytes in both runs, so one run breaks a rule. If "fi
 **Review.** Attacks on the first fix led to [N20](bug-n20-corrected-clock-pushes-rooms-ahead.md) and [N21](bug-n21-stranger-puts-a-phones-time-back.md), and the outside check to [P22](bug-p22-restored-host-forgets-its-correction.md). A test now gives one node a clock that jumps at random, also during restarts and reboots, with and without a home server. At first it failed on 4 of 80 seeds, where a node that had rebooted signed before it was answered. With the hold above, 200 seeds passed, and twelve are kept. An answer that takes longer than the hold still leaves a node with nobody to ask. The proof holds, given that a confirmed event is never signed again and is shown without waiting for its time. Three wrong clocks that it does not cover still reversed messages: [N51](bug-n51-clock-set-right-after-a-reboot.md), [N52](bug-n52-slow-phone-stays-slow.md) and [N53](bug-n53-fast-phone-stops-asking.md).
 
 A second reading found the proof sound, but the system wider than it: a fast phone could have neighbours, and not be told by them. That was [N56](bug-n56-phones-never-learn-the-time.md).
+
+The status page warns, and `harbor_time_confirmed` is 0, while nobody has confirmed a node's time.

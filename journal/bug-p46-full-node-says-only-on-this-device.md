@@ -1,10 +1,9 @@
 # P46. A full node says "only on this device" of messages that have left
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a tester of the core
-- **Test:** expected to fail: `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas`
-- **Cost:** none, since nothing is changed
-- **Known issue:** While a node's disk is full, it goes on saying "only on this device" of messages that left after it filled, even if the home server shows them. Nothing is lost, and it never says wrongly that a message has left. It corrects itself once there is room and a neighbour.
+- **Test:** `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas`, and the two that follow it
+- **Cost:** one byte in `keys/order` for each event at the peak of what was unsent
 
 **How it showed.** An offline gateway took 550 messages until its disk was full. When the internet returned, the home server showed them all within 3 s, and a minute later the gateway still gave `only_on_this_device`. With room, it said `reached_home` within 3 s.
 
@@ -18,4 +17,8 @@
 **Why no fix exists for a disk that takes no write.** Take two runs in which the disk fills. In one a receipt then comes, and in the other nobody ever gets the message. Both nodes restart alone, with the same bytes on their disks, so they give the same state.
 The second must not say that the message has left. So the first does not either, and if it had said so before the restart, its state has gone back.
 
-**What is left.** Most full disks still allow a write in place. Room could be set aside for receipts beforehand, outside the store, as a second source of delivery states for all that reads them. That has not been built, and it would not help on a file system that copies on write.
+**Fix.** Most full disks still allow a write in place, and the order marks are already written so. A node sets aside a record there for every 32 unsent events (`LeftMarks`). While its store is full, it notes in them which events have left, syncs them, and only then says so. The first commit after that moves the news into the store. So the state moves on, and never goes back.
+
+A first design kept one bitmap and a fingerprint of the list that it referred to. A power cut between two records could then have paired new bits with an old list, and called an unsent message sent. Each record now has a hash of the very ids that it names.
+
+**What is left.** The proof above still covers a file system that copies on write, where the state stands still. Of its two promises we keep the one that a state never goes back: a user may delete their own copy on the strength of it. A full node also cannot check a stranger's receipt, for want of room for the enrolment.

@@ -19,9 +19,17 @@ export function Figures({ overview: now }: { overview: Overview }) {
           note={lasting(now.online_changed_at, now.at)}
         />
       )}
-      <Figure name="Neighbours" value={count(now.neighbours)} note="nodes heard lately" />
+      {atHome ? (
+        <Figure
+          name="People"
+          value={count(now.people)}
+          note={`in the venue; ${count(now.people_active)} wrote in the last 15 minutes`}
+        />
+      ) : (
+        <Figure name="Neighbours" value={count(now.neighbours)} note="nodes heard lately" />
+      )}
       <Figure
-        name="Hosted people"
+        name="Hosted here"
         value={count(now.guests)}
         note={`${count(now.connections)} of ${count(now.connections_max)} connections`}
       />

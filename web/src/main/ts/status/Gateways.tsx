@@ -11,8 +11,14 @@ export function Gateways({ overview: { gateways, at } }: { overview: Overview })
         {sorted.map(({ user, name, connected, since }) => (
           <li key={user} class={connected ? "card connected" : "card cut"}>
             <strong>{name}</strong>
-            <span>{connected ? "Connected" : "Cut off"}</span>{" "}
-            <span class="quiet">{lasting(since, at)}</span>
+            {since === null ? (
+              <span>Never connected</span>
+            ) : (
+              <>
+                <span>{connected ? "Connected" : "Cut off"}</span>{" "}
+                <span class="quiet">{lasting(since, at)}</span>
+              </>
+            )}
           </li>
         ))}
       </ul>

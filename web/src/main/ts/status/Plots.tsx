@@ -46,7 +46,7 @@ export function Plots({ overview, span, setSpan }: Props) {
           title="Who is here"
           note="A node counts for two minutes after it was last heard, a hosted person for six."
           unit={count}
-          series={{ Neighbours: (p) => p.neighbours, "Hosted people": (p) => p.guests }}
+          series={{ Neighbours: (p) => p.neighbours, "Hosted here": (p) => p.guests }}
         />
         <Plot
           {...over}

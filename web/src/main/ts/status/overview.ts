@@ -28,7 +28,8 @@ export interface Gateway {
   user: string;
   name: string;
   connected: boolean;
-  since: number;
+  /** Null if it has never connected. */
+  since: number | null;
 }
 
 export interface Link {
@@ -52,6 +53,9 @@ export interface Overview extends Point {
   storage_used: number;
   storage_free: number | null;
   connections_max: number;
+  /** Of the whole venue. Only the home server counts them. */
+  people: number;
+  people_active: number;
   findings: Finding[];
   gateways: Gateway[];
   links: Link[];

@@ -1,5 +1,7 @@
 package harbor.node;
 
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
 import harbor.node.store.Store;
 import harbor.room.Admission;
 import harbor.room.Change;
@@ -31,6 +33,13 @@ final class Archive implements History.Observer {
   final TimeCreditor timeCreditor;
   final boolean isHost;
   final BanLister banLister;
+
+  /** What a second holder makes of an own event: the home server's own then lack nothing. */
+  final Delivery deliveryOnceLeft;
+
+  /** Own events that have left, and that the store, being full, still calls unsent. */
+  final Set<EventId> leftWhileFull = new LinkedHashSet<>();
+
   private final Venue venue;
   private final DeviceId self;
   private final Notary notary;
@@ -43,6 +52,7 @@ final class Archive implements History.Observer {
     this.store = store;
     Role role = device.enrolment().badge().role();
     this.isHost = role == Role.GATEWAY || role == Role.HOME;
+    this.deliveryOnceLeft = role == Role.HOME ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
     TimeNote timeNote = new TimeNote(store, marks);
     this.venueClock = new VenueClock(role, marks, timeNote.restore(), clock);
     this.orderClock = new OrderClock(role, store, marks, timeNote, venueClock, clock);
@@ -62,6 +72,17 @@ final class Archive implements History.Observer {
     Room room = history.room(id);
     if (room != null) opened.add(id);
     return room;
+  }
+
+  @Nullable OwnEvent own(EventId id) {
+    OwnEvent own = store.own(id);
+    return own == null ? null : withLatestDelivery(own);
+  }
+
+  OwnEvent withLatestDelivery(OwnEvent stored) {
+    return stored.delivery() == Delivery.ONLY_ON_THIS_DEVICE && leftWhileFull.contains(stored.id())
+        ? new OwnEvent(stored.id(), stored.transaction(), deliveryOnceLeft)
+        : stored;
   }
 
   Group group() {

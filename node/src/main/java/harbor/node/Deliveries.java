@@ -1,5 +1,7 @@
 package harbor.node;
 
+import static java.util.stream.Collectors.toList;
+
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.History;
@@ -14,8 +16,10 @@ import harbor.room.identity.Role;
 import harbor.sync.custody.Receipted;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,13 +38,30 @@ final class Deliveries {
   /** At the home server: own events that another node holds, and that still wait here. */
   private final Set<EventId> receiptedEarly = new HashSet<>();
 
+  private final LeftMarks leftMarks;
+
   /**
    * @param atHome this is the home server, whose own events lack only a second holder
    */
-  Deliveries(Archive archive, boolean atHome) {
+  Deliveries(Archive archive, boolean atHome, OrderMarks marks) {
     this.archive = archive;
     this.atHome = atHome;
     heldAtHome = new HeldAtHome(archive.store.events(), this::isHome);
+    leftMarks = new LeftMarks(marks);
+  }
+
+  /** The own events that had not reached the home server when the last run ended. */
+  List<OwnEvent> load() {
+    List<OwnEvent> stored = archive.store.ownUnderway();
+    archive.leftWhileFull.addAll(leftMarks.read(unsentAmong(stored)));
+    return stored.stream().map(archive::withLatestDelivery).collect(toList());
+  }
+
+  private static List<EventId> unsentAmong(List<OwnEvent> events) {
+    return events.stream()
+        .filter(own -> own.delivery() == Delivery.ONLY_ON_THIS_DEVICE)
+        .map(OwnEvent::id)
+        .collect(toList());
   }
 
   /** Once it is durable. */
@@ -49,6 +70,7 @@ final class Deliveries {
     else underway.put(own.id().high(), own.id());
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) onlyHere.add(own.id());
     else onlyHere.remove(own.id());
+    leftMarks.reserve(onlyHere.size());
     if (own.delivery() == Delivery.REACHED_HOME) receiptedEarly.remove(own.id());
   }
 
@@ -82,6 +104,32 @@ final class Deliveries {
         atHome || receipt.byHome() ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE);
   }
 
+  /** In place of {@link #take} while the store is full. It shows only that events have left. */
+  void takeWhileFull(List<Receipted> receipts) {
+    if (receipts.isEmpty()) return;
+    Set<EventId> left = new LinkedHashSet<>(archive.leftWhileFull);
+    List<OwnEvent> raised = new ArrayList<>();
+    for (Receipted receipt : receipts) {
+      if (atHome && archive.history().placed(receipt.id()) == null) continue;
+      for (OwnEvent own : raisedBy(receipt.id(), archive.deliveryOnceLeft))
+        if (left.add(own.id())) raised.add(own);
+    }
+    if (raised.isEmpty() || !leftMarks.write(unsentAmong(archive.store.ownUnderway()), left))
+      return;
+    archive.group().deliveries.addAll(raised);
+    archive.group().answers.add(() -> archive.leftWhileFull.addAll(left));
+  }
+
+  /** Call it first in a group, once there is room. */
+  void storeWhatLeftWhileFull() {
+    if (archive.leftWhileFull.isEmpty()) return;
+    for (EventId id : archive.leftWhileFull) {
+      OwnEvent own = archive.own(id);
+      if (own != null) archive.store.putOwn(own);
+    }
+    archive.group().answers.add(archive.leftWhileFull::clear);
+  }
+
   /** Call it once all of a group's events have been added. */
   void takeEarlyReceipts() {
     if (receiptedEarly.isEmpty()) return;
@@ -105,18 +153,23 @@ final class Deliveries {
         && history.enrolments(device).stream().anyMatch(each -> each.badge().role() == Role.HOME);
   }
 
-  /** A receipt covers all that the event needs, and so the earlier events of its chain. */
   private void raise(EventId latest, Delivery delivery) {
+    Collection<OwnEvent> raised = raisedBy(latest, delivery);
+    for (OwnEvent own : raised) archive.store.putOwn(own);
+    archive.group().deliveries.addAll(raised);
+  }
+
+  /** A receipt covers all that the event needs, and so the earlier events of its chain. */
+  private Collection<OwnEvent> raisedBy(EventId latest, Delivery delivery) {
     ArrayDeque<OwnEvent> raised = new ArrayDeque<>();
     for (EventId id = latest; id != null; ) {
-      OwnEvent own = archive.store.own(id);
+      OwnEvent own = archive.own(id);
       if (own != null && own.delivery().compareTo(delivery) >= 0) break;
       // After a restore, some of the chain has come back from others, and has no record here.
       if (own != null) raised.addFirst(new OwnEvent(id, own.transaction(), delivery));
       Placed placed = archive.history().placed(id);
       id = placed == null ? null : placed.previous();
     }
-    for (OwnEvent own : raised) archive.store.putOwn(own);
-    archive.group().deliveries.addAll(raised);
+    return raised;
   }
 }

@@ -24,10 +24,17 @@ public class OrderMarks {
   protected static final EventId WRITTEN_AT = key(9);
   static final EventId LOST_TIME = key(10);
 
+  private static final int FIRST_LEFT_KEY = 256;
+
   private final Map<EventId, Long> marks = new HashMap<>();
 
   private static EventId key(int number) {
     return new EventId(0, 0, number);
+  }
+
+  /** See {@link LeftMarks}. */
+  static EventId leftKey(int index) {
+    return key(FIRST_LEFT_KEY + index);
   }
 
   /** Zero if nothing was ever put there. */

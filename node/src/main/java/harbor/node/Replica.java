@@ -93,9 +93,9 @@ public final class Replica {
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
-    deliveries = new Deliveries(archive, isHome(device));
+    deliveries = new Deliveries(archive, isHome(device), marks);
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
-    for (OwnEvent own : store.ownUnderway()) track(own);
+    for (OwnEvent own : deliveries.load()) track(own);
   }
 
   /** Says, before it starts, that the device has run before: an empty store is then a lost one. */
@@ -336,11 +336,14 @@ public final class Replica {
       // Before all else, so that a salvage can tell from the first row whose store this is.
       if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
       group.answers.add(() -> enrolled = true);
+      deliveries.storeWhatLeftWhileFull();
       archive.history().placeBacklog();
       for (Arrival arrival : arrivals) {
         if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
       }
       receipts.forEach(deliveries::take);
+    } else {
+      deliveries.takeWhileFull(receipts);
     }
     for (Write write : writes) {
       try {
@@ -492,7 +495,7 @@ public final class Replica {
 
   /** Null if the event was not made on this node, or its disk has been lost since. */
   public @Nullable OwnEvent own(EventId id) {
-    OwnEvent own = archive.store.own(id);
+    OwnEvent own = archive.own(id);
     return own == null || own.isCarried() ? null : own;
   }
 
@@ -518,6 +521,16 @@ public final class Replica {
         catchingUp ? Math.max(sync.missingCount(), homeCount.missingCount()) : 0,
         !canStore(),
         sync.heldCount());
+  }
+
+  /** Whether other nodes have borne out the time by which it orders events. */
+  public boolean isTimeConfirmed() {
+    return archive.venueClock.isConfirmed();
+  }
+
+  /** Whether this is the home server, and its badge may sign no more receipts. */
+  public boolean hasSpentItsReceipts() {
+    return homeReceipts != null && homeReceipts.areSpent();
   }
 
   public int neighboursOn(Link link) {

@@ -54,7 +54,7 @@ public record Upload(
     archive.history().requireAllowanceFor(whole);
     Admission admission = archive.add(new Arrival(event, null, false, true, 0));
     if (admission == Admission.ALREADY_HELD && !archive.isOnlyImported(event.id())) {
-      OwnEvent own = archive.store.own(event.id());
+      OwnEvent own = archive.own(event.id());
       if (own != null) return own.delivery();
       // A copy that cannot be shown is no safety: nodes give no receipt for such a one either.
       if (archive.history().placed(event.id()) == null) return Delivery.ONLY_ON_THIS_DEVICE;

@@ -96,6 +96,11 @@ final class Exposition {
 
   private void addBacklog(Reading reading) {
     gauge("catching_up", "1 while the history may have holes.", reading.status().catchingUp());
+    gauge(
+        "receipts_spent",
+        "1 if the home server may sign no more receipts.",
+        reading.receiptsSpent());
+    gauge("time_confirmed", "1 if other nodes have borne out its time.", reading.timeConfirmed());
     gauge("events_held", "Events in the store.", reading.status().eventsHeld());
     gauge("events_missing", "Events known to be lacking.", reading.status().eventsMissing());
     gauge(

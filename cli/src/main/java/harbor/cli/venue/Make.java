@@ -52,6 +52,7 @@ final class Make extends Chore {
       Set<Event> earlier = Set.copyOf(venue.events());
       int newRooms = new RoomKeeper(venue, allotment, notes::add).follow(plan);
       new OverruledSettings(venue, earlier, notes::add).repeatAll(path, data);
+      GatewayRoll.complete(venue, allotment.badges().values());
       venue.save();
       out.printf(
           "%s: %d rooms (%d new), %d badges (%d new).%n",

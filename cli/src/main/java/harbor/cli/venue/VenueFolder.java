@@ -9,6 +9,7 @@ import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
@@ -193,6 +194,11 @@ final class VenueFolder implements Closeable {
   /** For an event that the folder's own chains and rooms do not build on. */
   void add(Event event) {
     events.add(event);
+  }
+
+  boolean hasEnrolmentOf(UserId user) {
+    return events.stream()
+        .anyMatch(each -> each instanceof Enrolment && user.equals(each.author()));
   }
 
   /** Another device of badge 0, whose key is not kept. */

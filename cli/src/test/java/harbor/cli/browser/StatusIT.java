@@ -24,6 +24,7 @@ class StatusIT extends BrowserTest {
     assertThat(findings(atHome)).containsText("All is well.");
     assertThat(findings(inHall)).containsText("All is well.");
     assertThat(atHome.find(AriaRole.REGION, "Gateways")).containsText("GatewayConnected");
+    assertThat(atHome.page().getByText("in the venue; 1 wrote in the last")).isVisible();
     atHome.audit("status-home");
 
     internet.cut();
@@ -58,7 +59,7 @@ class StatusIT extends BrowserTest {
 
     Tab olga = statusAfterOnboarding(gateway, organiser);
     assertThat(olga.find(AriaRole.IMG, "^Who is here"))
-        .hasAccessibleName(Pattern.compile("Hosted people: highest 2"));
+        .hasAccessibleName(Pattern.compile("Hosted here: highest 2"));
   }
 
   @Test

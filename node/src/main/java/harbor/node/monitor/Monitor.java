@@ -11,6 +11,8 @@ import harbor.node.store.Space;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ public final class Monitor {
   private final Clock clock;
   private final Supplier<Space> space;
   private final Roster roster;
+  private final Attendance attendance;
   private final Streams streams;
   private final MeteredInbox inbox;
   private final Trail trail = new Trail();
@@ -40,6 +43,8 @@ public final class Monitor {
 
   /** On the node's thread. */
   private Waits waits = Waits.NONE;
+
+  private boolean atHome;
 
   private @Nullable CompletableFuture<Reading> latest;
   private long askedAt;
@@ -54,7 +59,8 @@ public final class Monitor {
     streams = new Streams(clock, roster);
     inbox = new MeteredInbox(node, streams);
     startedAt = clock.wallMillis();
-    node.tell(roster::load);
+    attendance = new Attendance(clock);
+    node.tell(this::load);
     node.tell(replica -> replica.listen(new Timekeeper()));
   }
 
@@ -115,6 +121,14 @@ public final class Monitor {
     return starting;
   }
 
+  private void load(Replica replica) {
+    roster.load(replica);
+    atHome = replica.device().enrolment().badge().role() == Role.HOME;
+    if (!atHome) return;
+    for (UserId user : replica.history().users())
+      if (!roster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
+  }
+
   private Reading take(Replica replica) {
     starting = replica.isStarting();
     List<Reading.Traffic> links = new ArrayList<>();
@@ -135,7 +149,10 @@ public final class Monitor {
             replica.readers().faultCount(),
             waits,
             space.get(),
-            clients.get());
+            clients.get(),
+            attendance.count(),
+            replica.isTimeConfirmed(),
+            replica.hasSpentItsReceipts());
     trail.add(reading);
     if (reading.canStore()) roster.save(replica);
     return reading;
@@ -147,9 +164,13 @@ public final class Monitor {
       waits = waits.withCommit(tookMillis);
       for (Arrival arrival : arrivals) {
         Event event = arrival.event();
-        if (event instanceof Enrolment enrolment) streams.enrolled(enrolment);
+        if (event instanceof Enrolment enrolment) {
+          streams.enrolled(enrolment);
+          if (atHome) attendance.enter(enrolment.badge());
+        }
         if (event.kind() != Kind.MESSAGE) continue;
         streams.messageStored();
+        attendance.wrote(event);
         if (arrival.from() != null) waits = waits.withArrival(clock.wallMillis() - event.clock());
       }
     }

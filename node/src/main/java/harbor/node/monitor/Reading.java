@@ -16,6 +16,8 @@ import java.util.Locale;
  * @param gateways empty but on the home server
  * @param messagesSinceCut anyone's, stored here since the node was last online, or else its start
  * @param unknownItems items of frames that were skipped, being of a later version
+ * @param people none but on the home server
+ * @param receiptsSpent this is the home server, and its badge may sign no more receipts
  * @param readerFaults failures of listeners and the like, which the node has survived
  */
 public record Reading(
@@ -31,7 +33,10 @@ public record Reading(
     long readerFaults,
     Waits waits,
     Space space,
-    Clients clients) {
+    Clients clients,
+    People people,
+    boolean timeConfirmed,
+    boolean receiptsSpent) {
 
   /** Of frames alone: what the link wraps them in, and its own greetings, are not counted. */
   public record Traffic(
@@ -51,9 +56,17 @@ public record Reading(
   }
 
   /**
-   * @param since when it last came or went: Unix time
+   * @param since when it last came or went: Unix time, or {@link #NEVER}
    */
-  public record Gateway(UserId user, String name, boolean connected, long since) {}
+  public record Gateway(UserId user, String name, boolean connected, long since) {
+    public static final long NEVER = 0;
+  }
+
+  /**
+   * @param signedIn those who have used their badge anywhere in the venue
+   * @param active those of them who wrote a message in the last quarter of an hour
+   */
+  public record People(int signedIn, int active) {}
 
   /**
    * @param guests people whose device this node hosts, and who have called lately

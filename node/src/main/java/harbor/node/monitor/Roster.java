@@ -14,9 +14,9 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
- * The gateways that the home server has heard of, and since when each is connected or cut off. It
- * is kept in a note, or a gateway that is down would drop off the list at a restart. On the node's
- * thread.
+ * The gateways whose enrolments the home server holds, and since when each is connected or cut off.
+ * It is kept in a note, or a gateway that is down would drop off the list at a restart. On the
+ * node's thread.
  */
 final class Roster {
   private static final String NOTE = "monitor.gateways";
@@ -69,7 +69,7 @@ final class Roster {
     if (!atHome || enrolment.badge().role() != Role.GATEWAY) return false;
     Entry known = entries.get(enrolment.author());
     if (known != null && known.connected()) return true;
-    long since = known == null ? clock.wallMillis() : known.since();
+    long since = known == null ? Reading.Gateway.NEVER : known.since();
     entries.put(enrolment.author(), new Entry(enrolment.device(), false, since));
     return true;
   }

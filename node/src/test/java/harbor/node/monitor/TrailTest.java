@@ -40,6 +40,9 @@ class TrailTest {
         0,
         Waits.NONE,
         new Space(0, 0),
-        new Reading.Clients(0, 0, 0));
+        new Reading.Clients(0, 0, 0),
+        new Reading.People(0, 0),
+        true,
+        false);
   }
 }

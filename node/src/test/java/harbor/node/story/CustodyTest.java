@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CustodyTest {
   private final Conference venue = new Conference(7);
@@ -65,7 +64,6 @@ class CustodyTest {
   }
 
   @Test
-  @ExpectedToFail("P46: a delivery state is shown only once it is stored")
   void aFullNodeSaysThatAMessageHasLeftOnceItHas() {
     Event note = leavesAFullNode();
 
@@ -80,7 +78,40 @@ class CustodyTest {
     assertThat(ana.deliveryOf(note)).isEqualTo(shown);
 
     ana.disk.setFull(false);
-    venue.within(60_000, () -> ana.deliveryOf(note) == LEFT_THIS_DEVICE);
+    venue.pass(5_000);
+    ana.loseOrderMarks();
+    ana.restart();
+    assertThat(ana.deliveryOf(note)).isEqualTo(LEFT_THIS_DEVICE);
+  }
+
+  @Test
+  void whatLeftAFullNodeSaysNothingOfItsLaterMessages() {
+    leavesAFullNode();
+    ben.switchOff();
+    ana.disk.setFull(false);
+    venue.pass(5_000);
+    Event later = ana.post("In the first one's place among the unsent");
+
+    ana.restart();
+
+    assertThat(ana.deliveryOf(later)).isEqualTo(ONLY_ON_THIS_DEVICE);
+  }
+
+  @Test
+  void aHomeServerSaysSoWhenItsReceiptsAreSpentAndKeepsAReserve() {
+    Peer home = venue.home();
+    venue.internet.connect(ana);
+    home.act(new Action.Join());
+    while (!home.replica().hasSpentItsReceipts()) home.post("x".repeat(7_000));
+    long left = home.replica().history().honestShareLeft(home.device.user());
+
+    Event note = ana.post("Acknowledged by no event");
+    venue.within(600_000, () -> ana.deliveryOf(note) == REACHED_HOME);
+    venue.pass(120_000);
+
+    assertThat(home.replica().history().honestShareLeft(home.device.user()))
+        .isEqualTo(left)
+        .isGreaterThan(10_000_000);
   }
 
   private Event leavesAFullNode() {

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 final class Diagnosis {
   private static final long LOW_SPACE_BYTES = 100_000_000;
   private static final long LATE_MILLIS = 30_000;
+  private static final long UNCONFIRMED_MILLIS = 30_000;
   private static final long SLOW_COMMIT_MILLIS = 1_000;
 
   private final Reading before;
@@ -34,6 +35,8 @@ final class Diagnosis {
     diagnosis.checkStorage();
     if (now.status().role() == Role.HOME) diagnosis.checkGateways();
     else diagnosis.checkReach();
+    diagnosis.checkReceipts();
+    diagnosis.checkTime();
     diagnosis.checkBacklog();
     diagnosis.checkWaits();
     diagnosis.checkClients();
@@ -55,12 +58,11 @@ final class Diagnosis {
   }
 
   private void checkGateways() {
-    List<String> cut =
+    List<Reading.Gateway> cut =
         now.gateways().stream()
             .filter(gateway -> !gateway.connected())
-            .map(Reading.Gateway::name)
             .collect(Collectors.toList());
-    if (now.gateways().isEmpty()) {
+    if (now.gateways().stream().allMatch(Diagnosis::isUnseen)) {
       warn(
           "No gateway has connected yet.",
           "Start each gateway with --home and this server's address, and open the port in any"
@@ -71,13 +73,41 @@ final class Diagnosis {
           "The venue's internet is probably down: tell whoever runs it. People there can still"
               + " talk to each other, and their messages come here when it is back.");
     } else {
-      for (String name : cut) {
+      for (Reading.Gateway gateway : cut) {
+        if (isUnseen(gateway)) {
+          fault(
+              "The gateway “" + gateway.name() + "” has never connected.",
+              "Start it, and check its internet. If it is not needed, revoke its badge.");
+          continue;
+        }
         fault(
-            "The gateway “" + name + "” is cut off.",
+            "The gateway “" + gateway.name() + "” is cut off.",
             "Check its power and its internet. Phones near it still talk to each other, and their"
                 + " messages come here when it is back.");
       }
     }
+  }
+
+  private static boolean isUnseen(Reading.Gateway gateway) {
+    return !gateway.connected() && gateway.since() == Reading.Gateway.NEVER;
+  }
+
+  private void checkReceipts() {
+    if (!now.receiptsSpent()) return;
+    fault(
+        "The home server has signed all the receipts that its badge may.",
+        "Messages still arrive, but most are no longer marked as being here. Issue another home"
+            + " badge, and start this server with it in a new data folder.");
+  }
+
+  /** Every node doubts its time for a moment after a start, so it takes two readings to tell. */
+  private void checkTime() {
+    boolean lasts = now.steadyMillis() - before.steadyMillis() >= UNCONFIRMED_MILLIS;
+    if (!lasts || before.timeConfirmed() || now.timeConfirmed()) return;
+    warn(
+        "No other node has confirmed this node's time.",
+        "Check this machine's clock. If it is wrong, what is said here can be ordered before or"
+            + " after what is said elsewhere at that time. Nothing is lost by it.");
   }
 
   private void checkReach() {

@@ -35,6 +35,8 @@ final class OverviewJson {
                 "storage_free",
                 now.space().freeBytes() == Space.UNKNOWN ? null : now.space().freeBytes())
             .put("connections_max", now.clients().connectionsMax())
+            .put("people", now.people().signedIn())
+            .put("people_active", now.people().active())
             .put("span_ms", span.millis())
             .put("step_ms", span.stepMillis);
     ArrayNode findings = json.putArray("findings");
@@ -52,7 +54,7 @@ final class OverviewJson {
           .put("user", Ids.user(each.user()))
           .put("name", each.name())
           .put("connected", each.connected())
-          .put("since", each.since());
+          .put("since", each.since() == Reading.Gateway.NEVER ? null : each.since());
     }
     json.set("links", links(before, now));
     json.set("points", points(monitor.trail().over(span), now));

@@ -18,6 +18,8 @@ class DiagnosisTest {
   private Role role = Role.GATEWAY;
   private boolean online = true;
   private int nearby = 3;
+  private boolean timeConfirmed = true;
+  private boolean receiptsSpent;
   private int missing;
   private int onlyHere;
   private long freeBytes = 1L << 30;
@@ -52,12 +54,37 @@ class DiagnosisTest {
   @Test
   void oneCutGatewayIsNamedButAllOfThemAreTheVenuesInternet() {
     role = Role.HOME;
-    gateways.add(new Reading.Gateway(new UserId(2), "Lobby", false, 0));
+    gateways.add(new Reading.Gateway(new UserId(2), "Lobby", false, 1));
     gateways.add(new Reading.Gateway(new UserId(3), "Hall", true, 0));
     assertThat(findings()).containsExactly("The gateway “Lobby” is cut off.");
 
-    gateways.set(1, new Reading.Gateway(new UserId(3), "Hall", false, 0));
+    gateways.set(1, new Reading.Gateway(new UserId(3), "Hall", false, 1));
     assertThat(findings()).containsExactly("No gateway is connected.");
+  }
+
+  @Test
+  void aGatewayThatWasNeverStartedIsMissed() {
+    role = Role.HOME;
+    gateways.add(new Reading.Gateway(new UserId(2), "Lobby", false, Reading.Gateway.NEVER));
+    assertThat(findings()).containsExactly("No gateway has connected yet.");
+
+    gateways.add(new Reading.Gateway(new UserId(3), "Hall", true, 1));
+    assertThat(findings()).containsExactly("The gateway “Lobby” has never connected.");
+  }
+
+  @Test
+  void anUnconfirmedTimeCountsOnceItHasLasted() {
+    timeConfirmed = false;
+    assertThat(findings()).isEmpty();
+
+    before = read(0);
+    assertThat(findings()).containsExactly("No other node has confirmed this node's time.");
+  }
+
+  @Test
+  void spentReceiptsAreAFault() {
+    receiptsSpent = true;
+    assertThat(findings()).singleElement().asString().contains("all the receipts");
   }
 
   @Test
@@ -104,6 +131,9 @@ class DiagnosisTest {
         0,
         waits,
         new Space(1_000, freeBytes),
-        new Reading.Clients(0, connections, 100));
+        new Reading.Clients(0, connections, 100),
+        new Reading.People(0, 0),
+        timeConfirmed,
+        receiptsSpent);
   }
 }
