@@ -60,6 +60,7 @@ final class Make extends Chore {
       if (data != null) keeper.noteWhatStays();
       new Handover(venue, live, notes::add)
           .toAll(List.copyOf(allotment.replacements().values()), force);
+      GatewayRoll.complete(venue, allotment.badges().values());
       venue.save();
       out.printf(
           "%s: %d rooms (%d new), %d badges (%d new).%n",
