@@ -6,13 +6,23 @@ import { drawKey, fromBase64, join, toBase64 } from "../../../main/ts/chat/roami
 export const ROOM = `!${"ab".repeat(20)}:harbor`;
 export const WEST = "http://west";
 
-export const KIND = { enrolment: 0, create: 2, power: 3, ban: 5, kick: 6, join: 9, setting: 11 };
+export const KIND = {
+  enrolment: 0,
+  create: 2,
+  power: 3,
+  ban: 5,
+  kick: 6,
+  join: 9,
+  setting: 11,
+  keep: 22,
+};
 const MESSAGE = 12;
 
 const KEY = drawKey();
-export const DEVICE = { venue: "", badge: "", enrolment: toBase64(join([0x40])), seed: KEY.seed };
+export const DEVICE = { venue: "", badge: "", enrolment: toBase64(join([0x60])), seed: KEY.seed };
 
 export interface Fields {
+  version?: number;
   kind?: number;
   user?: number;
   device?: string;
@@ -21,6 +31,9 @@ export interface Fields {
   /** The bytes of its advance. */
   advance?: number[];
   target?: string;
+  /** For talk: the ids of the join that it rests on, and of the talk before it. */
+  basis?: string;
+  link?: string;
   /** Bytes, or a text. */
   body: number[] | string;
 }
@@ -30,21 +43,31 @@ const varint = (value: number): number[] =>
 
 const idBytes = (id: string) => hexToBytes(id.slice(1, 41));
 
-/** The first event of a chain, by default a message of Ana's browser. */
+/** By default a message of Ana's browser. */
 export function bytesOf(fields: Fields): string {
   const { kind = MESSAGE, user = 1, room = ROOM, time = 0, advance, target, body } = fields;
   const { device = hashOf(fromBase64(KEY.publicKey)).slice(0, 6) } = fields;
   // A time beyond every clock is reached by an advance.
   const [clock, ahead] = time < 2 ** 48 ? [time, advance] : [0, varint(time)];
+  const { version = 3, basis = `$${"ee".repeat(20)}`, link } = fields;
   const isSalted = kind >= MESSAGE && kind <= MESSAGE + 2;
+  const isTalk = version === 3 && (isSalted || [MESSAGE + 3, KIND.keep, 25].includes(kind));
+  const ties = isTalk
+    ? join(
+        kind === KIND.keep ? [0] : [],
+        idBytes(room).slice(0, 4),
+        idBytes(basis).slice(0, 18),
+        link ? [...idBytes(link).slice(0, 10), 1, 255] : [],
+      )
+    : idBytes(room);
   return toBase64(
     join(
-      [0x40 | kind, (target ? 1 : 0) | (ahead ? 64 : 0), user],
+      [(version << 5) | kind, (target ? 1 : 0) | (link ? 4 : 0) | (ahead ? 64 : 0), user],
       hexToBytes(device),
-      [0],
+      isTalk ? [] : [0],
       hexToBytes(clock.toString(16).padStart(12, "0")),
       ahead ?? [],
-      idBytes(room),
+      ties,
       target ? idBytes(target) : [],
       isSalted ? crypto.getRandomValues(new Uint8Array(8)) : [],
       typeof body === "string" ? utf8ToBytes(body) : body,
@@ -94,7 +117,10 @@ export class Gateway {
   /** The messages that it can place and that are not deleted, in the room's order. */
   shown(): Parsed[] {
     const placed = [...this.uploaded].filter(([, event]) => this.places(event));
-    const deleted = placed.map(([, { kind, target }]) => kind === "redaction" && target);
+    const deleted = placed.map(
+      ([, { kind, target, declaredTime }]) =>
+        kind === "redaction" && this.uploaded.get(target!)!.declaredTime < declaredTime && target,
+    );
     return placed
       .filter(([id, { kind }]) => kind === "message" && !deleted.includes(id))
       .map(([, event]) => event)
@@ -103,7 +129,10 @@ export class Gateway {
 
   shownTexts = () => this.shown().map(({ body }) => new TextDecoder().decode(body));
 
-  private places({ target, declaredTime }: Parsed): boolean {
+  private places({ target, previous, declaredTime }: Parsed): boolean {
+    const [, linked] = [...this.uploaded].find(([id]) => previous && id.startsWith(previous)) ?? [];
+    if (previous && !(linked && linked.declaredTime < declaredTime && this.places(linked)))
+      return false;
     const own = this.uploaded.get(target ?? "");
     const hasTarget = own ? this.places(own) : !target || this.others.has(`$${target}`);
     return hasTarget && declaredTime <= this.timeMax;

@@ -33,24 +33,26 @@ const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fiel
     { body: "Good morning", target: ONE },
     [
       { body: "Good evening" },
-      { body: [0xff, 0, 0, 0, 1, ...ascii("Good morning")] },
+      { body: [0xff, 0, 0, 1, ...ascii("Good morning")] },
       { target: OTHER },
       { target: undefined },
       { room: ELSEWHERE },
       { kind: 13 },
       { kind: 25 },
+      { kind: 26 },
+      { version: 2 },
     ],
   ],
   [
     `/rooms/${ROOM}/send/m.room.message/t`,
     { body: "Hi", "m.mentions": { user_ids: ["@u10:harbor", BEN] } },
-    { body: [0xff, 0, 0, 2, 2, 10, 0, ...ascii("Hi")] },
+    { body: [0xff, 0, 2, 2, 10, 0, ...ascii("Hi")] },
     [
       { body: "Hi" },
-      { body: [0xff, 0, 0, 1, 2, 0, ...ascii("Hi")] },
-      { body: [0xff, 0, 0, 2, 2, 11, 0, ...ascii("Hi")] },
-      { body: [0xff, 0, 0, 2, 2, 10, 1, ...ascii("Hi")] },
-      { body: [0xff, 2, 0, 2, 2, 10, 0, ...ascii("Hi")] },
+      { body: [0xff, 0, 1, 2, 0, ...ascii("Hi")] },
+      { body: [0xff, 0, 2, 2, 11, 0, ...ascii("Hi")] },
+      { body: [0xff, 0, 2, 2, 10, 1, ...ascii("Hi")] },
+      { body: [0xff, 2, 2, 2, 10, 0, ...ascii("Hi")] },
       { body: [0xff, 0, 1, ...TIP, 2, 2, 10, 0, ...ascii("Hi")] },
     ],
   ],
@@ -63,14 +65,37 @@ const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fiel
   [
     `/rooms/${ROOM}/ban`,
     { user_id: BEN, "chat.harbor.seen": [ONE] },
-    { kind: KIND.ban, body: [2, 0, 1, ...TIP] },
-    [{ body: [3, 0, 1, ...TIP] }, { body: [2, 0, 0] }, { room: VENUE }, { kind: KIND.kick }],
+    { kind: KIND.ban, body: [2, 0, 1, ...TIP, 0] },
+    [
+      { body: [3, 0, 1, ...TIP, 0] },
+      { body: [2, 0, 0, 0] },
+      { body: [2, 0, 0, 1, ...TIP] },
+      { room: VENUE },
+      { kind: KIND.kick },
+      { version: 2 },
+    ],
+  ],
+  [
+    `/rooms/${ROOM}/kick`,
+    { user_id: BEN, "chat.harbor.seen": [`${ONE}.talk`] },
+    { kind: KIND.kick, body: [2, 0, 0, 1, ...TIP] },
+    [{ body: [2, 0, 1, ...TIP, 0] }, { body: [2, 0, 0, 0] }],
+  ],
+  [
+    `${HARBOR}/rooms/${encodeURIComponent(ROOM)}/restore`,
+    { event_ids: [OTHER, ONE] },
+    { kind: KIND.keep, body: [2, ...TIP, ...Array(20).fill(2)] },
+    [
+      { body: [1, ...TIP] },
+      { body: [3, ...TIP, ...Array(20).fill(2), ...Array(20).fill(3)] },
+      { room: ELSEWHERE },
+    ],
   ],
   [
     `${HARBOR}/ban`,
     { user_id: BEN },
-    { kind: KIND.ban, room: VENUE, body: [2, 0, 0] },
-    [{ body: [3, 0, 0] }, { body: [2, 0, 0, 65] }],
+    { kind: KIND.ban, room: VENUE, body: [2, 0, 0, 0] },
+    [{ body: [3, 0, 0, 0] }, { body: [2, 0, 0, 0, 65] }],
   ],
   [
     `/rooms/${ROOM}/state/chat.harbor.setting/pin`,
@@ -81,15 +106,15 @@ const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fiel
   [
     `/rooms/${ROOM}/state/m.room.power_levels`,
     LEVELS,
-    { kind: KIND.power, body: [...USUAL, 1, 2, 100, 0, ...BEFORE] },
+    { kind: KIND.power, body: [...USUAL, 1, 2, 100, 0, 0, ...BEFORE] },
     [
-      { body: [...USUAL, 1, 3, 100, 0, ...BEFORE] },
-      { body: [...USUAL, 1, 2, 102, 0, ...BEFORE] },
-      { body: [...USUAL, 2, 2, 3, 100, 100, 0, ...BEFORE] },
-      { body: [2, ...USUAL.slice(1), 1, 2, 100, 0, ...BEFORE] },
-      { body: [...USUAL, 1, 2, 100, 0] },
-      { body: [...USUAL, 1, 2, 100, 0, ...USUAL, 1, 3, 100] },
-      { body: [...USUAL, 1, 2, 100, 0, 2, ...BEFORE.slice(1)] },
+      { body: [...USUAL, 1, 3, 100, 0, 0, ...BEFORE] },
+      { body: [...USUAL, 1, 2, 102, 0, 0, ...BEFORE] },
+      { body: [...USUAL, 2, 2, 3, 100, 100, 0, 0, ...BEFORE] },
+      { body: [2, ...USUAL.slice(1), 1, 2, 100, 0, 0, ...BEFORE] },
+      { body: [...USUAL, 1, 2, 100, 0, 0] },
+      { body: [...USUAL, 1, 2, 100, 0, 0, ...USUAL, 1, 3, 100] },
+      { body: [...USUAL, 1, 2, 100, 0, 0, 2, ...BEFORE.slice(1)] },
     ],
   ],
   [
@@ -120,7 +145,7 @@ test("levels that the host made up change nobody but the member who was chosen",
   const withStranger = { ...LEVELS, users: { ...LEVELS.users, "@u9:harbor": 50 } };
   const [intent] = intentsOf("PUT", `/rooms/${ROOM}/state/m.room.power_levels`, withStranger);
   const judge = (replaced: number[]) => {
-    const body = [...USUAL, 2, 2, 9, 100, 100, 0, ...replaced];
+    const body = [...USUAL, 2, 2, 9, 100, 100, 0, 0, ...replaced];
     check(parse(fromBase64(bytesOf({ kind: KIND.power, body }))), intent!, ROOM);
   };
 
@@ -132,7 +157,7 @@ test("levels that the host made up change nobody but the member who was chosen",
 test("a ban whose cut keeps nothing that the moderator has seen is not signed", () => {
   const request = { user_id: BEN, "chat.harbor.seen": [OTHER] };
   const [intent] = intentsOf("POST", `/rooms/${ROOM}/ban`, request);
-  const draft = parse(fromBase64(bytesOf({ kind: KIND.ban, body: [2, 0, 1, ...TIP] })));
+  const draft = parse(fromBase64(bytesOf({ kind: KIND.ban, body: [2, 0, 1, ...TIP, 0] })));
 
   assert.throws(() => check(draft, intent!, ROOM), BadDraft);
 });
@@ -140,12 +165,12 @@ test("a ban whose cut keeps nothing that the moderator has seen is not signed", 
 test("nor is a kick, a demotion or a ban from the venue", () => {
   const seen = { user_id: BEN, "chat.harbor.seen": [OTHER] };
   for (const [path, request, fields] of [
-    [`/rooms/${ROOM}/kick`, seen, { kind: KIND.kick, body: [2, 0, 1, ...TIP] }],
-    [`${HARBOR}/ban`, seen, { kind: KIND.ban, room: VENUE, body: [2, 0, 1, ...TIP] }],
+    [`/rooms/${ROOM}/kick`, seen, { kind: KIND.kick, body: [2, 0, 1, ...TIP, 0] }],
+    [`${HARBOR}/ban`, seen, { kind: KIND.ban, room: VENUE, body: [2, 0, 1, ...TIP, 0] }],
     [
       `/rooms/${ROOM}/state/m.room.power_levels`,
       { ...LEVELS, ...seen },
-      { kind: KIND.power, body: [...USUAL, 1, 2, 100, 1, ...TIP, ...BEFORE] },
+      { kind: KIND.power, body: [...USUAL, 1, 2, 100, 1, ...TIP, 0, ...BEFORE] },
     ],
   ] as [string, object, Fields][]) {
     const judge = (id: string) => {
@@ -201,4 +226,23 @@ test("what was shown just before a browser was killed is kept by a cut too", asy
     next.tipsOf(BEN, () => true),
     [idAt(1)],
   );
+});
+
+test("the ends of a sender's acts and of its talk are both tips, each marked as what it is", () => {
+  const shelf = new Shelf(memoryStorage(), "");
+  const seen = new SeenEvents(shelf);
+  seen.note(eventAt(1, { type: "m.room.topic" }), 1);
+  for (let place = 2; place < 1_000; place++) {
+    const previous = place > 2 ? idAt(place - 1) : undefined;
+    const unsigned = {
+      "chat.harbor.order": "",
+      "chat.harbor.talk": true,
+      "chat.harbor.previous": previous,
+    };
+    seen.note(eventAt(place, { unsigned }), 1);
+  }
+  seen.save(() => true);
+
+  for (const page of [seen, new SeenEvents(shelf)])
+    assert.deepEqual(page.tipsOf(BEN, () => true).sort(), [idAt(1), `${idAt(999)}.talk`]);
 });

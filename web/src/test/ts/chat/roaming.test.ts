@@ -739,3 +739,26 @@ test("a second tap on a reaction that waits takes it back", async (context) => {
 
   assert.deepEqual(counts, [1, 0, 1]);
 });
+
+for (const [flaw, spoil] of Object.entries({
+  "rests on her join of another room": (join: string) => ({ basis: join }),
+  "links to an act": (_: string, own: string) => ({ link: own }),
+})) {
+  test(`a draft that ${flaw} is not signed`, async (context) => {
+    const { east, west, log, openTab, pass } = venue(context);
+    const { hosts, say } = openTab();
+    // The two rooms' ids begin alike, and talk names its room by no more.
+    const twin = `!${"ab".repeat(4)}${"cd".repeat(16)}:harbor`;
+    const joins: string[] = [];
+    for (const room of [twin, ROOM]) {
+      east.tamper = (fields) => ({ ...fields, room });
+      await Promise.all([hosts.request("POST", `/join/${room}`), pass(500)]);
+      joins.push((await log.events.all()).find((each) => each.room === room)!.eventId!);
+    }
+    east.tamper = (fields) => ({ ...fields, ...spoil(joins[0]!, joins[1]!) });
+    say("Good morning");
+    await pass(10_000);
+
+    assert.deepEqual([east.shownTexts(), west.shownTexts()], [[], ["Good morning"]]);
+  });
+}

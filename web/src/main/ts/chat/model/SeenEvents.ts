@@ -12,10 +12,20 @@ const SAVED_TIPS_MAX = 300;
 /** A busy room's tips go to the disk no more often. */
 const SAVE_GAP_MILLIS = 500;
 
+/** After the id of a tip that is talk. A cut has a list of its own for those. */
+export const TALK_MARK = ".talk";
+
 type Counts = (id: string, isAction: boolean) => boolean;
 
 /** A tip of one page, for other tabs and for after a reload. */
-type SavedTip = [time: number, id: string, sender: string, page: number, isAction: boolean];
+type SavedTip = [
+  time: number,
+  id: string,
+  sender: string,
+  page: number,
+  isAction: boolean,
+  isTalk?: boolean,
+];
 
 export interface SavedTips {
   room: string;
@@ -35,6 +45,7 @@ interface Seen {
   previous?: string;
   /** Whether it is done to another user, so that a ban from the venue leaves it standing. */
   isAction: boolean;
+  isTalk?: boolean;
 }
 
 /**
@@ -65,16 +76,14 @@ export class SeenEvents {
     const at = firstFrom(seen, order, (each) => each.order);
     const previous = event.unsigned["chat.harbor.previous"];
     if (seen[at]?.order !== order)
-      seen.splice(at, 0, { id, order, previous, isAction: isAction(event) });
-    // Talk goes first, since later talk stands for it. An action is needed as long as it is the last.
-    if (seen.length > EVENTS_MAX)
-      seen.splice(
-        Math.max(
-          0,
-          seen.findIndex((each) => !each.isAction),
-        ),
-        1,
-      );
+      seen.splice(at, 0, {
+        id,
+        order,
+        previous,
+        isAction: isAction(event),
+        isTalk: event.unsigned["chat.harbor.talk"],
+      });
+    if (seen.length > EVENTS_MAX) seen.splice(leastNeeded(seen), 1);
     this.bySender.set(event.sender, visits.set(visit, seen));
     this.saveSoon();
   }
@@ -84,8 +93,8 @@ export class SeenEvents {
     const saved = this.savedByOthers().filter(
       ([, id, each, , isAction]) => each === sender && counts(id, isAction),
     );
-    const own = this.ownTipsOf(sender, counts).map(({ id }) => id);
-    return capped([...own, ...saved.reverse().map(([, id]) => id)]);
+    const own = this.ownTipsOf(sender, counts).map(({ id, isTalk }) => marked(id, isTalk));
+    return capped([...own, ...saved.reverse().map(([, id, , , , isTalk]) => marked(id, isTalk))]);
   }
 
   /** Replaces what this page has saved before. The tips of other pages stay. */
@@ -93,8 +102,8 @@ export class SeenEvents {
     const tips = this.savedByOthers().filter(([, id]) => counts(id));
     for (const sender of this.bySender.keys()) {
       const actions = this.ownTipsOf(sender, (id, isAction) => isAction && counts(id));
-      for (const { id, order, isAction } of [...this.ownTipsOf(sender, counts), ...actions])
-        tips.push([timeOf(order), id, sender, this.page, isAction]);
+      for (const { id, order, isAction, isTalk } of [...this.ownTipsOf(sender, counts), ...actions])
+        tips.push([timeOf(order), id, sender, this.page, isAction, isTalk]);
     }
     return this.share(tips);
   }
@@ -141,6 +150,20 @@ export class SeenEvents {
     }
     return tips.sort((a, b) => a.turn - b.turn).map(({ tip }) => tip);
   }
+}
+
+const marked = (id: string, isTalk?: boolean) => (isTalk ? id + TALK_MARK : id);
+
+/** One that a later event stands for, if there is one. An action is needed while it is the last. */
+function leastNeeded(seen: Seen[]): number {
+  const continued = new Set(seen.map((each) => each.previous));
+  const at = seen.findIndex((each) => !each.isAction && continued.has(each.id));
+  return at >= 0
+    ? at
+    : Math.max(
+        0,
+        seen.findIndex((each) => !each.isAction),
+      );
 }
 
 /** An order key begins with the time. */

@@ -25,6 +25,8 @@ export interface RoomEvent {
   unsigned: {
     "chat.harbor.order": string;
     "chat.harbor.previous"?: string;
+    "chat.harbor.talk"?: boolean;
+    "chat.harbor.restoration"?: "awaited" | "done";
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;
@@ -50,6 +52,7 @@ export interface Status {
   events_missing: number;
   storage_full: boolean;
   events_held: number;
+  needs_upgrade?: boolean;
 }
 
 export interface RoomSync {

@@ -1,7 +1,7 @@
 import { HARBOR, Refusal } from "../../common/api";
 import type { Status } from "../model/events";
 import { isFinal, type Request, roomPath } from "../model/requests";
-import { deletionOf } from "./drafts";
+import { deletionOf, type Known, parse } from "./drafts";
 import { hexOf, intentsOf, requestFor } from "./intents";
 import { asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from "./places";
 import { draftOf, isInOrder, type Signed, type SignedLog } from "./SignedLog";
@@ -99,8 +99,8 @@ export class Resender {
       const copy = await this.copy(send, event, latestCopy(draft.target, log), place);
       // If an earlier version shows after all, so does its deletion, and the text is there once.
       for (const old of copy && draft.kind === "message" ? versionsOf(event, log) : []) {
-        const bytes = deletionOf(hexOf(old.eventId), draftOf(copy!), hexOf(copy!.eventId));
-        givenUp.push(this.signer.signed(bytes, room, copy!.time + 1));
+        const bytes = deletionOf(known(old), known(copy!));
+        givenUp.push(this.signer.signed(bytes, room, parse(bytes).declaredTime));
       }
     }
     const marked = givenUp.map((each) => ({ ...each, isGivenUp: true }));
@@ -131,6 +131,12 @@ export class Resender {
     }
   }
 }
+
+const known = (each: Signed): Known => ({
+  id: hexOf(each.eventId),
+  event: draftOf(each),
+  time: each.time,
+});
 
 const copyName = (id: string) => `again-${hexOf(id)}`;
 

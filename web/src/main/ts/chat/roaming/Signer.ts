@@ -1,11 +1,11 @@
 import { HARBOR, Refusal } from "../../common/api";
 import { BEHIND, isFinal, Rejected, type Request, Unconfirmed } from "../model/requests";
-import { expect, hashOf, idOf, parse } from "./drafts";
+import { chainOf, expect, hashOf, idOf, parse, type Parsed } from "./drafts";
 import { check, hexOf, type Intent, intentsOf, numberOf } from "./intents";
 import { type NeedsPage, newNeeds } from "./needs";
 import { type Ask, asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from "./places";
 import { Resender } from "./Resender";
-import { type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
+import { draftOf, type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
 import { type DeviceKey, fromBase64, publicKeyOf, signAs, toBase64 } from "./signing";
 import { Uploader } from "./Uploader";
 
@@ -189,14 +189,8 @@ export class Signer {
     const draft = parse(bytes);
     check(draft, intent, room);
     expect(draft.user === numberOf(this.user) && draft.device === this.deviceTag, "author");
-    // A later event names its room by four bytes only, and inherits it from the one before.
-    const previous = [...before, ...(await this.log.events())].find(
-      ({ eventId }) => hexOf(eventId) === draft.previous,
-    );
-    expect(!previous || previous.room === room, "room");
-    const earliest = previous ? previous.time + 1 : draft.previous ? Number(offered.time) : 0;
-    // A creation is first in its room, whatever its host's clock says.
-    const time = draft.kind === "create" ? 0 : Math.max(draft.declaredTime, earliest);
+    const own = [...before, ...(await this.log.events())];
+    const time = timeOf(draft, room, own, Number(offered.time));
     expect(time >= 0 && time < TIME_LIMIT && time <= at, "time");
     if (time < notBefore) {
       await this.resender.catchHostUp(send, room);
@@ -210,6 +204,32 @@ export class Signer {
     const held = await this.log.needsIn(signed.room);
     return { signed, needs: await newNeeds(send, held, signed.room, first) };
   }
+}
+
+/**
+ * A draft's time in the order. It names its room by four bytes only, and has it from the event that
+ * it continues or rests on, so those are checked too where they are the user's own.
+ *
+ * @param claimed the host's word, for an act that continues one which is not among those
+ */
+function timeOf(draft: Parsed, room: string, own: Signed[], claimed: number): number {
+  const [previous, basis] = [draft.previous, draft.basis].map((start) =>
+    own.find(({ eventId }) => start !== undefined && hexOf(eventId).startsWith(start)),
+  );
+  for (const each of [previous, basis]) expect(!each || each.room === room, "room");
+  const isChained = !previous?.upload || chainOf(draftOf(previous)) === chainOf(draft);
+  expect(isChained, "previous event");
+  // A creation is first in its room, whatever its host's clock says.
+  if (draft.kind === "create") return 0;
+  if (chainOf(draft) === "acts")
+    return Math.max(
+      draft.declaredTime,
+      previous ? previous.time + 1 : draft.previous ? claimed : 0,
+    );
+  // Otherwise no node would ever place it. Beyond 2^53 two times may look the same here.
+  for (const each of [previous, basis])
+    expect(!each || each.time < draft.declaredTime || each.time >= 2 ** 53, "time");
+  return draft.declaredTime;
 }
 
 const draftIn = (failure: unknown) =>

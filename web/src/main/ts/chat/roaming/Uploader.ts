@@ -2,6 +2,7 @@ import { signal } from "@preact/signals";
 import { HARBOR, Refusal } from "../../common/api";
 import type { Delivery } from "../model/events";
 import type { Request } from "../model/requests";
+import { chainOf, linkTo } from "./drafts";
 import { hexOf } from "./intents";
 import { draftOf, isInOrder, type Signed, type SignedLog } from "./SignedLog";
 
@@ -55,17 +56,21 @@ export class Uploader {
     const events = await this.log.eventsOrNone();
     const isSafe = ({ delivery }: Signed, index: number) =>
       delivery === "reached_home" || (delivery && index < events.length - RECENT_MAX);
-    // A room's last event is shown only if all before it are held, back to the user's join.
-    const lastOfRoom = new Map(events.filter(isInOrder).map((event) => [event.room, event]));
-    // So is the end of each branch. Another machine may answer at its drafter's address by now.
-    const continued = new Set(
-      events.filter(isInOrder).map((each) => each.upload && draftOf(each).previous),
+    const drafts = new Map(
+      events.filter((each) => each.upload && isInOrder(each)).map((each) => [each, draftOf(each)]),
     );
+    // A chain's last event is shown only if all before it are held, and the user's join.
+    const lastOfChain = new Map(
+      [...drafts].map(([each, draft]) => [each.room + chainOf(draft), each]),
+    );
+    const lasts = new Set(lastOfChain.values());
+    // So is the end of each branch. Another machine may answer at its drafter's address by now.
+    const continued = new Set([...drafts.values()].map(({ previous = "" }) => linkTo(previous)));
     const offered = events.filter(
       (each, index) =>
         !isSafe(each, index) ||
-        lastOfRoom.get(each.room) === each ||
-        (!each.isConfirmed && (each.host !== host || !continued.has(hexOf(each.eventId)))),
+        lasts.has(each) ||
+        (!each.isConfirmed && (each.host !== host || !continued.has(linkTo(hexOf(each.eventId))))),
     );
     const ids = new Set(offered.map((each) => each.eventId));
     this.waiting.value = new Set([...this.waiting.value].filter((id) => ids.has(id)));

@@ -7,10 +7,13 @@ import { HARBOR } from "../../common/api";
 import { type Deed, requestOf } from "../model/Outbox";
 import { MEMBER, SEEN } from "../model/requests";
 import type { Levels } from "../model/RoomState";
-import { expect, ID_BYTES, type Kind, type Parsed, Reader } from "./drafts";
+import { TALK_MARK } from "../model/SeenEvents";
+import { chainOf, expect, ID_BYTES, type Kind, type Parsed, Reader, VERSION } from "./drafts";
 
 /** The room of names, creations, and bans from the whole venue. */
 export const VENUE = `!${"00".repeat(ID_BYTES)}:harbor`;
+
+const RESTORE = new RegExp(`^${HARBOR}/rooms/([^/]+)/restore$`);
 
 /** One event. */
 export interface Intent {
@@ -45,6 +48,8 @@ export const numberOf = (user: string) => parseInt(user.slice("@u".length));
 /** The events that a request of the app makes, in order. Any other request makes none. */
 export function intentsOf(method: string, path: string, body: any = {}): Intent[] {
   if (path === `${HARBOR}/ban`) return [change(VENUE, "ban", body)];
+  const restored = RESTORE.exec(path)?.[1];
+  if (restored) return [keeping(decodeURIComponent(restored), body.event_ids)];
   const [area, id = "", deed = "", ...rest] = path.split("/").slice(1).map(decodeURIComponent);
   if (area === "createRoom") return creation(body);
   if (area === "join") return [joining(id)];
@@ -72,7 +77,10 @@ export function intentsOf(method: string, path: string, body: any = {}): Intent[
 }
 
 export function check(draft: Parsed, intent: Intent, room: string) {
+  expect(draft.version === VERSION, "version");
   expect(draft.kind === intent.kind, "kind");
+  // Without one it would be a server's KEEP.
+  expect(chainOf(draft) !== "talk" || draft.basis !== undefined, "basis");
   expect(hexOf(room).startsWith(draft.roomPrefix), "room");
   expect(draft.target === (intent.target && hexOf(intent.target)), "target");
   const body = new Reader(draft.body);
@@ -96,6 +104,12 @@ const joining = (room: string): Intent => ({
   checkBody: (body) => void body.optionalId(),
 });
 
+const keeping = (room: string, ids: string[]): Intent => ({
+  room,
+  kind: "keep",
+  checkBody: (body) => expect(`${body.list(body.id)}` === `${ids.map(hexOf).sort()}`, "list"),
+});
+
 function post(room: string, content: any): Intent {
   const { rel_type, event_id, key, "m.in_reply_to": answered } = content["m.relates_to"] ?? {};
   if (rel_type === "m.annotation") return saying(room, "reaction", key, event_id);
@@ -116,10 +130,14 @@ function post(room: string, content: any): Intent {
 const HAS_OPTIONS = 0xff;
 
 /** Of a message's options the app asks for mentions alone: no type, thread or call to the room. */
-function readMessage(bytes: Uint8Array): { mentioned: string[]; text: Uint8Array } {
+function readMessage(
+  bytes: Uint8Array,
+  version = VERSION,
+): { mentioned: string[]; text: Uint8Array } {
   if (bytes[0] !== HAS_OPTIONS) return { mentioned: [], text: bytes };
   const body = new Reader(bytes.subarray(1));
-  expect(body.u8() === 0 && body.optionalId() === undefined, "options");
+  // In version 2 the root of a thread came next.
+  expect(body.u8() === 0 && (version === VERSION || body.optionalId() === undefined), "options");
   const mentioned = body.list(body.varint).map((number) => `@u${number}:harbor`);
   expect(mentioned.length > 0 && body.u8() === 0, "options");
   return { mentioned, text: body.rest() };
@@ -135,12 +153,15 @@ const change = (room: string, kind: Kind, request: any): Intent => ({
   },
 });
 
-/** A tip that the host chose may be made up, and keep nothing. So those seen must be tips too. */
+/**
+ * A tip that the host chose may be made up, and keep nothing. So those seen must be tips too, and
+ * each in its own list, since it would keep nothing in the other.
+ */
 function expectCut(body: Reader, request: any) {
-  const tips = body.list(body.id);
+  const [actTips, talkTips] = [body.list(body.id), body.list(body.id)];
   const seen: string[] = request[SEEN] ?? [];
   expect(
-    seen.every((id) => tips.includes(hexOf(id))),
+    seen.every((id) => (id.endsWith(TALK_MARK) ? talkTips : actTips).includes(hexOf(id))),
     "cut",
   );
 }
@@ -199,7 +220,7 @@ function expectLevels(body: Reader, levels: Levels, except?: number) {
 
 /** The request that would make a post or a deletion anew, with this target. */
 export function requestFor(event: Parsed, room: string, name: string, target: string | undefined) {
-  const { mentioned, text: bytes } = readMessage(event.body);
+  const { mentioned, text: bytes } = readMessage(event.body, event.version);
   const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
   const deeds: Partial<Record<Kind, Deed>> = {
     message: { kind: "post", text, replyTo: target, mentioned },

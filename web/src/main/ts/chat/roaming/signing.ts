@@ -16,7 +16,7 @@ export interface DeviceKey {
   seed: string;
 }
 
-type Purpose = "badge" | "event" | "login";
+type Purpose = "badge" | "desk" | "event" | "login";
 
 export function statement(purpose: Purpose, venue: Uint8Array, content: Uint8Array): Uint8Array {
   const label = new TextEncoder().encode(`harbor/1/${purpose}`);

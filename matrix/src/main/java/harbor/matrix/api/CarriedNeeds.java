@@ -7,6 +7,7 @@ import harbor.matrix.session.Secrets;
 import harbor.node.Replica;
 import harbor.room.History;
 import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -27,7 +28,8 @@ import java.util.stream.Collectors;
 
 /**
  * One page of the events that a browser's draft needs, directly or through others. The browser
- * keeps them, and brings them to a host that lacks them: its own event could not show without.
+ * keeps them, and brings them to a host that lacks them: its own event could not show without. The
+ * links of others' talk count as needs here, and so does what the draft's cut or list is to keep.
  *
  * <p>It is given every need that the home server is not known to hold, since the nodes that have
  * those may all be lost. Of the other needs it is given only the nearest, which is mostly enough
@@ -50,8 +52,31 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
   static CarriedNeeds ofDraft(Replica replica, RoomEvent draft) {
     int nearest = replica.status().online() ? NEAREST_WHILE_ONLINE : PAGE_EVENTS;
     // A ban does not wait for its many tips, so they go after all that it does wait for.
-    return walk(
-        replica, draft.device(), draft.blockingNeeds(), draft.needs(), nearest, PAGE_EVENTS);
+    List<EventId> spared = new ArrayList<>(draft.needs());
+    spared.addAll(draft.cut().talkTips());
+    if (draft.body() instanceof Body.Keep keep) spared.addAll(keep.talk());
+    return walk(replica, draft.device(), draft.blockingNeeds(), spared, nearest, PAGE_EVENTS);
+  }
+
+  /**
+   * Talk is placed only beside what its link leads to, or a server's {@code KEEP} that lists it.
+   */
+  private static List<EventId> needsAndLink(History history, Placed placed) {
+    RoomEvent event = placed.roomEvent();
+    List<EventId> ids = new ArrayList<>(event.needs());
+    if (!event.isTalk() || event.link() == null) return ids;
+    if (placed.previous() != null) {
+      ids.add(placed.previous());
+      return ids;
+    }
+    for (Placed keep : history.related(Relation.KEEP, placed.room())) {
+      if (keep.isServersKeep()
+          && ((Body.Keep) keep.roomEvent().body()).talk().contains(placed.id())) {
+        ids.add(keep.id());
+        break;
+      }
+    }
+    return ids;
   }
 
   /** The page that goes on from some of an earlier page's {@link #more}. */
@@ -99,9 +124,10 @@ record CarriedNeeds(List<Event> events, List<EventId> more) {
       if (devices.add(event.device())) events.addAll(history.enrolments(event.device()));
       events.add(event);
       bytes += event.bytes().length;
-      if (!isAtRisk) atHome.addAll(event.needs());
-      else if (event.previous() != null) passed.add(event.previous());
-      for (EventId need : event.needs()) if (met.add(need)) open.add(need);
+      List<EventId> needs = needsAndLink(history, placed);
+      if (!isAtRisk) atHome.addAll(needs);
+      else if (placed.previous() != null) passed.add(placed.previous());
+      for (EventId need : needs) if (met.add(need)) open.add(need);
     }
   }
 

@@ -243,7 +243,9 @@ final class UnreadCounter {
         if (placed.kind() != Kind.MESSAGE) return;
         ReadUpTo read = new ReadUpTo(placed.key(), replica.arrivals().arrivalOf(placed.id()));
         readInThread.merge(thread, read, ReadUpTo::or);
-      } else if (entry.redaction() == null && view.shows(placed)) {
+      } else if (entry.redaction() == null
+          && view.shows(placed)
+          && !replica.history().isRestored(placed)) {
         workDone += (long) rules.size() * placed.event().bytes().length;
         Outcome outcome = rules.evaluate(factsOf(entry, view));
         if (outcome != Outcome.SILENT)

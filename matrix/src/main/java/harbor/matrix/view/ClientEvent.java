@@ -43,7 +43,8 @@ public record ClientEvent(
     MessageOptions.Type messageType,
     @Nullable ThreadSummary thread,
     long editMillis,
-    boolean hidesRedactionReason) {
+    boolean hidesRedactionReason,
+    @Nullable Restoration restoration) {
   static final int ENVELOPE_BYTES = 400;
 
   /**
