@@ -34,10 +34,7 @@ final class PostingLimits {
       long ageMillis = nowMillis - last.event().clock();
       // A clock that was set back must not silence its owner.
       if (ageMillis < 0 || ageMillis >= gapMillis) return;
-      if (last.kind() == Kind.MESSAGE) {
-        long wait = (gapMillis - ageMillis + 999) / 1_000;
-        throw new Refused(Refused.Reason.RESTRICTED, "Slow mode is on: wait " + wait + " s.");
-      }
+      if (last.kind() == Kind.MESSAGE) throw Refused.tooSoon(gapMillis - ageMillis);
       last = last.previous() == null ? null : store.placed(last.previous());
     }
   }

@@ -29,6 +29,7 @@ public final class Refused extends Exception {
 
   private final Reason reason;
   private final @Nullable Verdict verdict;
+  private long waitMillis;
 
   public Refused(Reason reason, String message) {
     super(message);
@@ -40,6 +41,19 @@ public final class Refused extends Exception {
     super("not allowed: " + verdict);
     this.reason = Reason.FORBIDDEN;
     this.verdict = verdict;
+  }
+
+  /** Of slow mode. */
+  static Refused tooSoon(long waitMillis) {
+    long seconds = (waitMillis + 999) / 1_000;
+    Refused refusal = new Refused(Reason.RESTRICTED, "Slow mode is on: wait " + seconds + " s.");
+    refusal.waitMillis = waitMillis;
+    return refusal;
+  }
+
+  /** After how long the same would be allowed, or 0 if time alone does not help. */
+  public long waitMillis() {
+    return waitMillis;
   }
 
   public Reason reason() {

@@ -191,13 +191,12 @@ class StaffIT extends BrowserTest {
     assertThat(ben.composer()).hasAttribute("placeholder", Pattern.compile("^Slow mode"));
     ben.send("First");
     ben.send("Second");
-    assertThat(ben.row("Second")).containsText("Not sent. Slow mode is on");
+    assertThat(ben.row("Second")).containsText("Slow mode is on");
     ben.tab().audit("slow-mode");
 
     ana.tab().find(LINK, "^Members$").click();
     editRoom(ana.tab(), "Slow mode", "");
     assertThat(ben.composer()).hasAttribute("placeholder", "Message");
-    ben.tab().button("Try again").click();
     anasPhone.awaitText(room, "Second");
 
     editRoom(ana.tab(), "Status", "true");

@@ -39,11 +39,16 @@ final class Refusals {
       case ALLOWANCE_SPENT ->
           new MatrixError(
               403, "CHAT.HARBOR_ALLOWANCE_SPENT", "This badge has sent all that it may.");
-      case RESTRICTED -> MatrixError.forbidden(String.valueOf(refusal.getMessage()));
+      case RESTRICTED -> restricted(refusal);
       case STORAGE_FULL ->
           new MatrixError(507, "CHAT.HARBOR_STORAGE_FULL", "This device is out of storage.");
       case STORAGE_FAILED -> storageFailed();
     };
+  }
+
+  private static MatrixError restricted(Refused refusal) {
+    MatrixError error = MatrixError.forbidden(String.valueOf(refusal.getMessage()));
+    return refusal.waitMillis() > 0 ? error.retryAfter(refusal.waitMillis()) : error;
   }
 
   private static MatrixError forbidden(@Nullable Verdict verdict) {
