@@ -16,7 +16,6 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
-import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.Role;
@@ -241,7 +240,7 @@ class BrowserKeyTest {
   }
 
   @Test
-  void aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker() {
+  void aBrowserBringsAlongAllThatItsBanOfAHeavyTalkerKeeps() {
     Client client = logIn(east, ana);
     String room = createRoom(client, ana, PUBLIC);
     Client atWest = logIn(west, ana);
@@ -249,25 +248,14 @@ class BrowserKeyTest {
     confirm(bens, bens.call("POST", "/join/" + room, "{}").json(), ben).ok();
     west.receive(east.eventsIn(room));
     for (int i = 0; i < 400; i++) upload(bens, draft(bens, room, "talk" + i, 0), ben);
-    List<Event> talk = new ArrayList<>(east.eventsIn(room));
-    talk.removeIf(each -> each.kind() != Kind.MESSAGE);
     JsonNode ban =
         client.call("POST", "/rooms/" + room + "/ban", "{'user_id': '@u18:harbor'}").json();
 
-    List<Event> lists = new ArrayList<>();
-    for (JsonNode need : ban.path("needs")) {
-      Event event = Event.decode(Secrets.bytes(need.asText()));
-      if (event.kind() == Kind.OPAQUE || event.kind() == Kind.ENROLMENT) lists.add(event);
-    }
-    west.receive(lists);
+    carry(ban, client, atWest);
 
     assertThat(upload(atWest, ban, ana).path("verdict").asText()).isEqualTo("accepted");
-    // Of so many in a row, the ban has no room to name all.
-    for (Event each : talk.subList(0, 130)) {
-      west.receive(List.of(each));
-      JsonNode page = atWest.get("/rooms/" + room + "/messages?dir=b&limit=200");
-      assertThat(page.path("chunk").findValuesAsText("body")).hasSize(talk.indexOf(each) + 1);
-    }
+    JsonNode page = atWest.get("/rooms/" + room + "/messages?dir=b&limit=1000");
+    assertThat(page.path("chunk").findValuesAsText("body")).hasSize(400);
   }
 
   private static void acknowledge(Phone host, List<EventId> events) {
@@ -340,7 +328,7 @@ class BrowserKeyTest {
     JsonNode draft = client.call("POST", "/rooms/" + room + "/ban", ban).json();
 
     RoomEvent event = (RoomEvent) Event.decode(Secrets.bytes(draft.path("draft").asText()));
-    assertThat(((Body.SetMembership) event.body()).cut().tips()).contains(Ids.parseEvent(seen));
+    assertThat(((Body.SetMembership) event.body()).cut().talkTips()).contains(Ids.parseEvent(seen));
     confirm(client, draft, ana).ok();
     assertThat(client.texts(room)).containsExactly("seen", "later");
   }

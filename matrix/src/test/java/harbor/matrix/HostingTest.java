@@ -70,7 +70,10 @@ class HostingTest {
 
     List<RoomEvent> chain = new ArrayList<>();
     for (Event event : gateway.eventsIn(room)) if (event instanceof RoomEvent e) chain.add(e);
-    assertThat(chain).extracting(RoomEvent::sequence).containsExactly(0, 1, 2, 3);
+    assertThat(chain)
+        .extracting(RoomEvent::sequence)
+        .as("the creation, and then the talk")
+        .containsExactly(0, 0, 1, 2);
     assertThat(chain).extracting(RoomEvent::device).containsOnly(deviceOf(ana));
     assertThat(held() - before).as("one enrolment, and the chain").isEqualTo(5);
     assertThat(first.get("/account/whoami").path("chat.harbor.hosted").asBoolean()).isTrue();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.Action;
 import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -214,11 +216,26 @@ class MembershipTest {
     ana.put("/rooms/" + room + "/redact/" + topic + "/1", "{}");
 
     app.sync();
-    assertThat(app.state(room)).containsEntry("m.room.topic/", json("{}"));
-    assertThat(ana.get(path)).isEmpty();
+    assertThat(app.state(room)).containsEntry("m.room.topic/", json("{'topic': ''}"));
+    assertThat(ana.get(path).path("topic").asText()).isEmpty();
     assertThat(ana.get("/publicRooms").toString()).doesNotContain("rude");
     ana.put(path, "{'topic': 'kind'}");
     assertThat(ana.get("/sync").toString()).contains("kind").doesNotContain("rude");
+  }
+
+  @Test
+  void aRedactionThatIsRefusedLeavesTheTopic() {
+    String room = ben.creates(JoinRule.PUBLIC);
+    PowerLevels levels = PowerLevels.USUAL.requiring(Right.SETTINGS, 0);
+    ben.does(room, new Action.SetPower(levels));
+    String topic = ben.does(room, new Action.Configure("topic", "Talks"));
+    ben.tells(phone);
+    ana.post("/join/" + room, "");
+
+    assertThat(ana.call("PUT", "/rooms/" + room + "/redact/" + topic + "/1", "{}").status())
+        .isEqualTo(403);
+    assertThat(ana.get("/rooms/" + room + "/state/m.room.topic").path("topic").asText())
+        .isEqualTo("Talks");
   }
 
   private Client.Reply moderate(String room, String verb) {

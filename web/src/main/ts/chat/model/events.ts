@@ -26,7 +26,7 @@ export interface RoomEvent {
     "chat.harbor.order": string;
     "chat.harbor.previous"?: string;
     "chat.harbor.talk"?: boolean;
-    "chat.harbor.restoration"?: "awaited" | "done";
+    "chat.harbor.restored"?: boolean;
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;

@@ -1,5 +1,7 @@
 package harbor.matrix.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.feed.Syncs;
@@ -20,6 +22,9 @@ import harbor.matrix.view.RoomView;
 import harbor.matrix.view.StateKey;
 import harbor.node.Replica;
 import harbor.room.Action;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
@@ -77,10 +82,36 @@ final class TimelineApi {
 
   private static CompletableFuture<JsonNode> redact(Exchange exchange) {
     EventId target = Ids.parseEvent(exchange.call().path("event"));
-    return submitOnce(
-        exchange,
-        target.toString(),
-        new Action.Redact(target, Actions.reason(exchange.call().body())));
+    Action.Redact redaction = new Action.Redact(target, Actions.reason(exchange.call().body()));
+    // The setting goes first, since a browser's request ends with the draft of its redaction.
+    return exchange
+        .node()
+        .<@Nullable Action>ask(replica -> emptying(redaction, exchange, replica))
+        .thenCompose(
+            empty ->
+                empty == null ? completedFuture(null) : exchange.submit(exchange.roomId(), empty))
+        .thenCompose(done -> submitOnce(exchange, target.toString(), redaction));
+  }
+
+  /** A redaction only hides a setting's line. One that is in force must be replaced as well. */
+  private static @Nullable Action emptying(
+      Action.Redact redaction, Exchange exchange, Replica replica) {
+    Placed target = replica.history().placed(redaction.target());
+    if (target == null || target.kind() != Kind.SETTING) return null;
+    Body.Setting setting = (Body.Setting) target.roomEvent().body();
+    Room room = replica.room(exchange.roomId());
+    if (room == null
+        || setting.value().isEmpty()
+        || !target.equals(room.settings().get(setting.key()))) return null;
+    try {
+      replica
+          .history()
+          .compose(exchange.session().device(), room.id(), redaction, target.event().clock());
+      return new Action.Configure(setting.key(), "");
+    } catch (Refused refusal) {
+      // The redaction will be refused for the same reason, and must change nothing.
+      return null;
+    }
   }
 
   /** As in Matrix, a request is a repeat if the same client sends it to the same path. */
@@ -162,8 +193,9 @@ final class TimelineApi {
     if (id == null) throw Refusals.unknownEvent();
     Placed placed = replica.history().placed(id);
     if (placed == null) throw Exchange.missing(replica, Refusals.unknownEvent());
-    if (!placed.room().equals(view.room().id()) || !view.mayRead(placed))
-      throw Refusals.unknownEvent();
+    if (!placed.room().equals(view.room().id())
+        || !view.mayRead(placed)
+        || placed.kind() == Kind.KEEP) throw Refusals.unknownEvent();
     List<ClientEvent> events = new ArrayList<>(List.of(view.line(view.room().entry(placed))));
     if (placed.kind() == Kind.CREATE && view.mayRead()) {
       RoomView atCreation = view.asOf(placed.key());

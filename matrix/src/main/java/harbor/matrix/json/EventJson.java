@@ -49,8 +49,7 @@ public final class EventJson {
     EventId previous = line.placed().previous();
     if (previous != null) unsigned.put("chat.harbor.previous", Ids.event(previous));
     if (line.placed().event().isTalk()) unsigned.put("chat.harbor.talk", true);
-    if (line.restoration() != null)
-      unsigned.put("chat.harbor.restoration", Ids.word(line.restoration()));
+    if (line.isRestored()) unsigned.put("chat.harbor.restored", true);
     // Without its content, an edit could not be told from a message.
     if (line.placed().kind() == Kind.EDIT) {
       unsigned.put("chat.harbor.edits", ContentJson.target(line.placed()));

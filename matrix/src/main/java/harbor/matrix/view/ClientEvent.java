@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param thread set if it is the root of a thread
  * @param editMillis the {@linkplain harbor.room.Room#rankedClockOf ranked clock} of its edit, or 0
  * @param hidesRedactionReason it was redacted after the reader lost the right to read on
+ * @param isRestored a cut withdrew it, and it counts only because a {@code KEEP} lists it
  */
 public record ClientEvent(
     Entry entry,
@@ -44,7 +45,7 @@ public record ClientEvent(
     @Nullable ThreadSummary thread,
     long editMillis,
     boolean hidesRedactionReason,
-    @Nullable Restoration restoration) {
+    boolean isRestored) {
   static final int ENVELOPE_BYTES = 400;
 
   /**
