@@ -188,6 +188,17 @@ class KeepTest extends Story {
   }
 
   @Test
+  void talkThatACutLeavesOutIsNotOfferedForRelease() throws Refused {
+    Site garden = hall.split();
+    hall.act(mod, new Action.Ban(ben.user()));
+    garden.post(ben, "withheld");
+
+    Event dangling = hall.add(garden.post(ben, "after the ban"));
+
+    assertThat(hall.history.waitsForLink(dangling)).isFalse();
+  }
+
+  @Test
   void aCutKeepsMoreOnceTheLinkOfReleasedTalkHasCome() throws Refused {
     hall.post(ben, "first");
     Site garden = hall.split();
