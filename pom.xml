@@ -25,6 +25,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>android</module>
+    <module>suite</module>
   </modules>
 
   <properties>
@@ -157,6 +158,11 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- For @ExpectedToFail, which marks the test of each open bug. -->
     <dependency>
       <groupId>org.junit-pioneer</groupId>
@@ -196,6 +202,10 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.9.0</version>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>
@@ -258,7 +268,7 @@
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=harbor -XepOpt:NullAway:ExcludedFieldAnnotations=org.junit.jupiter.api.io.TempDir,picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin -Xep:OperatorPrecedence:OFF -Xep:DoNotCallSuggester:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-sources/.*</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=harbor,suite -XepOpt:NullAway:ExcludedFieldAnnotations=org.junit.jupiter.api.io.TempDir,picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin -Xep:OperatorPrecedence:OFF -Xep:DoNotCallSuggester:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-sources/.*</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -286,6 +296,26 @@
             </executions>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <!-- scripts/test runs the checks with -Dlint, after a quick build and beside its tests. They compile
+         into a folder of their own, so they disturb no test, and see only what has changed. -->
+    <profile>
+      <id>lint</id>
+      <activation>
+        <property>
+          <name>lint</name>
+        </property>
+      </activation>
+      <properties>
+        <exec.skip>true</exec.skip>
+        <maven.antrun.skip>true</maven.antrun.skip>
+        <maven.clean.skip>true</maven.clean.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/lint</directory>
       </build>
     </profile>
   </profiles>

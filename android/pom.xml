@@ -75,11 +75,6 @@
       <artifactId>junit-vintage-engine</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.junit.platform</groupId>
-      <artifactId>junit-platform-launcher</artifactId>
-      <scope>test</scope>
-    </dependency>
     <!-- Android 15, which Robolectric's shadows refer to. Last: it has old copies of libraries. -->
     <dependency>
       <groupId>org.robolectric</groupId>
@@ -258,7 +253,7 @@
             <configuration>
               <compileSourceRoots>
                 <root>${project.build.sourceDirectory}</root>
-                <root>${project.build.directory}/generated-sources/aapt2</root>
+                <root>${project.basedir}/target/generated-sources/aapt2</root>
               </compileSourceRoots>
             </configuration>
           </execution>
@@ -293,11 +288,7 @@
             <element>${android.tools}/monitor/classes.jar</element>
             <element>${android.tools}/idling/classes.jar</element>
           </additionalClasspathElements>
-          <argLine>--add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/jdk.internal.access=ALL-UNNAMED</argLine>
-          <systemPropertyVariables>
-            <robolectric.offline>true</robolectric.offline>
-            <robolectric.dependency.dir>${android.tools}</robolectric.dependency.dir>
-          </systemPropertyVariables>
+          <argLine>@src/test/jvm.options</argLine>
         </configuration>
       </plugin>
       <!-- Tests named *IT run once desugared.jar and the APK are built. -->

@@ -141,6 +141,10 @@
           <systemPropertyVariables>
             <harbor.jar>${project.build.directory}/harbor.jar</harbor.jar>
           </systemPropertyVariables>
+          <!-- They take many cores for minutes. CI=true scripts/test runs them. -->
+          <excludes>
+            <exclude>**/Summit*IT.java</exclude>
+          </excludes>
         </configuration>
         <executions>
           <execution>
@@ -148,50 +152,9 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
-            <configuration>
-              <excludes>
-                <exclude>**/Summit*IT.java</exclude>
-              </excludes>
-            </configuration>
           </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- The whole venue takes every core for minutes, so it runs last, and alone.
-         It is the only test of 3,000 phones, and is off unless CI=true because of that time. Turn it on
-         after any change to sync. Its gain has no figure. See journal/bug-k3-scenarios-left-out-of-ci.md. -->
-    <profile>
-      <id>summit</id>
-      <activation>
-        <property>
-          <name>env.CI</name>
-          <value>true</value>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-failsafe-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>summit</id>
-                <goals>
-                  <goal>integration-test</goal>
-                  <goal>verify</goal>
-                </goals>
-                <phase>verify</phase>
-                <configuration>
-                  <test>Summit*IT</test>
-                  <forkCount>1</forkCount>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -11,8 +11,7 @@
   <description>Scenarios, the emulated air, the simulator, the checker and benchmarks.</description>
 
   <properties>
-    <!-- On a busy machine each test JVM's heap grows to a quarter of all memory, and eight run at once. -->
-    <argLine>-Xmx6g</argLine>
+    <argLine>@src/test/jvm.options</argLine>
   </properties>
 
   <dependencies>

@@ -42,8 +42,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Linux counts this JVM's peak memory against the fuzzer that it starts. -->
-          <argLine>-Xmx256m</argLine>
+          <argLine>@src/test/jvm.options</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /**
- * The whole venue, simulated as a user would run it. It takes every core, so it runs only in the
- * profile {@code summit} of this module's pom.xml: alone, after all other tests.
+ * The whole venue, simulated as a user would run it. It takes many cores for minutes, so
+ * scripts/test runs it only with {@code CI=true} or by name.
  */
 class SummitIT {
   private static final Path OUT = Path.of("target/summit");
@@ -61,7 +61,10 @@ class SummitIT {
   }
 
   private static Process start(String... command) throws IOException {
-    return new ProcessBuilder(command)
+    ProcessBuilder builder = new ProcessBuilder(command);
+    int cores = Runtime.getRuntime().availableProcessors();
+    builder.environment().put("HARBOR_JAVA_OPTS", "-XX:ActiveProcessorCount=" + cores);
+    return builder
         .redirectOutput(Files.createDirectories(OUT).resolve("output.txt").toFile())
         .redirectError(Redirect.INHERIT)
         .start();

@@ -17,12 +17,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The whole venue on a real phone's radio, and on connections alone. Both are simulated at once,
- * and only virtual time counts. Like {@link SummitIT}, it runs alone, after all other tests.
+ * and only virtual time counts. Like {@link SummitIT}, it runs only with {@code CI=true} or by
+ * name.
  */
 class SummitRadiosIT {
   private static final List<String> SCENARIOS = List.of("summit-floor", "summit-links");
 
   private static final Path OUT = Path.of("target/summit-radios");
+  private static final int CORES_EACH = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
   private static final String LATE = "BROKEN: caught_up ";
   private static final Map<String, Process> RUNS = new HashMap<>();
 
@@ -35,7 +37,7 @@ class SummitRadiosIT {
       String out = "--out=" + OUT.resolve(name);
       ProcessBuilder run =
           command(name, "../harbor", "lab", "run", scenario, "--mode=simulated", out);
-      run.environment().put("HARBOR_JAVA_OPTS", "-Xmx12g");
+      run.environment().put("HARBOR_JAVA_OPTS", "-Xmx12g -XX:ActiveProcessorCount=" + CORES_EACH);
       RUNS.put(name, run.start());
     }
   }

@@ -1,0 +1,39 @@
+package suite;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a job takes. scripts/test.costs has one for each slow class, and explains the columns. */
+record Cost(int seconds, double cores, double gibibytes, int shards, List<String> marks) {
+  static final Cost QUICK_CLASSES = new Cost(40, 1, 1, 1, List.of());
+  static final Cost UNLISTED_IT = new Cost(60, 1, 2, 1, List.of());
+
+  static Map<String, Cost> read(Path file) throws IOException {
+    Map<String, Cost> costs = new HashMap<>();
+    for (String line : Files.readAllLines(file)) {
+      if (line.isBlank() || line.startsWith("#")) continue;
+      List<String> words = List.of(line.trim().split(" +", -1));
+      costs.put(
+          "harbor." + words.get(0),
+          new Cost(
+              Integer.parseInt(words.get(1)),
+              Double.parseDouble(words.get(2)),
+              Double.parseDouble(words.get(3)),
+              Integer.parseInt(words.get(4)),
+              words.subList(5, words.size())));
+    }
+    return costs;
+  }
+
+  boolean isPatient() {
+    return marks.contains("patient");
+  }
+
+  boolean isOnlyForCi() {
+    return marks.contains("ci");
+  }
+}

@@ -1,0 +1,144 @@
+package suite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Real forks run the samples below, which their names keep out of the suite itself. */
+class SuiteTest {
+  @TempDir Path folder;
+
+  static class Mixed {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void passes(int number) {
+      assertThat(number).isPositive();
+    }
+
+    @Test
+    void fails() {
+      throw new AssertionError("on purpose");
+    }
+
+    @Test
+    void isSkipped() {
+      assumeTrue(false);
+    }
+
+    @Test
+    @ExpectedToFail
+    void hasAnOpenBug() {
+      throw new AssertionError("known");
+    }
+  }
+
+  static class Exits {
+    @Test
+    void withZero() {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  static class CannotStart {
+    @BeforeAll
+    static void start() {
+      throw new IllegalStateException("no fixture");
+    }
+
+    @Test
+    void isNeverReached() {}
+  }
+
+  static class Empty {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theShardsTogetherRunEachTestOnce(int shards) throws Exception {
+    List<Job> jobs = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) jobs.add(fork(Mixed.class, shard, shards));
+
+    assertThat(run(jobs))
+        .contains("Expected to fail, for open bugs: 1 in", "Skipped: 1 in", "on purpose")
+        .endsWith("\n3 passed, 1 failed, 2 skipped\n");
+  }
+
+  @Test
+  void aForkThatDiesAndAClassThatDoesNotRunFailAndTheRestGoesOn() throws Exception {
+    String report =
+        run(
+            List.of(
+                fork(Exits.class, 0, 1), fork(CannotStart.class, 0, 1), fork(Empty.class, 0, 1)));
+
+    assertThat(report)
+        .contains("ended before its tests had", "no fixture", "It ran no test", "Exits0.log")
+        .endsWith("\n0 passed, 3 failed, 0 skipped\n");
+  }
+
+  @Test
+  void aJobThatHangsIsStopped() throws Exception {
+    assertThat(sleeper(1, 1, 1).run(0)).anyMatch(result -> result.detail().contains("was stopped"));
+  }
+
+  @Test
+  void theLongestStartFirstWithinTheCoresAndTheMemory() {
+    Job huge = sleeper(40, 9, 1);
+    Job first = sleeper(30, 2, 5);
+    Job second = sleeper(20, 1, 3);
+    Job hungry = sleeper(10, 1, 1);
+    Budget budget = new Budget(4, 8, List.of(hungry, second, huge, first));
+
+    assertThat(budget.start()).containsExactly(huge);
+    budget.release(huge);
+    assertThat(budget.start()).containsExactly(first, second);
+    budget.release(second);
+    assertThat(budget.start()).containsExactly(hungry);
+  }
+
+  private String run(List<Job> jobs) throws Exception {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    Report report =
+        Suite.run(new Budget(2, 8, jobs), jobs.size(), new PrintStream(text, true, UTF_8));
+    assertThat(report.sumUp(List.of(), folder)).isFalse();
+    return text.toString(UTF_8);
+  }
+
+  private Job sleeper(int seconds, int cores, int gibibytes) {
+    Cost cost = new Cost(seconds, cores, gibibytes, 1, List.of());
+    return new Job(
+        "sleep", cost, folder, List.of("sleep", "600"), folder.resolve("log"), Job::readExitCode);
+  }
+
+  private Job fork(Class<?> sample, int shard, int shards) {
+    String name = sample.getSimpleName() + shard;
+    Path results = folder.resolve(name);
+    List<String> command =
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Fork.class.getName(),
+            results.toString(),
+            shard + "/" + shards,
+            sample.getName());
+    return new Job(
+        name,
+        Cost.QUICK_CLASSES,
+        folder,
+        command,
+        folder.resolve(name + ".log"),
+        (job, exitCode) -> job.readResults(results, exitCode));
+  }
+}
