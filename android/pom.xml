@@ -18,6 +18,24 @@
     <android.tools>${project.build.directory}/tools</android.tools>
   </properties>
 
+  <!-- Only Google publishes R8 and androidx.test. Central is named so that it is asked first. -->
+  <repositories>
+    <repository>
+      <id>central</id>
+      <url>https://repo.maven.apache.org/maven2</url>
+      <snapshots>
+        <enabled>false</enabled>
+      </snapshots>
+    </repository>
+    <repository>
+      <id>google</id>
+      <url>https://maven.google.com</url>
+      <snapshots>
+        <enabled>false</enabled>
+      </snapshots>
+    </repository>
+  </repositories>
+
   <dependencies>
     <dependency>
       <groupId>chat.harbor</groupId>

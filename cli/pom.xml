@@ -63,11 +63,12 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- Without its 200 MB of Node.js for every system: the build needs one anyway. -->
+    <!-- Without its 200 MB of Node.js for every system: the build needs one anyway.
+         Later versions, here and in src/test/clients, refuse Debian 12's Node.js 18. -->
     <dependency>
       <groupId>com.microsoft.playwright</groupId>
       <artifactId>playwright</artifactId>
-      <version>1.64.0</version>
+      <version>1.61.0</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>
