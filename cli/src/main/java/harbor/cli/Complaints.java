@@ -1,6 +1,5 @@
 package harbor.cli;
 
-import harbor.lab.json.BadFile;
 import harbor.node.store.StorageException;
 import harbor.room.Refused;
 import harbor.room.wire.Malformed;
@@ -42,7 +41,6 @@ final class Complaints {
     if (failure instanceof AccessDeniedException e) return "permission denied: " + e.getFile();
     if (failure instanceof FileAlreadyExistsException e) return "already exists: " + e.getFile();
     if (failure instanceof Failure
-        || failure instanceof BadFile
         || failure instanceof Refused
         || failure instanceof StorageException
         || failure instanceof IOException) {

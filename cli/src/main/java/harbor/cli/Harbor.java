@@ -22,10 +22,10 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "harbor",
     description = "Keeps a conference talking when the venue's internet fails.",
+    versionProvider = Version.class,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       // One a line, in the order that the help shows them. Each inherits --help.
-      DemoCommand.class,
       VenueCommand.class,
       PhoneCommand.class,
       GatewayCommand.class,
@@ -33,8 +33,6 @@ import picocli.CommandLine.Spec;
       ExportCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
-      LabCommand.class,
-      BenchCommand.class,
     })
 public final class Harbor implements Runnable {
   @Spec CommandSpec spec;
@@ -46,6 +44,9 @@ public final class Harbor implements Runnable {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));
   }
@@ -55,9 +56,10 @@ public final class Harbor implements Runnable {
     throw new ParameterException(spec.commandLine(), "Missing command");
   }
 
-  /** The command as {@link #main} runs it. Tests give it their own output streams. */
-  public static CommandLine commandLine() {
+  /** The command, with any more subcommands. Tests give it their own output streams. */
+  public static CommandLine commandLine(Class<?>... more) {
     CommandLine harbor = new CommandLine(new Harbor());
+    for (Class<?> subcommand : more) harbor.addSubcommand(subcommand);
     // What is given to a server's start script comes after the script's own options, and wins.
     for (String server : List.of("gateway", "home")) {
       requireNonNull(harbor.getSubcommands().get(server)).setOverwrittenOptionsAllowed(true);

@@ -46,6 +46,15 @@ final class Architecture {
 
   static final ArchRule NO_CYCLES = slices().matching("harbor.(**)").should().beFreeOfCycles();
 
+  /** harbor.jar has neither package. */
+  static final ArchRule LAB_APART =
+      noClasses()
+          .that()
+          .resideOutsideOfPackages("harbor.lab..", "harbor.cli.lab..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage("harbor.lab..", "harbor.cli.lab..");
+
   static final ArchRule PURITY =
       noClasses()
           .that()

@@ -26,6 +26,11 @@ public class ArchitectureTest {
   }
 
   @Test
+  void nothingThatANodeRunsNeedsTheLab() {
+    Architecture.LAB_APART.check(HARBOR);
+  }
+
+  @Test
   void noPackagesFormACycle() {
     Architecture.NO_CYCLES.check(HARBOR);
   }

@@ -21,6 +21,14 @@ class HarborJarIT {
   }
 
   @Test
+  void theJarThatNodesRunHasNothingOfTheLab() throws Exception {
+    try (JarFile jar = new JarFile(JAR)) {
+      assertThat(jar.stream().map(JarEntry::getName)).noneMatch(name -> name.contains("/lab/"));
+      assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path")).isNull();
+    }
+  }
+
+  @Test
   void theJarHoldsBouncyCastleButNoSignatureToCheckAtEveryStart() throws Exception {
     try (JarFile jar = new JarFile(JAR)) {
       assertThat(jar.stream().map(JarEntry::getName))

@@ -2,6 +2,7 @@ package harbor.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.cli.lab.HarborWithLab;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -52,7 +53,7 @@ class LabCheckCommandTest {
     Path scenario = Files.writeString(folder.resolve("hush.json"), SCENARIO);
     Path record = Files.writeString(folder.resolve("record.jsonl"), RECORD.replace("BYTES", bytes));
     String report = "--report=" + folder.resolve("report.html");
-    return Harbor.commandLine()
+    return HarborWithLab.commandLine()
         .setOut(new PrintWriter(said))
         .setErr(new PrintWriter(said))
         .execute("lab", "check", scenario.toString(), record.toString(), report);

@@ -16,7 +16,8 @@ class SweepIT {
 
   @Test
   void aSmallCrowdsFiguresAreWithinWhatItsLinksAllow() throws IOException, InterruptedException {
-    String jar = "--jar=" + System.getProperty("harbor.jar");
+    String jar =
+        "--jar=" + Path.of(System.getProperty("harbor.jar")).resolveSibling("harbor-lab.jar");
     Process sweep =
         new ProcessBuilder("../scripts/sweep", "crowd=10", "--seeds=1", jar, "--out=" + folder)
             .redirectOutput(Redirect.DISCARD)

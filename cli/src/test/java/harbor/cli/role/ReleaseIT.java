@@ -74,6 +74,26 @@ class ReleaseIT {
   }
 
   @Test
+  void itTellsItsVersionAndHasTheLab() throws Exception {
+    String version = Files.readString(installed.resolve("VERSION")).strip();
+
+    assertThat(version).matches("\\d+\\.\\d+\\.\\d+.*-[0-9a-f]{8}");
+    assertThat(released().run(Shell.HARBOR, "--version")).contains("harbor " + version);
+    assertThat(released().run(Shell.HARBOR, "--help")).contains("gateway", "demo", "lab", "bench");
+    venue.shell.run("python3", "opt/scripts/make-scenarios", "scenarios");
+    assertThat(
+            released()
+                .run(
+                    Shell.HARBOR,
+                    "lab",
+                    "run",
+                    "scenarios/tiny.json",
+                    "--mode=simulated",
+                    "--out=tiny"))
+        .contains("every promise held");
+  }
+
+  @Test
   void systemdFindsNoFaultInItsUnits() throws Exception {
     List<String> verify = new ArrayList<>(List.of("systemd-analyze", "verify", "--man=no"));
     for (String name :

@@ -1,4 +1,4 @@
-package harbor.cli;
+package harbor.cli.lab;
 
 import harbor.lab.demo.Demo;
 import harbor.lab.process.Program;

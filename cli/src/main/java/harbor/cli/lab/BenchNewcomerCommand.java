@@ -1,5 +1,6 @@
-package harbor.cli;
+package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.bench.NewcomerBenchmark;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

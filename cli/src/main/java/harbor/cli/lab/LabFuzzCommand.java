@@ -1,5 +1,6 @@
-package harbor.cli;
+package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.fuzz.Campaign;
 import harbor.lab.fuzz.Extra;
 import harbor.lab.fuzz.Trial;

@@ -1,5 +1,6 @@
-package harbor.cli;
+package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.bench.RoomsBenchmark;
 import java.io.IOException;
 import java.nio.file.Path;

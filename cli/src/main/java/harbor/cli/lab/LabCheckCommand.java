@@ -1,4 +1,4 @@
-package harbor.cli;
+package harbor.cli.lab;
 
 import harbor.lab.check.Checker;
 import harbor.lab.check.Evidence;

@@ -1,5 +1,6 @@
-package harbor.cli;
+package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.bench.StoresBenchmark;
 import harbor.node.postgres.DatabaseUrl;
 import java.io.IOException;

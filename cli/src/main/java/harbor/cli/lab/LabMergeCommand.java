@@ -1,5 +1,6 @@
-package harbor.cli;
+package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.record.RecordWriter;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.share.Merger;

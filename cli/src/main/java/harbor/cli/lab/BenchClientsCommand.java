@@ -1,5 +1,6 @@
-package harbor.cli;
+package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.bench.clients.ClientsBenchmark;
 import harbor.lab.bench.clients.Workload;
 import harbor.room.Refused;

@@ -1,4 +1,4 @@
-package harbor.cli;
+package harbor.cli.lab;
 
 import harbor.lab.scenario.Scenario;
 import java.io.PrintWriter;
