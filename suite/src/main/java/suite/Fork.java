@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.platform.engine.FilterResult;
@@ -65,37 +67,42 @@ public final class Fork implements TestExecutionListener {
     System.out.println("Running " + name);
     long began = System.nanoTime();
 
-    // Every shard sorts the same methods, so each method is in exactly one.
-    TestPlan whole =
-        launcher.discover(
-            LauncherDiscoveryRequestBuilder.request().selectors(selectClass(type)).build());
+    // Every shard sorts the same methods, so each method is in exactly one. Only a filter sees
+    // those of a parameterized class before it runs.
+    SortedSet<String> found = new TreeSet<>();
+    discover(
+        launcher,
+        type,
+        test -> {
+          method(test.getSource()).ifPresent(method -> found.add(method.getMethodName()));
+          return FilterResult.includedIf(true);
+        });
     List<String> methods =
-        whole.getRoots().stream()
-            .flatMap(root -> whole.getDescendants(root).stream())
-            .flatMap(test -> method(test.getSource()).stream())
-            .map(MethodSource::getMethodName)
+        found.stream()
             .filter(method -> parts.length == 1 || Selection.matches(parts[1], method))
-            .distinct()
-            .sorted()
             .toList();
     PostDiscoveryFilter mine =
         test ->
             FilterResult.includedIf(
                 method(test.getSource())
-                    .map(method -> methods.indexOf(method.getMethodName()) % shards == shard)
+                    .map(method -> methods.indexOf(method.getMethodName()))
+                    .map(index -> index >= 0 && index % shards == shard)
                     .orElse(shard == 0));
-    TestPlan plan =
-        launcher.discover(
-            LauncherDiscoveryRequestBuilder.request()
-                .selectors(selectClass(type))
-                .filters(mine)
-                .build());
+    TestPlan plan = discover(launcher, type, mine);
     Fork listener = new Fork(results, owner, plan);
     launcher.execute(plan, listener);
     if (listener.reported.get() == 0 && (shard == 0 || shard < methods.size()))
       results.println(new Result(Kind.FAILED, owner, name, "It ran no test").line());
     results.println(
         new Result(Kind.TIME, owner, "", "" + (System.nanoTime() - began) / 1e9).line());
+  }
+
+  private static TestPlan discover(Launcher launcher, Class<?> type, PostDiscoveryFilter filter) {
+    return launcher.discover(
+        LauncherDiscoveryRequestBuilder.request()
+            .selectors(selectClass(type))
+            .filters(filter)
+            .build());
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -44,6 +45,20 @@ class SuiteTest {
     }
   }
 
+  @ParameterizedClass
+  @ValueSource(ints = {1, 2})
+  record Template(int number) {
+    @Test
+    void passes() {
+      assertThat(number).isPositive();
+    }
+
+    @Test
+    void passesToo() {
+      assertThat(number).isLessThan(3);
+    }
+  }
+
   static class Exits {
     @Test
     void withZero() {
@@ -67,11 +82,13 @@ class SuiteTest {
   @ValueSource(ints = {1, 3})
   void theShardsTogetherRunEachTestOnce(int shards) throws Exception {
     List<Job> jobs = new ArrayList<>();
-    for (int shard = 0; shard < shards; shard++) jobs.add(fork(Mixed.class, shard, shards));
+    for (int shard = 0; shard < shards; shard++)
+      for (Class<?> sample : List.of(Mixed.class, Template.class))
+        jobs.add(fork(sample, shard, shards));
 
     assertThat(run(jobs))
         .contains("Expected to fail, for open bugs: 1 in", "Skipped: 1 in", "on purpose")
-        .endsWith("\n3 passed, 1 failed, 2 skipped\n");
+        .endsWith("\n7 passed, 1 failed, 2 skipped\n");
   }
 
   @Test
