@@ -1,6 +1,6 @@
 # M82. With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it
 
-- **Status:** partly fixed
+- **Status:** partly fixed; the rest is the SDK's own fault
 - **Found by:** a tester of the clients
 - **Test:** `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace`
 - **Cost:** after a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again
@@ -23,3 +23,6 @@ No acceptable fix is known for the rest. A node cannot tell this client from one
 That exception at first took any new join for a first one. So if the user left and joined again during a gap, a late message was again never shown, as a tester found. It now holds only if the user was out of the room at the client's token: `norIsItIfTheUserLeftAndJoinedAgainInThatGap`, and with the SDK `SdkGapsIT.withTimelinesALateMessageIsShownThoughItsReaderLeftAndJoinedAgain`.
 
 **What is left.** The cases above that have no acceptable fix. A client that has seen its user leave is one of them: it lacks what was said meanwhile, so it must read the room at once, or it would show a hole.
+
+**Whose fault it is.** `SdkOwnFaultsIT.withTimelinesItIgnoresTheOrderOfAPage` shows it with no node, in three answers that any federating server may give: a delayed message at the end of a sync, a gap, and a page in the true order.
+The SDK follows that page without `timelineSupport`, and ignores its order with it.

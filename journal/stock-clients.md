@@ -76,3 +76,36 @@ A join that only came back to an empty disk was taken for a new one, and got no 
 
 That design still waited for things that might never come, and lost late messages for the clients that never read again. The store now numbers its arrivals,
 and a gap is followed by all that arrived since the token: see [the bug](bug-h9-bot-misses-a-late-message.md).
+
+## A reading only where the order needs one
+Two fixes had each made a new fault in matrix-js-sdk. Since [M89](bug-m89-sdk-ignores-a-second-edit.md), any deleted edit caused a reading, and a reading that
+overtook the SDK's `scrollback` left the ten newest messages off the screen for good. Since [M92](bug-m92-sdk-misses-the-state-of-a-gap.md)'s review, state was
+repeated only after a reading, so a client that scrolled to a late ban before its sync arrived kept the old state. We read the SDK's source this time, and did not only try shapes.
+
+**Edits.** The SDK's `Relations` keeps the first copy of a message as its target, and its event mapper applies a bundled edit to whichever copy is in a timeline now.
+
+| Option | Outcome |
+| --- | --- |
+| A reading | What was there. It loses the reader's place, and is an occasion for the race and for [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) |
+| A made-up edit in the timeline | On paper: plain Matrix, but after any gap it goes to the old copy, like a real one |
+| The message once more in the timeline | On paper: a bot hears it twice, and a client that lacks it puts it at the bottom |
+| The message as an ephemeral event | On paper: the mapper sees it, but `ClientEvent.Event` then gives a bot the message again |
+| **The message bundled inside an ephemeral event of our own type, in the next sync** | Chosen. No reading follows an edit, and the token's flag for "has read again" is gone |
+
+It must be the next sync, since the SDK maps ephemeral events before it applies the timeline, whose redaction would undo the effect. It rests on how the SDK's mapper works, and not on the
+specification, which only has clients ignore the event. `SdkRacesIT.editsComeAndGoWithoutAReading` will tell if a newer SDK changes that.
+
+**The race** remains for the readings that the order does need. The SDK adds the overtaken page to the emptied timeline, and overwrites the reading's token with that page's.
+
+| Option | Outcome |
+| --- | --- |
+| Put a reading off while the client scrolls | On paper: the node cannot know when a page has arrived, and a request can cross the reading |
+| Give every reading twice | On paper: every reader loses their place twice |
+| **Repeat a reading if the client scrolled from elsewhere within a minute before it, or after it, and has not asked for its token** | Chosen (`ScrollRaces`). An unharmed client asks for that token first, and a harmed one never does |
+
+The newest messages are then missing for about 30 s, and not for good. That is the one thing that a node remembers of a stock client, for 4,096 clients at most, and only in memory.
+
+**Late state** is repeated in `state` if any other event of the room comes after it, even a withdrawn one: a late ban often withdraws just the messages from which the client scrolls.
+State that comes in order is still given once, so a bot greets once. Matrix's `state_after` would end these cases for the clients that ask for it, but not for the others.
+
+**The adapter** was 840 lines that passed flags through a string. It is now `SyncToken`, parsed once, and the steps `Readings`, `Gaps`, `UnsentMarks`, `Withdrawals`, `Restatements` and `Edits`. Tokens have the same text as before.

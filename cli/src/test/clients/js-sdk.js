@@ -6,6 +6,23 @@ import { obey } from "./puppet.js";
 logger.setLevel("error");
 let client;
 let roomId;
+/** By the end of their path, the answers that are held up on their way to the SDK. */
+const holds = new Map();
+
+async function fetchFn(url, options) {
+  const answer = await fetch(url, options);
+  const hold = holds.get(new URL(url).pathname.split("/").at(-1));
+  hold?.arrived.resolve();
+  await hold?.released.promise;
+  return answer;
+}
+
+function signal() {
+  let resolve;
+  const promise = new Promise((done) => (resolve = done));
+  return { promise, resolve };
+}
+
 const room = () => client.getRoom(roomId);
 const messages = () =>
   (room()?.getLiveTimeline().getEvents() ?? []).filter((each) => each.getType() === "m.room.message");
@@ -38,15 +55,22 @@ await obey({
     if (crypto) await client.getCrypto().userHasCrossSigningKeys(userId, true);
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
-  /** @param timelines "kept" or "resettable" for timelineSupport, or "short" for ten events a sync */
+  /** @param timelines "kept" or "resettable" for timelineSupport, "short" for ten events a sync, or "threads" */
   async useToken(baseUrl, userId, accessToken, timelines) {
     const timelineSupport = timelines === "kept" || timelines === "resettable";
-    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken, timelineSupport });
+    client = createClient({ baseUrl, userId, deviceId: "OWNER", accessToken, timelineSupport, fetchFn });
     if (timelines === "resettable") client.setCanResetTimelineCallback(() => true);
     const short = Filter.fromJson(userId, undefined, { room: { timeline: { limit: 10 } } });
-    await client.startClient(timelines === "short" ? { filter: short } : {});
+    await client.startClient(timelines === "short" ? { filter: short } : { threadSupport: timelines === "threads" });
     if (!client.isInitialSyncComplete()) await new Promise((resolve) => client.once("sync", resolve));
   },
+  hold: (what) => void holds.set(what, { arrived: signal(), released: signal() }),
+  awaitHeld: (what) => holds.get(what).arrived.promise,
+  release(what) {
+    holds.get(what).released.resolve();
+    holds.delete(what);
+  },
+  startScrolling: () => void client.scrollback(room(), 10),
   directory: async () => (await client.publicRooms()).chunk.map((each) => each.name),
   rooms: () => client.getRooms().filter((each) => each.getMyMembership() === "join").map((each) => each.name),
   async join(id) {

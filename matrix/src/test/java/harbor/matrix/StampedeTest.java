@@ -107,7 +107,8 @@ class StampedeTest {
   }
 
   private CompletableFuture<byte[]> sync(UserId user, @Nullable String since, Executor writer) {
-    SyncQuery query = new SyncQuery(user, since, SyncFilter.parse("{}"), false, ClientKind.HARBOR);
+    SyncQuery query =
+        new SyncQuery(user, "", since, SyncFilter.parse("{}"), false, ClientKind.HARBOR);
     return syncs.sync(
         query,
         new CompletableFuture<>(),

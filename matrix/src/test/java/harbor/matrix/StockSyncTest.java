@@ -2,7 +2,6 @@ package harbor.matrix;
 
 import static harbor.matrix.Client.bodies;
 import static harbor.matrix.Follower.joined;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,7 +12,6 @@ import harbor.room.event.Body;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -275,18 +273,80 @@ class StockSyncTest {
   }
 
   @Test
-  void aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore() {
+  void aFurtherEditIsBundledOnceMoreAndNeedsNoReading() {
     String message = benSaysTheLastWord();
     benEdits(message, 10_000);
-    benEdits(message, 11_000);
     sync(0);
-    assertThat(sync(PAST_THE_QUIET_MILLIS)).isEmpty();
+    assertThat(drain()).isEmpty();
     phone.restart();
     drain();
 
     benEdits(message, 12_000);
+
     assertThat(types(sync(0))).containsExactly("m.room.message");
-    assertReading(sync(40_000));
+    assertThat(textsGivenAgain()).containsExactly("by 12000");
+    assertNoReadingIsOwed();
+  }
+
+  @Test
+  void moreChangedTextsThanATokenHoldsAreAllGiven() {
+    List<String> edits = new ArrayList<>();
+    for (int i = 0; i < 20; i++) edits.add(benEdits(ben.says(room, "m" + i), 0));
+    drain();
+    for (String edit : edits) ben.does(room, new Action.Redact(Ids.parseEvent(edit), ""));
+    ben.tells(phone);
+
+    assertThat(textsGivenAgain()).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTokenCannotAskForTheTextOfARoomThatItsUserIsNotIn() {
+    String secret = ben.says(ben.creates(JoinRule.INVITE), "secret");
+    ben.tells(phone);
+    since += ".t" + Ids.parseEvent(secret) + ".t" + "0".repeat(40);
+
+    assertThat(drain()).isEmpty();
+  }
+
+  /** The client may have scrolled to it while this sync was on its way, and then ignores it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateStateIsGivenAsStateToo(boolean whatFollowsIsWithdrawn) {
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall B"));
+    if (whatFollowsIsWithdrawn) ben.does(room, new Action.Ban(cy.user()));
+    cy.setClock(System.currentTimeMillis() + 10_000);
+    cy.says(room, "later");
+    cy.tells(phone);
+    sync(0);
+    ben.tells(phone);
+
+    assertThat(topicsIn(drain())).containsExactly("Hall B");
+  }
+
+  @Test
+  void ofTwoLateChangesTheSecondIsGivenOnceMore() {
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall A"));
+    ben.does(room, new Action.Configure(Body.Setting.TOPIC, "Hall B"));
+    cy.setClock(System.currentTimeMillis() + 10_000);
+    cy.says(room, "later");
+    cy.tells(phone);
+    sync(0);
+    ben.tells(phone);
+
+    assertThat(sync(0).findValuesAsText("topic")).contains("Hall A");
+    assertThat(topicsIn(drain())).containsExactly("Hall B");
+  }
+
+  private List<String> textsGivenAgain() {
+    return drain().stream()
+        .flatMap(sync -> joined(sync, room).at("/ephemeral/events").valueStream())
+        .map(each -> each.findPath("m.new_content").path("body").asText())
+        .toList();
+  }
+
+  private void assertNoReadingIsOwed() {
+    since = since.replaceFirst("-[0-9]+-[0-9]+-[0-9]+-", "-0-0-0-");
+    assertThat(drain()).isEmpty();
   }
 
   @Test
@@ -483,25 +543,7 @@ class StockSyncTest {
   }
 
   @Test
-  void aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline() {
-    String message = benSaysTheLastWord();
-    benEdits(message, 10_000);
-    sync(0);
-    for (int i = 0; i < 100; i++) ben.says(room, "more");
-    ben.tells(phone);
-    String tenAtMost = URLEncoder.encode("{\"room\":{\"timeline\":{\"limit\":10}}}", UTF_8);
-    JsonNode cut = ana.get("/sync?filter=" + tenAtMost + "&since=" + since);
-    since = cut.path("next_batch").asText();
-    assertThat(joined(cut, room).at("/timeline/events")).hasSize(10);
-
-    benEdits(message, 11_000);
-    sync(0);
-
-    assertReading(sync(PAST_THE_QUIET_MILLIS));
-  }
-
-  @Test
-  void aDeletedSecondEditIsFollowedByAReading() {
+  void whenAnEditIsDeletedTheOneBeforeIsBundledOnceMore() {
     String message = benSaysTheLastWord();
     benEdits(message, 10_000);
     String last = benEdits(message, 11_000);
@@ -511,11 +553,12 @@ class StockSyncTest {
     ben.tells(phone);
 
     assertThat(types(sync(0))).containsExactly("m.room.redaction");
-    assertReading(sync(PAST_THE_QUIET_MILLIS));
+    assertThat(textsGivenAgain()).containsExactly("by 10000");
+    assertNoReadingIsOwed();
   }
 
   @Test
-  void soIsAWithdrawnOne() {
+  void soItIsWhenAnEditIsWithdrawn() {
     String message = cy.says(room, "first");
     cy.does(room, new Action.Edit(Ids.parseEvent(message), "second"));
     ben.hears(cy);
@@ -528,11 +571,12 @@ class StockSyncTest {
     ben.tells(phone);
 
     assertThat(types(sync(0))).endsWith("m.room.member", "m.room.redaction");
-    assertReading(sync(PAST_THE_QUIET_MILLIS));
+    assertThat(textsGivenAgain()).containsExactly("second");
+    assertNoReadingIsOwed();
   }
 
   @Test
-  void soIsAMessagesOnlyEdit() {
+  void whenTheOnlyEditIsDeletedTheFirstTextIsGiven() {
     String edit = benEdits(benSaysTheLastWord(), 10_000);
     since = "";
     sync(0);
@@ -540,7 +584,8 @@ class StockSyncTest {
     ben.tells(phone);
 
     assertThat(types(sync(0))).containsExactly("m.room.redaction");
-    assertReading(sync(PAST_THE_QUIET_MILLIS));
+    assertThat(textsGivenAgain()).containsExactly("last");
+    assertNoReadingIsOwed();
   }
 
   /**

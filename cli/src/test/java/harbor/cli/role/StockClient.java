@@ -32,8 +32,12 @@ final class StockClient {
   private final Process process;
 
   StockClient(Kind kind) throws IOException {
+    this(kind.runtime, kind.script);
+  }
+
+  StockClient(String runtime, String script) throws IOException {
     process =
-        new ProcessBuilder(kind.runtime, Path.of("src/test/clients", kind.script).toString())
+        new ProcessBuilder(runtime, Path.of("src/test/clients", script).toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
   }

@@ -48,6 +48,7 @@ final class SyncApi {
     SyncQuery query =
         new SyncQuery(
             exchange.session().user(),
+            exchange.session().scope(),
             call.query("since"),
             parsed(Objects.toString(call.query("filter"), "{}")),
             "true".equals(call.query("full_state")),

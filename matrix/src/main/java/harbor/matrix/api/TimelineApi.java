@@ -116,6 +116,8 @@ final class TimelineApi {
         replica -> {
           RoomView view = exchange.readable(replica).filtered(filter);
           Page.Query query = syncs.pageQuery(view, backwards, from, to, limit);
+          if (backwards && from != null)
+            syncs.noteScrolling(exchange.session().scope(), view.room().id(), from);
           Page page = withEnd(Page.read(view, query), query, start);
           return new Reading(
               page,

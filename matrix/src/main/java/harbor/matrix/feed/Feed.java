@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest news, numbered. A sync token is a position here, with a random name for this run of
- * the node, so that a token from before a restart is never taken for one of ours. A {@link
- * ReloadSchedule}, {@link OwedMarks}, {@link RoomTag}s, an {@link ArrivalCursor}, {@link GapStarts}
- * and {@link RoomPositions} may follow it.
+ * the node, so that a token from before a restart is never taken for one of ours. The rest of a
+ * {@link SyncToken} may follow it.
  */
 final class Feed {
   private static final Pattern TOKEN =

@@ -1,6 +1,6 @@
 package harbor.matrix.feed;
 
-import java.util.HashMap;
+import harbor.room.event.EventId;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,23 +11,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rooms in which some work for a client is unfinished, each with the arrival number that it has
  * reached. It rides in the sync token, which must fit in a request. So only the first rooms by
- * {@linkplain RoomTag#nameOf name} are listed, and all later ones share their lowest number. Work
+ * {@linkplain SyncToken#nameOf name} are listed, and all later ones share their lowest number. Work
  * must therefore be done in the order of the names.
  */
-final class RoomPositions {
+record RoomPositions(
+    SortedMap<String, Long> listed, @Nullable String firstUnlisted, long unlistedNumber) {
   static final int LISTED_MAX = 64;
 
   private static final Pattern GROUP = Pattern.compile("\\.([rw])([0-9]{1,18})([xy])([0-9a-f]*)");
 
-  private final Map<String, Long> listed = new HashMap<>();
-  private @Nullable String firstUnlisted;
-  private long unlistedNumber;
+  static RoomPositions from(SortedMap<String, Long> positions) {
+    String firstUnlisted = positions.keySet().stream().skip(LISTED_MAX).findFirst().orElse(null);
+    if (firstUnlisted == null) return new RoomPositions(positions, null, 0);
+    long lowest = positions.tailMap(firstUnlisted).values().stream().reduce(Math::min).get();
+    return new RoomPositions(positions.headMap(firstUnlisted), firstUnlisted, lowest);
+  }
 
   /**
    * @param tag tells one kind of work from another
    */
-  RoomPositions(@Nullable String token, char tag) {
-    for (Matcher group = GROUP.matcher(token == null ? "" : token); group.find(); ) {
+  static RoomPositions in(String token, char tag) {
+    SortedMap<String, Long> listed = new TreeMap<>();
+    String firstUnlisted = null;
+    long unlistedNumber = 0;
+    for (Matcher group = GROUP.matcher(token); group.find(); ) {
       if (group.group(1).charAt(0) != tag) continue;
       long number = Long.parseLong(group.group(2));
       String names = group.group(4);
@@ -36,9 +43,10 @@ final class RoomPositions {
         unlistedNumber = number;
         continue;
       }
-      for (int end = RoomTag.ROOM_DIGITS; end <= names.length(); end += RoomTag.ROOM_DIGITS)
-        listed.put(names.substring(end - RoomTag.ROOM_DIGITS, end), number);
+      for (int end = SyncToken.ROOM_DIGITS; end <= names.length(); end += SyncToken.ROOM_DIGITS)
+        listed.put(names.substring(end - SyncToken.ROOM_DIGITS, end), number);
     }
+    return new RoomPositions(listed, firstUnlisted, unlistedNumber);
   }
 
   boolean isEmpty() {
@@ -46,24 +54,19 @@ final class RoomPositions {
   }
 
   /** Null if nothing is left to do in that room. */
-  @Nullable Long of(String name) {
+  @Nullable Long of(EventId room) {
+    String name = SyncToken.nameOf(room);
     if (firstUnlisted != null && name.compareTo(firstUnlisted) >= 0) return unlistedNumber;
     return listed.get(name);
   }
 
   /** Rooms share their number where they can, since after a restart all of them have the same. */
-  static String onto(String token, char tag, SortedMap<String, Long> positions) {
+  String text(char tag) {
+    StringBuilder text = new StringBuilder();
+    if (firstUnlisted != null)
+      text.append('.').append(tag).append(unlistedNumber).append('y').append(firstUnlisted);
     Map<Long, String> names = new TreeMap<>();
-    StringBuilder text = new StringBuilder(token);
-    int count = 0;
-    for (Map.Entry<String, Long> room : positions.entrySet()) {
-      if (count++ == LISTED_MAX) {
-        long lowest = positions.tailMap(room.getKey()).values().stream().reduce(Math::min).get();
-        text.append('.').append(tag).append(lowest).append('y').append(room.getKey());
-        break;
-      }
-      names.merge(room.getValue(), room.getKey(), String::concat);
-    }
+    listed.forEach((name, number) -> names.merge(number, name, String::concat));
     names.forEach(
         (from, rooms) -> text.append('.').append(tag).append(from).append('x').append(rooms));
     return text.toString();

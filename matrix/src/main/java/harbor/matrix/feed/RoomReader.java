@@ -56,7 +56,7 @@ final class RoomReader {
     this.query = query;
     this.budget = budget;
     this.wholeState = query.fullState();
-    this.followsAReading = StockClientAdapter.isReading(query.since());
+    this.followsAReading = query.token().comesWithReading();
   }
 
   /** The client may have scrolled back to these events already. */
@@ -182,6 +182,7 @@ final class RoomReader {
     // So, going backwards, a slot's events stay in the timeline only once its winner has been met.
     Deque<ClientEvent> timeline = new ArrayDeque<>();
     Deque<ClientEvent> superseded = new ArrayDeque<>();
+    OrderKey reach = state.isEmpty() ? PageTokens.START : reachOfScrolling(lines);
     Set<StateKey> won = new HashSet<>();
     for (int i = lines.size() - 1; i >= 0; i--) {
       ClientEvent line = lines.get(i);
@@ -193,6 +194,7 @@ final class RoomReader {
         // scrolled back to it, or the event was withdrawn.
         boolean mayBeKnown =
             followsAReading
+                || line.placed().key().compareTo(reach) < 0
                 || returned.contains(line.id())
                 || (limited && query.since() != null && membership != Membership.JOINED);
         if (!query.isStock() || !mayBeKnown) state.remove(slot);
@@ -213,6 +215,19 @@ final class RoomReader {
         withdrawn,
         new ArrayList<>(returned),
         stateChanged ? summary() : null);
+  }
+
+  /**
+   * The key of the latest event besides these, even if it has been withdrawn. A stock client may be
+   * scrolling back from there, and so meet what came late before this sync reaches it.
+   */
+  private OrderKey reachOfScrolling(List<ClientEvent> lines) {
+    if (!query.isStock() || query.since() == null) return PageTokens.START;
+    Set<EventId> given = new HashSet<>();
+    for (ClientEvent line : lines) given.add(line.id());
+    for (Entry entry : view.room().pageBefore(null, given.size() + 1))
+      if (!given.contains(entry.placed().id())) return entry.placed().key();
+    return PageTokens.START;
   }
 
   private List<ClientEvent> wanted(Collection<ClientEvent> state) {

@@ -42,7 +42,7 @@ public final class SyncJson {
       String id = Ids.room(synthetic.about().room());
       ObjectNode room =
           rooms.path("leave").path(id) instanceof ObjectNode left ? left : joined(json, id);
-      SyntheticEventJson.add(synthetic, room, batch.next());
+      SyntheticEventJson.add(synthetic, room, batch.next(), reader);
     }
     for (AccountData.Item item : batch.accountData()) add(item, json);
     batch.unread().forEach((room, counts) -> addUnread(counts, joined(json, Ids.room(room))));

@@ -4,14 +4,38 @@ import harbor.matrix.view.Page;
 import harbor.room.identity.UserId;
 import org.jspecify.annotations.Nullable;
 
-/** What a client asks of a sync. */
+/**
+ * What a client asks of a sync.
+ *
+ * @param client tells this client from all others, of any user
+ * @param token what {@code since} says
+ */
 public record SyncQuery(
     UserId user,
+    String client,
     @Nullable String since,
+    SyncToken token,
     SyncFilter filter,
     boolean fullState,
     ClientKind clientKind) {
   private static final int LINES_AFTER_A_BREAK = 50;
+
+  public SyncQuery(
+      UserId user,
+      String client,
+      @Nullable String since,
+      SyncFilter filter,
+      boolean fullState,
+      ClientKind clientKind) {
+    this(
+        user,
+        client,
+        since,
+        SyncToken.parse(since == null ? "" : since),
+        filter,
+        fullState,
+        clientKind);
+  }
 
   /**
    * How many changes a room may have before its timeline is limited. A stock client fills a gap
@@ -21,8 +45,8 @@ public record SyncQuery(
     return isStock() ? Page.LINES_MAX : filter.timelineLimit();
   }
 
-  SyncQuery from(String token) {
-    return new SyncQuery(user, token, filter, fullState, clientKind);
+  SyncQuery from(String next) {
+    return new SyncQuery(user, client, next, filter, fullState, clientKind);
   }
 
   /**
@@ -34,7 +58,8 @@ public record SyncQuery(
   }
 
   SyncQuery forTheLast(int lines) {
-    return new SyncQuery(user, since, filter.forTheLast(lines), fullState, clientKind);
+    return new SyncQuery(
+        user, client, since, token, filter.forTheLast(lines), fullState, clientKind);
   }
 
   boolean isStock() {

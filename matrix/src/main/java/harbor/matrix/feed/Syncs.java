@@ -47,6 +47,7 @@ public final class Syncs {
   private final Node node;
   private final ReadCache cache;
   private final ReadThrottle throttle;
+  private final ScrollRaces races = new ScrollRaces();
   private final long startMillis = Clock.SYSTEM.steadyMillis();
   private final CompletableFuture<SyncNotifier> notifier;
 
@@ -89,8 +90,16 @@ public final class Syncs {
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
   public long maxWaitMillis(SyncQuery query) {
-    if (query.isStock() && StockClientAdapter.isSearching(query.since())) return 0;
-    return ReloadSchedule.in(query.since()).waitMillis(nowMillis());
+    if (!query.isStock()) return Long.MAX_VALUE;
+    if (!query.token().searching().isEmpty()) return 0;
+    return Math.min(
+        query.token().reloads().waitMillis(nowMillis()),
+        races.waitMillis(query.client(), nowMillis()));
+  }
+
+  /** Notes that a client has asked for the page of a room's history before a token. */
+  public void noteScrolling(String client, EventId room, String from) {
+    if (!Feed.isToken(from)) races.notePage(client, room, from, nowMillis());
   }
 
   /**
@@ -219,9 +228,10 @@ public final class Syncs {
       news.forget(this);
       if (found || answer.isDone()) return null;
       Batch batch = news.read(query);
-      if (query.isStock())
-        batch =
-            new StockClientAdapter(replica, cache, query, batch.afresh(), nowMillis()).adapt(batch);
+      if (query.isStock()) {
+        StockSync sync = new StockSync(replica, cache, query, batch.afresh());
+        batch = new StockClientAdapter(sync, races, nowMillis()).adapt(batch);
+      }
       found = !batch.isEmpty() || timeout.isDone();
       // Harbor's app counts what is unread for itself.
       if (found && query.isStock()) {

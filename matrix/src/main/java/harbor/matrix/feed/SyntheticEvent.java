@@ -1,5 +1,6 @@
 package harbor.matrix.feed;
 
+import harbor.matrix.view.ClientEvent;
 import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 
@@ -24,6 +25,14 @@ public sealed interface SyntheticEvent {
 
   /** No event, but another time for an edit: Matrix ranks a message's edits by their times. */
   record Retimed(Placed about, long millis) implements SyntheticEvent {}
+
+  /** An ephemeral event that bundles a message's edit once more. */
+  record CurrentText(ClientEvent message) implements SyntheticEvent {
+    @Override
+    public Placed about() {
+      return message.placed();
+    }
+  }
 
   /** No event, but an empty limited timeline: read the history again, back from this one. */
   record Reread(Placed about) implements SyntheticEvent {}

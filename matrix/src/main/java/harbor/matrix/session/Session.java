@@ -43,7 +43,8 @@ public record Session(Device device, String client) {
     return transaction.substring(transaction.indexOf(' ', scope().length()) + 1);
   }
 
-  private String scope() {
+  /** Tells this client from all others, of any user. */
+  public String scope() {
     return device.id() + " " + client + " ";
   }
 }
