@@ -18,6 +18,24 @@
     <android.tools>${project.build.directory}/tools</android.tools>
   </properties>
 
+  <!-- Only Google publishes R8 and androidx.test. Central is named so that it is asked first. -->
+  <repositories>
+    <repository>
+      <id>central</id>
+      <url>https://repo.maven.apache.org/maven2</url>
+      <snapshots>
+        <enabled>false</enabled>
+      </snapshots>
+    </repository>
+    <repository>
+      <id>google</id>
+      <url>https://maven.google.com</url>
+      <snapshots>
+        <enabled>false</enabled>
+      </snapshots>
+    </repository>
+  </repositories>
+
   <dependencies>
     <dependency>
       <groupId>chat.harbor</groupId>
@@ -73,11 +91,6 @@
     <dependency>
       <groupId>org.junit.vintage</groupId>
       <artifactId>junit-vintage-engine</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.junit.platform</groupId>
-      <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
     <!-- Android 15, which Robolectric's shadows refer to. Last: it has old copies of libraries. -->
@@ -258,7 +271,7 @@
             <configuration>
               <compileSourceRoots>
                 <root>${project.build.sourceDirectory}</root>
-                <root>${project.build.directory}/generated-sources/aapt2</root>
+                <root>${project.basedir}/target/generated-sources/aapt2</root>
               </compileSourceRoots>
             </configuration>
           </execution>
@@ -293,11 +306,7 @@
             <element>${android.tools}/monitor/classes.jar</element>
             <element>${android.tools}/idling/classes.jar</element>
           </additionalClasspathElements>
-          <argLine>--add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/jdk.internal.access=ALL-UNNAMED</argLine>
-          <systemPropertyVariables>
-            <robolectric.offline>true</robolectric.offline>
-            <robolectric.dependency.dir>${android.tools}</robolectric.dependency.dir>
-          </systemPropertyVariables>
+          <argLine>@src/test/jvm.options</argLine>
         </configuration>
       </plugin>
       <!-- Tests named *IT run once desugared.jar and the APK are built. -->

@@ -63,11 +63,12 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- Without its 200 MB of Node.js for every system: the build needs one anyway. -->
+    <!-- Without its 200 MB of Node.js for every system: the build needs one anyway.
+         Later versions, here and in src/test/clients, refuse Debian 12's Node.js 18. -->
     <dependency>
       <groupId>com.microsoft.playwright</groupId>
       <artifactId>playwright</artifactId>
-      <version>1.64.0</version>
+      <version>1.61.0</version>
       <scope>test</scope>
       <exclusions>
         <exclusion>
@@ -100,6 +101,39 @@
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>
         <executions>
+          <!-- The demo, the lab with its attack tools, and the benchmarks. It needs harbor.jar beside it. -->
+          <execution>
+            <id>lab</id>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <finalName>harbor-lab</finalName>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <includes>
+                  <include>chat.harbor:harbor-lab</include>
+                </includes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <includes>
+                    <include>harbor/lab/**</include>
+                    <include>harbor/cli/lab/**</include>
+                  </includes>
+                </filter>
+              </filters>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <mainClass>harbor.cli.lab.HarborWithLab</mainClass>
+                  <manifestEntries>
+                    <Class-Path>harbor.jar</Class-Path>
+                  </manifestEntries>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
           <execution>
             <goals>
               <goal>shade</goal>
@@ -112,6 +146,8 @@
                 <filter>
                   <artifact>*:*</artifact>
                   <excludes>
+                    <exclude>harbor/lab/**</exclude>
+                    <exclude>harbor/cli/lab/**</exclude>
                     <exclude>META-INF/*.SF</exclude>
                     <exclude>META-INF/*.DSA</exclude>
                     <exclude>META-INF/*.RSA</exclude>
@@ -125,6 +161,7 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <mainClass>harbor.cli.Harbor</mainClass>
                   <manifestEntries>
+                    <Implementation-Version>${project.version}</Implementation-Version>
                     <Multi-Release>true</Multi-Release>
                   </manifestEntries>
                 </transformer>
@@ -141,6 +178,10 @@
           <systemPropertyVariables>
             <harbor.jar>${project.build.directory}/harbor.jar</harbor.jar>
           </systemPropertyVariables>
+          <!-- They take many cores for minutes. CI=true scripts/test runs them. -->
+          <excludes>
+            <exclude>**/Summit*IT.java</exclude>
+          </excludes>
         </configuration>
         <executions>
           <execution>
@@ -148,50 +189,9 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
-            <configuration>
-              <excludes>
-                <exclude>**/Summit*IT.java</exclude>
-              </excludes>
-            </configuration>
           </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- The whole venue takes every core for minutes, so it runs last, and alone.
-         It is the only test of 3,000 phones, and is off unless CI=true because of that time. Turn it on
-         after any change to sync. Its gain has no figure. See journal/bug-k3-scenarios-left-out-of-ci.md. -->
-    <profile>
-      <id>summit</id>
-      <activation>
-        <property>
-          <name>env.CI</name>
-          <value>true</value>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-failsafe-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>summit</id>
-                <goals>
-                  <goal>integration-test</goal>
-                  <goal>verify</goal>
-                </goals>
-                <phase>verify</phase>
-                <configuration>
-                  <test>Summit*IT</test>
-                  <forkCount>1</forkCount>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>
