@@ -26,12 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** The store and the history over it, written in groups that take effect whole or not at all. */
 final class Archive implements History.Observer {
   private static final String IMPORTED_NOTE = "imported.";
+  private static final long NEAR_MILLIS = 86_400_000;
 
   final Store store;
   final VenueClock venueClock;
   final OrderClock orderClock;
   final TimeCreditor timeCreditor;
+  final LinkGaps linkGaps;
   final boolean isHost;
+  final boolean isHome;
 
   /** What a second holder makes of an own event: the home server's own then lack nothing. */
   final Delivery deliveryOnceLeft;
@@ -52,6 +55,8 @@ final class Archive implements History.Observer {
     Role role = device.enrolment().badge().role();
     this.isHost = role == Role.GATEWAY || role == Role.HOME;
     this.deliveryOnceLeft = role == Role.HOME ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE;
+    this.isHome = role == Role.HOME;
+    this.linkGaps = new LinkGaps(clock);
     TimeNote timeNote = new TimeNote(store, marks);
     this.venueClock = new VenueClock(role, marks, timeNote.restore(), clock);
     this.orderClock = new OrderClock(role, store, marks, timeNote, venueClock, clock);
@@ -105,12 +110,21 @@ final class Archive implements History.Observer {
   }
 
   private void addRetainedBy(Event stored) {
-    for (Deque<EventId> named = new ArrayDeque<>(stored.authEvents()); !named.isEmpty(); ) {
+    Deque<EventId> named = new ArrayDeque<>(stored.authEvents());
+    addLinkOf(stored, named);
+    while (!named.isEmpty()) {
       EventId id = named.remove();
       Arrival early = history.isVoid(id) ? null : refused.take(id);
-      if (early != null && offer(early) == Admission.STORED)
-        named.addAll(early.event().ownAuthEvents());
+      if (early == null || offer(early) != Admission.STORED) continue;
+      named.addAll(early.event().ownAuthEvents());
+      addLinkOf(early.event(), named);
     }
+  }
+
+  private void addLinkOf(Event event, Deque<EventId> named) {
+    EventId link = event instanceof RoomEvent talk ? talk.link() : null;
+    EventId id = link == null ? null : refused.idOfLink(link);
+    if (id != null) named.add(id);
   }
 
   Group commit() {
@@ -133,6 +147,11 @@ final class Archive implements History.Observer {
     if (placed.time() <= orderClock.nowMillis(room)) return;
     if (!keepsClockOf(room)) orderClock.followLater(placed);
     else if (history.verdict(placed).isAccepted()) orderClock.follow(placed);
+  }
+
+  /** A {@code KEEP} follows what it lists, and must not take its room's order far ahead. */
+  boolean isNearItsRoomsTime(EventId room, long time) {
+    return time - orderClock.nowMillis(room) < NEAR_MILLIS;
   }
 
   /** A phone only carries other rooms, and does not judge them just for their clocks. */
@@ -162,6 +181,7 @@ final class Archive implements History.Observer {
   @Override
   public void placed(Placed placed) {
     group.placed.add(placed);
+    linkGaps.placed(placed);
   }
 
   @Override

@@ -17,6 +17,7 @@ import harbor.sync.custody.Receipted;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -159,16 +160,25 @@ final class Deliveries {
     archive.group().deliveries.addAll(raised);
   }
 
-  /** A receipt covers all that the event needs, and so the earlier events of its chain. */
+  /**
+   * A receipt covers all that the event needs: the earlier events of its chain, and for talk the
+   * join that it rests on.
+   */
   private Collection<OwnEvent> raisedBy(EventId latest, Delivery delivery) {
     ArrayDeque<OwnEvent> raised = new ArrayDeque<>();
-    for (EventId id = latest; id != null; ) {
+    Set<EventId> seen = new HashSet<>();
+    for (Deque<EventId> open = new ArrayDeque<>(List.of(latest)); !open.isEmpty(); ) {
+      EventId id = open.remove();
       OwnEvent own = archive.own(id);
-      if (own != null && own.delivery().compareTo(delivery) >= 0) break;
+      if (own != null && own.delivery().compareTo(delivery) >= 0) continue;
       // After a restore, some of the chain has come back from others, and has no record here.
       if (own != null) raised.addFirst(new OwnEvent(id, own.transaction(), delivery));
       Placed placed = archive.history().placed(id);
-      id = placed == null ? null : placed.previous();
+      if (placed == null) continue;
+      EventId previous = placed.previous();
+      EventId basis = placed.event().isTalk() ? placed.membership() : null;
+      if (previous != null && seen.add(previous)) open.addFirst(previous);
+      if (basis != null && seen.add(basis)) open.addLast(basis);
     }
     return raised;
   }

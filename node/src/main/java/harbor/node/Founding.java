@@ -14,9 +14,9 @@ record Founding(Submission creation, List<Action> steps) implements Write {
   @Override
   public Runnable apply(Group group) throws Refused {
     RoomSetUp.requireWhole(creation.request(), steps, creation.archive().history());
-    RoomEvent room = creation.checkAndSign(group);
+    RoomEvent room = creation.checkAndSign();
     for (Action step : steps) {
-      creation.with(new Request(creation.request().author(), room.id(), step, null)).sign(group);
+      creation.with(new Request(creation.request().author(), room.id(), step, null)).sign();
     }
     return () -> creation.answer().confirmed(room);
   }

@@ -12,6 +12,7 @@ import harbor.room.graph.Placed;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The home server's word on what has reached it. A receipt is an event, so it finds its way like
  * any other, even by being carried. A {@link ReceiptRation} says when one is due.
  */
-final class HomeReceipts {
+final class HomeReceipts implements Duty {
   private static final String NOTE = "home.unacknowledged";
   private static final Logger LOG = LoggerFactory.getLogger(HomeReceipts.class);
 
@@ -32,6 +33,9 @@ final class HomeReceipts {
 
   /** Only the last event of each chain: it stands for those before. */
   private final Set<EventId> tips = new LinkedHashSet<>();
+
+  /** Talk that is acknowledged once its past has come: see {@link LinkGaps}. */
+  private final List<Placed> afterGaps = new ArrayList<>();
 
   private final ReceiptRation ration;
   private boolean warned;
@@ -44,16 +48,18 @@ final class HomeReceipts {
     reload();
   }
 
-  /** After a start, or a failed write. */
-  void reload() {
+  @Override
+  public void reload() {
     tips.clear();
+    afterGaps.removeIf(each -> archive.history().placed(each.id()) == null);
     String note = archive.store.note(NOTE);
     for (int at = 0; note != null && at < note.length(); at += 2 * EventId.BYTES) {
       tips.add(EventId.parse(note.substring(at, at + 2 * EventId.BYTES)));
     }
   }
 
-  long dueAt() {
+  @Override
+  public long dueAt() {
     return tips.isEmpty() ? Timers.NEVER : ration.dueAt();
   }
 
@@ -66,18 +72,24 @@ final class HomeReceipts {
     return archive.history().honestShareLeft(device.user());
   }
 
-  /** Adds what is due to the group. Call it once all of the group's other events are added. */
-  void write(boolean maySign) {
+  @Override
+  public void write(boolean maySign) {
     boolean changed = false;
     for (Placed placed : archive.group().placed) {
       if (placed.event() instanceof RoomEvent event
           && event.kind() != Kind.HOME_RECEIPT
           && !event.device().equals(device.id())) {
-        tips.remove(placed.previous());
-        tips.add(placed.id());
+        if (archive.linkGaps.isAnyBefore(placed)) afterGaps.add(placed);
+        else addTip(placed);
         ration.earn(weightLeft());
         changed = true;
       }
+    }
+    for (Iterator<Placed> all = afterGaps.iterator(); changed && all.hasNext(); ) {
+      Placed placed = all.next();
+      if (archive.linkGaps.isAnyBefore(placed)) continue;
+      addTip(placed);
+      all.remove();
     }
     while (tips.size() >= Body.HomeReceipt.COUNT_MAX
         || (maySign && dueAt() <= clock.steadyMillis())) {
@@ -88,6 +100,11 @@ final class HomeReceipts {
     StringBuilder note = new StringBuilder();
     for (EventId tip : tips) note.append(tip);
     archive.store.putNote(NOTE, note.toString());
+  }
+
+  private void addTip(Placed placed) {
+    tips.remove(placed.previous());
+    tips.add(placed.id());
   }
 
   private void issue() {

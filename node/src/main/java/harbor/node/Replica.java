@@ -17,6 +17,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.Sync;
@@ -65,6 +66,8 @@ public final class Replica {
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final @Nullable HomeReceipts homeReceipts;
+  private final RulesVersion rulesVersion;
+  private final List<Duty> duties = new ArrayList<>();
   private final Readers readers = new Readers();
   private final List<Write> requests = new ArrayList<>();
   private final List<Write> chores = new ArrayList<>();
@@ -84,7 +87,7 @@ public final class Replica {
     this.device = device;
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
-    Holdings holdings = new StoredHoldings(store.events(), archive::history);
+    Holdings holdings = new StoredHoldings(store.events(), archive::history, archive.linkGaps);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
@@ -97,7 +100,19 @@ public final class Replica {
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
     deliveries = new Deliveries(archive, isHome(device), marks);
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
+    rulesVersion = new RulesVersion(archive, device, readiness, clock);
+    addDuties();
     for (OwnEvent own : deliveries.load()) track(own);
+  }
+
+  /** Each sees what those before it have signed. */
+  private void addDuties() {
+    duties.add(rulesVersion);
+    KeepSigner signer = new KeepSigner(archive, device, readiness, clock);
+    if (archive.isHome) duties.add(new ModerationRetainer(archive, clock, signer));
+    if (archive.isHost) duties.add(new LinkReleaser(archive, readiness, sync, clock, signer));
+    if (archive.isHost) duties.add(new TalkRestorer(archive, readiness, sync, clock, signer));
+    if (homeReceipts != null) duties.add(homeReceipts);
   }
 
   /** Says, before it starts, that the device has run before: an empty store is then a lost one. */
@@ -356,7 +371,7 @@ public final class Replica {
         group.answers.add(() -> write.refuse(refusal));
       }
     }
-    if (canStore() && homeReceipts != null) homeReceipts.write(!readiness.isHolding());
+    if (canStore()) for (Duty duty : duties) duty.write(!readiness.isHolding());
     if (canStore()) recovery.write(archive, device.id());
     if (canStore()) homeCount.write(archive);
     deliveries.takeEarlyReceipts();
@@ -400,7 +415,7 @@ public final class Replica {
     if (failure.isFatal()) throw failure;
     if (canStore()) LOG.warn("Refusing new events: {}", failure.getMessage());
     archive.abandon();
-    if (homeReceipts != null) homeReceipts.reload();
+    duties.forEach(Duty::reload);
     setProbeAt(clock.steadyMillis() + PROBE_MILLIS);
     boolean full = failure.reason() == StorageException.Reason.FULL;
     Refused refusal =
@@ -441,8 +456,7 @@ public final class Replica {
     if (!chores.isEmpty() || (canStore() && archive.history().hasBacklog()))
       return clock.steadyMillis();
     long signingDueAt = requests.isEmpty() ? Timers.NEVER : clock.steadyMillis();
-    if (homeReceipts != null && canStore())
-      signingDueAt = Math.min(signingDueAt, homeReceipts.dueAt());
+    if (canStore()) for (Duty duty : duties) signingDueAt = Math.min(signingDueAt, duty.dueAt());
     return Math.min(probeAt, Math.max(signingDueAt, sync.holdsSendsUntil()));
   }
 
@@ -522,7 +536,8 @@ public final class Replica {
         catchingUp,
         catchingUp ? Math.max(sync.missingCount(), homeCount.missingCount()) : 0,
         !canStore(),
-        sync.heldCount());
+        sync.heldCount(),
+        rulesVersion.needsUpgrade());
   }
 
   public Set<UserId> gatewaysNear() {
@@ -537,6 +552,11 @@ public final class Replica {
   /** Whether this is the home server, and its badge may sign no more receipts. */
   public boolean hasSpentItsReceipts() {
     return homeReceipts != null && homeReceipts.areSpent();
+  }
+
+  /** The nodes of a release from before this protocol that were lately heard, and refused. */
+  public Set<DeviceId> outdatedNeighbours() {
+    return sync().outlook().outdated();
   }
 
   public int neighboursOn(Link link) {

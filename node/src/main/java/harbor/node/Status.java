@@ -11,6 +11,7 @@ import harbor.room.identity.Role;
  * @param neighbourOnline whether a neighbour on the radio says that it has such a stream
  * @param catchingUp it has only just started, or knows that others hold events that it lacks
  * @param eventsMissing how many of those it knows of
+ * @param needsUpgrade the venue's staff have announced later rules than it knows
  */
 public record Status(
     Role role,
@@ -21,7 +22,13 @@ public record Status(
     boolean catchingUp,
     int eventsMissing,
     boolean storageFull,
-    int eventsHeld) {
+    int eventsHeld,
+    boolean needsUpgrade) {
+
+  /** Whether what is read from the node may lack something that others show. */
+  public boolean mayBeIncomplete() {
+    return catchingUp || needsUpgrade;
+  }
 
   /** Whether they are the same but for the events held, which change with every message. */
   public boolean saysTheSameAs(Status other) {
@@ -31,6 +38,7 @@ public record Status(
         && neighbourOnline == other.neighbourOnline
         && catchingUp == other.catchingUp
         && eventsMissing == other.eventsMissing
-        && storageFull == other.storageFull;
+        && storageFull == other.storageFull
+        && needsUpgrade == other.needsUpgrade;
   }
 }

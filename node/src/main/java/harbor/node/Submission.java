@@ -1,13 +1,8 @@
 package harbor.node;
 
-import static java.util.Objects.requireNonNull;
-
-import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Action;
 import harbor.room.Refused;
-import harbor.room.event.EventId;
-import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
@@ -20,7 +15,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   @Override
   public Runnable apply(Group group) throws Refused {
     RoomEvent earlier = earlier();
-    RoomEvent event = earlier != null ? earlier : checkAndSign(group);
+    RoomEvent event = earlier != null ? earlier : checkAndSign();
     return () -> answer.confirmed(event);
   }
 
@@ -43,66 +38,26 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     return new Submission(other, answer, archive, readiness, clock);
   }
 
-  RoomEvent checkAndSign(Group group) throws Refused {
+  RoomEvent checkAndSign() throws Refused {
     readiness.check(request, archive.history());
-    if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser(group);
-    return sign(group);
+    if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
+    return sign();
   }
 
   /** An organiser's rights rest on an official join, and that on the device's enrolment. */
-  private void prepareOrganiser(Group group) throws Refused {
+  private void prepareOrganiser() throws Refused {
     archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
     Action action = request.action();
     if (action instanceof Action.Join || action instanceof Action.Leave) return;
     if (archive.history().lacksOfficialJoin(request.author(), request.room()))
-      with(new Request(request.author(), request.room(), new Action.Join(), null)).sign(group);
+      with(new Request(request.author(), request.room(), new Action.Join(), null)).sign();
   }
 
-  RoomEvent sign(Group group) throws Refused {
-    RoomEvent event = compose();
-    archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
-    archive.add(new Arrival(event, null, false, true, 0));
-    // The room may not be open, and its last event may have been in the store before this run.
-    archive.orderClock.signed(requireNonNull(archive.history().placed(event.id())));
-    group.answers.add(() -> readiness.signed(event.device(), request.room()));
-    OwnEvent own = new OwnEvent(event.id(), request.transaction(), Delivery.ONLY_ON_THIS_DEVICE);
-    archive.store.putOwn(own);
-    if (event.kind() != Kind.CREATE) archive.store.putNote(lastSignedKey(), event.id().toString());
-    group.deliveries.add(own);
-    group.signed.add(new Group.Signed(event.device(), request.room()));
-    return event;
-  }
-
-  private RoomEvent compose() throws Refused {
-    EventId lastSigned = lastSigned();
-    archive.timeCreditor.prepareFor(request.author(), request.room());
+  RoomEvent sign() throws Refused {
     try {
-      long now = clock.wallMillis();
-      long time = timeMin(lastSigned);
-      return archive
-          .history()
-          .compose(request.author(), request.room(), request.action(), now, time, lastSigned);
+      return new Signing(archive, readiness, clock).sign(request);
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }
-  }
-
-  private long timeMin(@Nullable EventId lastSigned) {
-    long time =
-        Math.max(
-            archive.orderClock.timeToSign(request.room(), archive.history()),
-            readiness.timeMin(request.room()));
-    Placed lastOwn = archive.store.events().latestOf(request.room(), request.author().id());
-    if (lastOwn == null || lastOwn.id().equals(lastSigned)) return time;
-    return Math.max(time, archive.orderClock.estimateAfterLoss(lastOwn, archive.history()));
-  }
-
-  private @Nullable EventId lastSigned() {
-    String note = archive.store.note(lastSignedKey());
-    return note == null ? null : EventId.parse(note);
-  }
-
-  private String lastSignedKey() {
-    return "signed." + request.author().id() + "." + request.room();
   }
 }

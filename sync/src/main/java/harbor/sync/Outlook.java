@@ -6,8 +6,11 @@ import harbor.room.identity.UserId;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -20,6 +23,10 @@ public final class Outlook {
   /** It looks up every neighbour's badge, so a crowd of made-up names must not hurry it. */
   private static final long FRESH_MILLIS = 1_000;
 
+  private static final long OUTDATED_MILLIS = 120_000;
+  private static final int OUTDATED_MAX = 64;
+
+  private final Map<DeviceId, Long> outdatedAt = new Latest<>(OUTDATED_MAX);
   private final Local local;
   private final Supplier<List<Lane>> lanes;
   private long takenAt = Timers.LONG_AGO;
@@ -52,6 +59,16 @@ public final class Outlook {
   /** How many items have been skipped since the start. They show that a later version is near. */
   public long unknownItems() {
     return unknownItems;
+  }
+
+  /** Those whose frames were lately dropped, being of a release that cannot read today's events. */
+  public Set<DeviceId> outdated() {
+    outdatedAt.values().removeIf(at -> local.timers.since(at) > OUTDATED_MILLIS);
+    return new LinkedHashSet<>(outdatedAt.keySet());
+  }
+
+  void noteOutdated(DeviceId device) {
+    outdatedAt.put(device, local.timers.now());
   }
 
   void noteUnknownItem() {

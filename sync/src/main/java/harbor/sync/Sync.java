@@ -5,6 +5,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
+import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
@@ -159,6 +160,8 @@ public final class Sync {
     try {
       frame = Frame.decode(bytes);
     } catch (Malformed e) {
+      DeviceId outdated = Frame.outdatedSender(bytes, local.venueTag);
+      if (outdated != null) outlook.noteOutdated(outdated);
       return;
     }
     if (frame.sender().equals(Frame.AS_BEFORE)) {

@@ -26,6 +26,6 @@ class HostApiTest {
   }
 
   private static Status status(Role role, int neighbours, boolean online, boolean full) {
-    return new Status(role, neighbours, false, online, false, false, 0, full, 0);
+    return new Status(role, neighbours, false, online, false, false, 0, full, 0, false);
   }
 }

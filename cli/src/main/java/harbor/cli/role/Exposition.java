@@ -101,6 +101,7 @@ final class Exposition {
         "1 if the home server may sign no more receipts.",
         reading.receiptsSpent());
     gauge("time_confirmed", "1 if other nodes have borne out its time.", reading.timeConfirmed());
+    gauge("needs_upgrade", "1 if the venue follows later rules.", reading.status().needsUpgrade());
     gauge("events_held", "Events in the store.", reading.status().eventsHeld());
     gauge("events_missing", "Events known to be lacking.", reading.status().eventsMissing());
     gauge(

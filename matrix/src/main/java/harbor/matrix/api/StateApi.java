@@ -150,7 +150,11 @@ final class StateApi {
           }
           String topic = room.setting(Body.Setting.TOPIC);
           return new Summary(
-              room.stateDigest(), room.joinedCount(), banned, topic, replica.status().catchingUp());
+              room.stateDigest(),
+              room.joinedCount(),
+              banned,
+              topic,
+              replica.status().mayBeIncomplete());
         },
         StateApi::json);
   }

@@ -153,7 +153,7 @@ final class TimelineApi {
           return new Reading(
               page,
               filter.lazyMembers() ? view.membersIn(page.lines()) : null,
-              replica.status().catchingUp());
+              replica.status().mayBeIncomplete());
         },
         reading -> json(reading, start, exchange.session()));
   }

@@ -34,6 +34,6 @@ class StatusWatchTest {
   }
 
   private static Status status(int missing, int held) {
-    return new Status(Role.ATTENDEE, 1, false, false, false, true, missing, false, held);
+    return new Status(Role.ATTENDEE, 1, false, false, false, true, missing, false, held, false);
   }
 }

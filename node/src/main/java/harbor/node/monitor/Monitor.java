@@ -11,21 +11,28 @@ import harbor.node.store.Space;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures a running node from outside: it sends nothing, and the protocol never reads it. However
  * often it is asked, it asks the node one question at a time and at most two a second.
  */
 public final class Monitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+  private static final int LOGGED_REFUSALS_MAX = 1_024;
   private static final long FRESH_MILLIS = 500;
 
   private final Node node;
@@ -44,6 +51,7 @@ public final class Monitor {
   /** On the node's thread. */
   private Waits waits = Waits.NONE;
 
+  private final Set<DeviceId> refused = new HashSet<>();
   private boolean atHome;
 
   private @Nullable CompletableFuture<Reading> latest;
@@ -152,10 +160,23 @@ public final class Monitor {
             clients.get(),
             attendance.count(),
             replica.isTimeConfirmed(),
-            replica.hasSpentItsReceipts());
+            replica.hasSpentItsReceipts(),
+            outdatedNear(replica));
     trail.add(reading);
     if (reading.canStore()) roster.save(replica);
     return reading;
+  }
+
+  /** By name if it is enrolled here. One that is not may be made up by anyone in range. */
+  private List<String> outdatedNear(Replica replica) {
+    List<String> names = new ArrayList<>();
+    for (DeviceId device : replica.outdatedNeighbours()) {
+      String name = replica.history().displayName(device.user());
+      if (name != null) names.add(name);
+      if (refused.size() < LOGGED_REFUSALS_MAX && refused.add(device))
+        LOG.warn("Refusing {}, which runs Harbor 97b06091 or older: upgrade it", device);
+    }
+    return names;
   }
 
   private final class Timekeeper implements Listener {

@@ -18,6 +18,7 @@ import java.util.Locale;
  * @param unknownItems items of frames that were skipped, being of a later version
  * @param people none but on the home server
  * @param receiptsSpent this is the home server, and its badge may sign no more receipts
+ * @param outdated the names of the nodes that were lately refused, being of an old release
  * @param readerFaults failures of listeners and the like, which the node has survived
  */
 public record Reading(
@@ -36,7 +37,8 @@ public record Reading(
     Clients clients,
     People people,
     boolean timeConfirmed,
-    boolean receiptsSpent) {
+    boolean receiptsSpent,
+    List<String> outdated) {
 
   /** Of frames alone: what the link wraps them in, and its own greetings, are not counted. */
   public record Traffic(

@@ -30,7 +30,7 @@ class TrailTest {
     return new Reading(
         at,
         at,
-        new Status(Role.HOME, 0, false, true, false, false, 0, false, 0),
+        new Status(Role.HOME, 0, false, true, false, false, 0, false, 0, false),
         0,
         List.of(),
         List.of(),
@@ -43,6 +43,7 @@ class TrailTest {
         new Reading.Clients(0, 0, 0),
         new Reading.People(0, 0),
         true,
-        false);
+        false,
+        List.of());
   }
 }

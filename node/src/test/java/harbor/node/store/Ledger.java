@@ -8,6 +8,7 @@ import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,7 +19,16 @@ import java.util.stream.IntStream;
 public final class Ledger {
   private static final int GROUP_EVENTS = 5;
   private static final int AWAITED_HINT = 42;
-  private static final Placed TEMPLATE = Samples.message(1);
+
+  /** A message of version 2, since that is what the saved folders hold. */
+  private static final Event TEMPLATE =
+      Event.decode(
+          HexFormat.of()
+              .parseHex(
+                  "4c0001b11cd001000000000000ffffffff6da0633528deaa0144e7b058315f0b753ec0b945cc526f"
+                      + "03be7380a14d6573736167652031206f662061206c6f6e6720646179f278d20f0ced48d390"
+                      + "2c11062b03c7cdc5352eebbb25b35ab61f436ff1d431a39814fc55d81880b2d5e86a3426f2"
+                      + "146519f8d7b947e5fd49ff549de400000000"));
 
   private Ledger() {}
 
@@ -48,7 +58,7 @@ public final class Ledger {
     assertThat(store.events().pageAfter(HALL, null, Integer.MAX_VALUE)).isEqualTo(placed);
     assertThat(store.events().waitingUnder(AWAITED_HINT, 99)).isEqualTo(waiting);
     assertThat(held).hasSize(placed.size() + waiting.size());
-    assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.event().weight());
+    assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.weight());
     assertThat(store.ownUnderway()).isEqualTo(own);
     return groups;
   }
@@ -73,7 +83,7 @@ public final class Ledger {
     assertThat(store.events().pageAfter(HALL, null, Integer.MAX_VALUE)).isEqualTo(placed);
     assertThat(found).containsExactlyInAnyOrderElementsOf(waiting);
     assertThat(held).hasSize(placed.size() + waiting.size());
-    assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.event().weight());
+    assertThat(weightIn(store)).isEqualTo((long) held.size() * TEMPLATE.weight());
     assertThat(store.ownUnderway())
         .isEqualTo(IntStream.range(0, groups).mapToObj(Ledger::own).toList());
     return groups;
@@ -97,8 +107,8 @@ public final class Ledger {
 
   /** A store checks no signature, so the number goes there, and the time goes to writing. */
   public static Placed event(int number) {
-    byte[] bytes = TEMPLATE.event().bytes().clone();
+    byte[] bytes = TEMPLATE.bytes().clone();
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, number);
-    return new Placed(Event.decode(bytes), HALL, number, TEMPLATE.previous(), null, HALL, null);
+    return new Placed(Event.decode(bytes), HALL, number, Samples.id("previous"), null, HALL, null);
   }
 }

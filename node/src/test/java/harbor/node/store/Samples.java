@@ -50,8 +50,10 @@ final class Samples {
 
   static Placed event(Device author, EventId room, long time, @Nullable EventId target, Body body) {
     EventId previous = id("previous");
-    Draft draft =
-        new Draft(room, 1, previous, time / 2, target, Citations.INHERITED, List.of(), body);
+    EventId basis = author.enrolment().id();
+    Citations citations =
+        body.kind().isTalk() ? new Citations(null, basis, List.of()) : Citations.INHERITED;
+    Draft draft = new Draft(room, 1, previous, time / 2, target, citations, List.of(), body);
     EventId power = time % 2 == 0 ? room : id("power");
     return new Placed(author.sign(draft), room, time, previous, target, power, id("membership"));
   }

@@ -4,12 +4,15 @@ import harbor.node.Clock;
 import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -114,6 +117,16 @@ final class Conference implements Clock {
   @Override
   public long wallMillis() {
     return 1_800_000_000_000L + nowMillis;
+  }
+
+  Event revoke(UserId user, Revocation.Reason reason, Cut cut) {
+    return Revocation.ofBadge(venueKey, user, reason, cut, wallMillis());
+  }
+
+  /** By the room's creator, with this clock and in the order no earlier than this time. */
+  RoomEvent organisersMessage(String text, long clock, long time) {
+    return new RawEvents(creation.id())
+        .sign(organiser, (RoomEvent) creation, clock, time, new Body.Message(text));
   }
 
   Device enrol(String name, Role role) {

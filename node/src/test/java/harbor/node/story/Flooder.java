@@ -1,11 +1,8 @@
 package harbor.node.story;
 
-import static harbor.room.event.Citations.INHERITED;
-
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
-import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -28,6 +25,7 @@ final class Flooder {
   private final PrintedBadge badge;
   private final Peer victim;
   private final Device device;
+  private final RawEvents raw;
   private RoomEvent last;
 
   /** A new device of the badge, which joins the room. */
@@ -35,8 +33,9 @@ final class Flooder {
     this.conference = conference;
     this.badge = badge;
     this.victim = victim;
+    raw = new RawEvents(conference.creation.id());
     device = newDevice();
-    last = sign(conference.creation.id(), 0, null, new Body.Join(null));
+    last = sign(null, new Body.Join(null));
     push(device.enrolment());
     push(last);
   }
@@ -65,25 +64,29 @@ final class Flooder {
   /** A fork, a message that waits for ever, a ban without the right, a room or an enrolment. */
   Event mischief() {
     Body spam = new Body.Message("Buy now!");
-    EventId nothing = new EventId(conference.random.nextLong(), 1, 1);
     return switch (conference.random.nextInt(5)) {
       case 0 -> next(spam);
-      case 1 -> sign(conference.creation.id(), 7, nothing, spam);
+      case 1 -> sign(null, new Body.Message("Buy " + conference.random.nextLong()));
       case 2 ->
           next(new Body.SetMembership(Kind.BAN, victim.device.user(), null, Cut.KEEPS_NOTHING));
-      case 3 -> sign(EventId.VENUE, 0, null, new Body.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+      case 3 ->
+          new RawEvents(EventId.VENUE)
+              .sign(
+                  device,
+                  null,
+                  conference.wallMillis(),
+                  0,
+                  new Body.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
       default -> newDevice().enrolment();
     };
   }
 
   private RoomEvent next(Body body) {
-    return sign(conference.creation.id(), last.sequence() + 1, last.id(), body);
+    return sign(last, body);
   }
 
-  private RoomEvent sign(EventId room, int sequence, @Nullable EventId previous, Body body) {
-    long clock = conference.wallMillis();
-    return device.sign(
-        new Draft(room, sequence, previous, clock, null, INHERITED, List.of(), body));
+  private RoomEvent sign(@Nullable RoomEvent previous, Body body) {
+    return raw.sign(device, previous, conference.wallMillis(), 0, body);
   }
 
   private Device newDevice() {

@@ -161,9 +161,17 @@ final class Peer implements Clock {
     return ask(action, null).event();
   }
 
+  RoomEvent actIn(EventId room, Action action) {
+    return ask(new Request(device, room, action, null)).event();
+  }
+
   Reply ask(Action action, @Nullable String transaction) {
+    return ask(request(action, transaction));
+  }
+
+  private Reply ask(Request request) {
     Reply reply = new Reply();
-    tell(each -> each.submit(request(action, transaction), reply));
+    tell(each -> each.submit(request, reply));
     conference.within(10_000, reply::hasCome);
     return reply;
   }

@@ -9,10 +9,7 @@ import harbor.node.folder.LagFile.Lag;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.Refused;
-import harbor.room.event.Body;
-import harbor.room.event.Citations;
 import harbor.room.event.Device;
-import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -813,10 +810,6 @@ class RecoveryTest {
   }
 
   private Event anHourAhead() {
-    EventId room = venue.creation.id();
-    long clock = venue.wallMillis() + 3_600_000;
-    Body body = new Body.Message("From a fast clock");
-    return venue.organiser.sign(
-        new Draft(room, 1, room, clock, null, Citations.INHERITED, List.of(), body));
+    return venue.organisersMessage("From a fast clock", venue.wallMillis() + 3_600_000, 0);
   }
 }

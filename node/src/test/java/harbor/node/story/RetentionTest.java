@@ -1,6 +1,5 @@
 package harbor.node.story;
 
-import static harbor.room.event.Citations.INHERITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
@@ -124,7 +123,8 @@ class RetentionTest {
   }
 
   private void retain(Peer peer, Device accomplice, List<Event> chain) {
-    Citations tip = new Citations(chain.get(chain.size() - 1).id(), null, List.of());
+    Event last = chain.get(chain.size() - 1);
+    Citations tip = new Citations(last.id(), null, List.of());
     peer.publish(accomplice.enrolment());
     peer.publish(
         accomplice.sign(
@@ -141,15 +141,7 @@ class RetentionTest {
   }
 
   private RoomEvent next(Device author, @Nullable RoomEvent previous, Body body) {
-    return author.sign(
-        new Draft(
-            venue.creation.id(),
-            previous == null ? 0 : previous.sequence() + 1,
-            previous == null ? null : previous.id(),
-            venue.wallMillis() + clock++,
-            null,
-            INHERITED,
-            List.of(),
-            body));
+    return new RawEvents(venue.creation.id())
+        .sign(author, previous, venue.wallMillis() + clock++, 0, body);
   }
 }

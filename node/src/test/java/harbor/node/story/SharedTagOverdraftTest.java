@@ -1,12 +1,10 @@
 package harbor.node.story;
 
-import static harbor.room.event.Citations.INHERITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Body;
 import harbor.room.event.Device;
-import harbor.room.event.Draft;
-import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -39,9 +37,9 @@ class SharedTagOverdraftTest {
     Peer home = venue.home();
     Peer gateway = venue.gateway("gateway");
     gateway.publish(eve.get(0).enrolment());
-    Event join = sign(0, null, new Body.Join(null));
+    RoomEvent join = sign(null, new Body.Join(null));
     gateway.publish(join);
-    gateway.publish(sign(1, join, new Body.Message("Hello")));
+    gateway.publish(sign(join, new Body.Message("Hello")));
     for (Device each : eve.subList(1, atGateway)) gateway.publish(each.enrolment());
     for (Device each : eve.subList(5 - atHome, 5)) home.publish(each.enrolment());
     assertThat(gateway.timeline()).hasSize(1);
@@ -55,17 +53,8 @@ class SharedTagOverdraftTest {
     assertThat(gateway.timeline()).isEmpty();
   }
 
-  private Event sign(int sequence, @Nullable Event previous, Body body) {
-    return eve.get(0)
-        .sign(
-            new Draft(
-                venue.creation.id(),
-                sequence,
-                previous == null ? null : previous.id(),
-                venue.wallMillis(),
-                null,
-                INHERITED,
-                List.of(),
-                body));
+  private RoomEvent sign(@Nullable RoomEvent previous, Body body) {
+    return new RawEvents(venue.creation.id())
+        .sign(eve.get(0), previous, venue.wallMillis(), 0, body);
   }
 }

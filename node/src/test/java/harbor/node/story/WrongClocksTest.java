@@ -9,10 +9,7 @@ import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
-import harbor.room.event.Citations;
-import harbor.room.event.Draft;
 import harbor.room.event.Event;
-import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import java.util.ArrayList;
@@ -45,10 +42,7 @@ class WrongClocksTest {
 
   @Test
   void soItDoesAfterAMemberHasAdvancedAsFarAsItCan() {
-    EventId room = venue.creation.id();
-    Body body = new Body.Message("Follow me");
-    Draft draft = new Draft(room, 1, room, 0, null, Citations.INHERITED, List.of(), body);
-    Event odd = venue.organiser.sign(draft.advancedBy(OrderKey.reachFrom(0, 0)));
+    Event odd = venue.organisersMessage("Follow me", 0, OrderKey.reachFrom(0, 0));
     ana.publish(odd);
     venue.meet(ana, ben);
 
@@ -86,13 +80,11 @@ class WrongClocksTest {
   void aRejectedEventMovesNobodysOrder() {
     ana.timeline();
     Peer stranger = venue.bystander("stranger");
-    Body body = new Body.Message("Not a member");
-    EventId room = venue.creation.id();
-    long tomorrow = venue.wallMillis() + DAY;
+    Body body = new Body.Setting(Body.Setting.TOPIC, "Not a member");
     ana.publish(stranger.device.enrolment());
     ana.publish(
-        stranger.device.sign(
-            new Draft(room, 0, null, tomorrow, null, Citations.INHERITED, List.of(), body)));
+        new RawEvents(venue.creation.id())
+            .sign(stranger.device, null, venue.wallMillis() + DAY, 0, body));
 
     assertThat(ana.post("Hello").advance()).isZero();
   }

@@ -29,13 +29,13 @@ public final class Custodian {
     pending.put(hint, claimant);
     // Only the claimant can tell which of two events with one hint it means.
     for (Event event : local.withHint(hint)) {
-      if (local.holdings.isPlaced(event.id())) answer(claimant, event.id());
+      if (local.holdings.holdsWithItsPast(event.id())) answer(claimant, event.id());
     }
   }
 
   public void placed(EventId id) {
     Neighbour claimant = pending.get(id.hint());
-    if (claimant != null) answer(claimant, id);
+    if (claimant != null && local.holdings.holdsWithItsPast(id)) answer(claimant, id);
   }
 
   private void answer(Neighbour claimant, EventId id) {

@@ -9,6 +9,7 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What goes over a link at once. Nothing in it but events and receipts is authenticated, so no
@@ -27,7 +28,11 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
    */
   public static final DeviceId AS_BEFORE = new DeviceId(new UserId(0), 0);
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** That of release 97b06091 and earlier, which cannot read today's events. */
+  private static final int OUTDATED_VERSION = 1;
+
   private static final int UNNAMED = 0x80;
 
   /**
@@ -46,6 +51,16 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
     boolean backlogged = (head & 1) != 0;
     if ((head & UNNAMED) != 0) return new Frame(0, AS_BEFORE, backlogged, new ArrayList<>());
     return new Frame(in.u8(), DeviceId.read(in), backlogged, new ArrayList<>());
+  }
+
+  /** Who sent a frame of this venue in the outdated version; null for anything else. */
+  public static @Nullable DeviceId outdatedSender(byte[] bytes, int venueTag) {
+    try {
+      WireReader in = new WireReader(bytes);
+      return in.u8() >>> 1 == OUTDATED_VERSION && in.u8() == venueTag ? DeviceId.read(in) : null;
+    } catch (Malformed cutShort) {
+      return null;
+    }
   }
 
   public static int tagOf(Venue venue) {

@@ -35,6 +35,7 @@ final class Diagnosis {
     diagnosis.checkStorage();
     if (now.status().role() == Role.HOME) diagnosis.checkGateways();
     else diagnosis.checkReach();
+    diagnosis.checkVersions();
     diagnosis.checkReceipts();
     diagnosis.checkTime();
     diagnosis.checkBacklog();
@@ -90,6 +91,20 @@ final class Diagnosis {
 
   private static boolean isUnseen(Reading.Gateway gateway) {
     return !gateway.connected() && gateway.since() == Reading.Gateway.NEVER;
+  }
+
+  private void checkVersions() {
+    if (status.needsUpgrade()) {
+      fault(
+          "This node needs an upgrade, and may not show all that is said.",
+          "Another of the venue's servers runs a later release. Install that here too. If none"
+              + " does, a staff badge is being misused: revoke it.");
+    }
+    for (String name : now.outdated()) {
+      fault(
+          "“" + name + "” runs Harbor 97b06091 or older, and is refused.",
+          "Install this release there. It keeps its messages, and sends them once it is upgraded.");
+    }
   }
 
   private void checkReceipts() {

@@ -20,6 +20,8 @@ class DiagnosisTest {
   private int nearby = 3;
   private boolean timeConfirmed = true;
   private boolean receiptsSpent;
+  private boolean needsUpgrade;
+  private List<String> outdated = List.of();
   private int missing;
   private int onlyHere;
   private long freeBytes = 1L << 30;
@@ -82,6 +84,17 @@ class DiagnosisTest {
   }
 
   @Test
+  void bothEndsOfAHalfUpgradedVenueAreNamed() {
+    needsUpgrade = true;
+    outdated = List.of("East hall");
+
+    assertThat(findings())
+        .containsExactly(
+            "This node needs an upgrade, and may not show all that is said.",
+            "“East hall” runs Harbor 97b06091 or older, and is refused.");
+  }
+
+  @Test
   void spentReceiptsAreAFault() {
     receiptsSpent = true;
     assertThat(findings()).singleElement().asString().contains("all the receipts");
@@ -119,7 +132,8 @@ class DiagnosisTest {
     return new Reading(
         at,
         at,
-        new Status(role, nearby, false, online, false, missing > 0, missing, false, 100),
+        new Status(
+            role, nearby, false, online, false, missing > 0, missing, false, 100, needsUpgrade),
         0,
         List.of(
             new Reading.Traffic(Link.Medium.WIFI, Link.Mode.BROADCAST, nearby, 0, 0, 0, 0),
@@ -134,6 +148,7 @@ class DiagnosisTest {
         new Reading.Clients(0, connections, 100),
         new Reading.People(0, 0),
         timeConfirmed,
-        receiptsSpent);
+        receiptsSpent,
+        outdated);
   }
 }

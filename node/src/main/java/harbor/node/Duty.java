@@ -1,0 +1,17 @@
+package harbor.node;
+
+/** Something that a server signs unasked. */
+interface Duty {
+  /**
+   * Adds what is due to the group. Call it once all of the group's other events are added.
+   *
+   * @param maySign false just after a start, while the node does not know its own past
+   */
+  void write(boolean maySign);
+
+  /** By {@link Clock#steadyMillis}. */
+  long dueAt();
+
+  /** After a failed write, it goes back to what the store says. */
+  void reload();
+}

@@ -1,0 +1,134 @@
+package harbor.node;
+
+import harbor.room.History;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.sync.Sync;
+import harbor.sync.lane.Arrival;
+import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Has a server release a message whose link cannot be fetched, if another person's talk waits on
+ * it. Otherwise one lost or made-up link would silence whoever answered that message, for good.
+ */
+final class LinkReleaser implements Duty {
+  /** Of time in which the server was not catching up. */
+  private static final long WAIT_MILLIS = 60_000;
+
+  /** So that gateways find it done, where the home server is in reach. */
+  private static final long HOME_WAIT_MILLIS = 30_000;
+
+  private static final long REVIEW_MILLIS = 5_000;
+  private static final int WAITERS_PER_AUTHOR = 16;
+  private static final int STEPS_MAX = 64;
+
+  private final Archive archive;
+  private final Readiness readiness;
+  private final Sync sync;
+  private final Clock clock;
+  private final KeepSigner signer;
+  private final Stopwatch caughtUp;
+
+  /** By author, the talk that needs another's and is not placed, and {@link #caughtUp} then. */
+  private final Map<UserId, Map<EventId, Long>> waiters = new LinkedHashMap<>();
+
+  private boolean hasReadStore;
+  private long reviewedAt;
+
+  LinkReleaser(Archive archive, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
+    this.archive = archive;
+    this.readiness = readiness;
+    this.sync = sync;
+    this.clock = clock;
+    this.signer = signer;
+    caughtUp = new Stopwatch(clock);
+  }
+
+  @Override
+  public void reload() {
+    hasReadStore = false;
+  }
+
+  @Override
+  public long dueAt() {
+    return waiters.isEmpty() ? Timers.NEVER : reviewedAt + REVIEW_MILLIS;
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    if (!hasReadStore) archive.store.events().forEachWaiting(this::note);
+    hasReadStore = true;
+    for (Arrival each : archive.group().stored) note(each.event());
+    if (!maySign || dueAt() > clock.steadyMillis()) return;
+    reviewedAt = clock.steadyMillis();
+    caughtUp.runIf(!readiness.isCatchingUp());
+    waiters.forEach(this::review);
+    waiters.values().removeIf(Map::isEmpty);
+    if (waiters.isEmpty()) caughtUp.runIf(false);
+  }
+
+  private void note(Event event) {
+    UserId author = event.id().author();
+    if (!event.isTalk() || !answersAnother((RoomEvent) event)) return;
+    if (archive.history().placed(event.id()) != null) return;
+    Map<EventId, Long> own = waiters.computeIfAbsent(author, same -> new LinkedHashMap<>());
+    if (own.size() < WAITERS_PER_AUTHOR) own.putIfAbsent(event.id(), caughtUp.millis());
+  }
+
+  private static boolean answersAnother(RoomEvent talk) {
+    return talk.blockingNeeds().stream().anyMatch(id -> !id.author().equals(talk.sender()));
+  }
+
+  private void review(UserId author, Map<EventId, Long> own) {
+    long wait = WAIT_MILLIS + (sync.homeLag().hearsHome() ? HOME_WAIT_MILLIS : 0);
+    Map<EventId, List<EventId>> byRoom = new HashMap<>();
+    for (Iterator<Map.Entry<EventId, Long>> all = own.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<EventId, Long> waiter = all.next();
+      if (archive.history().placed(waiter.getKey()) != null) {
+        all.remove();
+      } else if (caughtUp.millis() - waiter.getValue() >= wait) {
+        waiter.setValue(caughtUp.millis());
+        for (Placed stuck : stuckUnder(waiter.getKey()))
+          byRoom.computeIfAbsent(stuck.room(), same -> new ArrayList<>()).add(stuck.id());
+      }
+    }
+    byRoom.forEach((room, ids) -> signer.keep(room, author, ids, List.of()));
+  }
+
+  /** Other people's talk among the waiter's needs that lacks nothing but its link. */
+  private List<Placed> stuckUnder(EventId waiter) {
+    History history = archive.history();
+    List<Placed> stuck = new ArrayList<>();
+    Set<EventId> seen = new HashSet<>();
+    Deque<EventId> open = new ArrayDeque<>(List.of(waiter));
+    while (!open.isEmpty() && seen.size() < STEPS_MAX) {
+      EventId id = open.remove();
+      Event event =
+          seen.add(id) && history.placed(id) == null ? archive.store.events().held(id) : null;
+      if (event == null) continue;
+      Placed released = history.placeIfReleased(event);
+      if (released == null) open.addAll(event.blockingNeeds());
+      else if (!id.author().equals(waiter.author()) && mayList(released)) stuck.add(released);
+    }
+    return stuck;
+  }
+
+  /** A {@code KEEP} also restores what it lists, which must give nobody back a right. */
+  private boolean mayList(Placed talk) {
+    return archive.isNearItsRoomsTime(talk.room(), talk.time())
+        && archive.history().waitsForLink(talk.event());
+  }
+}

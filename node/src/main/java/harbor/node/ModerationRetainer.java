@@ -1,0 +1,74 @@
+package harbor.node;
+
+import harbor.room.History;
+import harbor.room.WithdrawnTalk;
+import harbor.room.event.Citations;
+import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
+import harbor.sync.lane.Arrival;
+import harbor.sync.time.Timers;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Has the home server retain the bans and deletions that it had accepted from a badge which then
+ * overdraws. Otherwise a moderator could undo them all, by signing more than she may.
+ */
+final class ModerationRetainer implements Duty {
+  private static final String NOTE = "retaining";
+
+  private final Archive archive;
+  private final Clock clock;
+  private final KeepSigner signer;
+  private final NotedIds noted;
+
+  /** One event of each badge that has just overdrawn. */
+  private final Set<EventId> due = new TreeSet<>();
+
+  ModerationRetainer(Archive archive, Clock clock, KeepSigner signer) {
+    this.archive = archive;
+    this.clock = clock;
+    this.signer = signer;
+    noted = new NotedIds(archive.store, NOTE);
+    due.addAll(noted.reload());
+  }
+
+  @Override
+  public void reload() {
+    due.clear();
+    due.addAll(noted.reload());
+  }
+
+  @Override
+  public long dueAt() {
+    return due.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    History history = archive.history();
+    if (archive.group().overdrawn) {
+      for (Arrival each : archive.group().stored) {
+        EventId id = each.event().id();
+        boolean isNew = due.stream().noneMatch(other -> other.author().equals(id.author()));
+        if (history.isOverdrawn(id) && isNew) due.add(id);
+      }
+    }
+    if (maySign) {
+      for (EventId id : due) retainModerationBy(id.author());
+      due.clear();
+    }
+    noted.write(due);
+  }
+
+  private void retainModerationBy(UserId moderator) {
+    for (EventId room : archive.history().roomsConcerning(moderator)) {
+      WithdrawnTalk withdrawn = archive.history().withdrawnTalk(room);
+      List<EventId> acts =
+          withdrawn == null ? List.of() : withdrawn.lastVoidedModerationBy(moderator);
+      List<EventId> some = acts.subList(0, Math.min(acts.size(), Citations.AFTER_MAX));
+      if (!some.isEmpty()) signer.keep(room, moderator, List.of(), some);
+    }
+  }
+}

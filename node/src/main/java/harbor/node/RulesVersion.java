@@ -1,0 +1,157 @@
+package harbor.node;
+
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.event.Body;
+import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import harbor.sync.time.Timers;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which version of the rules the venue's staff have announced. A node that follows an older one
+ * cannot read all that is said, and says that it needs an upgrade. It refuses nothing for that, or
+ * one stolen gateway could stop the venue. A server announces its own version, if that is news.
+ */
+final class RulesVersion implements Duty {
+  private static final Logger LOG = LoggerFactory.getLogger(RulesVersion.class);
+  private static final String NOTE = "rules";
+
+  /** No earlier version can read an announcement. */
+  private static final int FIRST_ANNOUNCED = 3;
+
+  private final Archive archive;
+  private final Device device;
+  private final Readiness readiness;
+  private final Clock clock;
+  private final NotedIds noted;
+
+  /** By badge, so that a revocation takes back one badge's word and no other's. */
+  private final Map<UserId, Placed> highest = new TreeMap<>();
+
+  private boolean needsUpgrade;
+  private boolean mayOweAnnouncement;
+
+  RulesVersion(Archive archive, Device device, Readiness readiness, Clock clock) {
+    this.archive = archive;
+    this.device = device;
+    this.readiness = readiness;
+    this.clock = clock;
+    noted = new NotedIds(archive.store, NOTE);
+    load();
+  }
+
+  boolean needsUpgrade() {
+    return needsUpgrade;
+  }
+
+  @Override
+  public void reload() {
+    load();
+  }
+
+  private void load() {
+    highest.clear();
+    for (EventId id : noted.reload()) {
+      Placed placed = archive.history().placed(id);
+      if (placed != null) note(placed);
+    }
+    mayOweAnnouncement = archive.isHost;
+    review();
+  }
+
+  @Override
+  public long dueAt() {
+    return mayOweAnnouncement ? clock.steadyMillis() : Timers.NEVER;
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    if (maySign && mayOweAnnouncement) announceIfNews();
+    boolean changed = archive.group().overdrawn;
+    for (Placed placed : archive.group().placed) {
+      if (placed.kind() == Kind.RULES) note(placed);
+      changed |= placed.kind() == Kind.RULES || placed.kind().revokes();
+      mayOweAnnouncement |=
+          archive.isHost
+              && placed.kind() == Kind.CREATE
+              && placed.event().version() < Event.VERSION;
+    }
+    if (!changed) return;
+    Set<EventId> ids = new TreeSet<>();
+    for (Placed each : highest.values()) ids.add(each.id());
+    noted.write(ids);
+    review();
+  }
+
+  private void note(Placed announcement) {
+    if (!announcement.room().equals(EventId.VENUE) || !isByStaff(announcement)) return;
+    highest.merge(
+        announcement.id().author(),
+        announcement,
+        (known, other) -> counts(known) && versionOf(known) >= versionOf(other) ? known : other);
+  }
+
+  private void review() {
+    boolean before = needsUpgrade;
+    needsUpgrade = announced() > Event.VERSION;
+    if (needsUpgrade && !before) {
+      LOG.warn(
+          "This node needs an upgrade: the venue follows version {} of the rules, and it knows only"
+              + " version {}. Until then it may not show all that is said.",
+          announced(),
+          Event.VERSION);
+    }
+  }
+
+  private int announced() {
+    return highest.values().stream()
+        .filter(this::counts)
+        .mapToInt(RulesVersion::versionOf)
+        .max()
+        .orElse(0);
+  }
+
+  /** It is no news in a venue that began with these rules, when they were the first. */
+  private void announceIfNews() {
+    mayOweAnnouncement = false;
+    int oldest = FIRST_ANNOUNCED;
+    for (Placed room : archive.store.events().creations())
+      oldest = Math.min(oldest, room.event().version());
+    if (Math.max(oldest, announced()) >= Event.VERSION) return;
+    Action action = new Action.AnnounceRules(Event.VERSION);
+    try {
+      new Signing(archive, readiness, clock).sign(new Request(device, EventId.VENUE, action, null));
+    } catch (Refused refusal) {
+      LOG.warn("Cannot announce the version of the rules: {}", refusal.getMessage());
+    }
+  }
+
+  private boolean counts(Placed announcement) {
+    History history = archive.history();
+    return history.verdict(announcement).isAccepted()
+        && !history.isRevoked(announcement.roomEvent().device());
+  }
+
+  private boolean isByStaff(Placed announcement) {
+    for (Enrolment each : archive.history().enrolments(announcement.roomEvent().device()))
+      if (each.badge().role() != Role.ATTENDEE) return true;
+    return false;
+  }
+
+  private static int versionOf(Placed announcement) {
+    return ((Body.Rules) announcement.roomEvent().body()).version();
+  }
+}

@@ -1,0 +1,87 @@
+package harbor.node;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
+import harbor.room.Action;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.sync.lane.Arrival;
+import org.jspecify.annotations.Nullable;
+
+/** Signs an event with a key that is on this node, and adds it to the group as an own one. */
+record Signing(Archive archive, Readiness readiness, Clock clock) {
+  /** Each follows 16 concurrent acts. */
+  private static final int LINKING_EVENTS_MAX = 16;
+
+  RoomEvent sign(Request request) throws Refused {
+    for (int links = 0; ; links++) {
+      try {
+        return store(request, compose(request));
+      } catch (Refused refusal) {
+        boolean needsLink =
+            request.action() instanceof Action.SetPower
+                && refusal.reason() == Refused.Reason.RESTRICTED;
+        if (!needsLink || links == LINKING_EVENTS_MAX) throw refusal;
+        signLink(request);
+      }
+    }
+  }
+
+  /**
+   * A change of levels must follow the acts that it could undo, and can name only 16. So events
+   * that change no level go first, and name the rest.
+   */
+  private void signLink(Request change) throws Refused {
+    Room room = requireNonNull(archive.open(change.room()));
+    Request link =
+        new Request(change.author(), room.id(), new Action.SetPower(room.levels()), null);
+    store(link, compose(link));
+  }
+
+  private RoomEvent store(Request request, RoomEvent event) {
+    Group group = archive.group();
+    archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
+    archive.add(new Arrival(event, null, false, true, 0));
+    // The room may not be open, and its last event may have been in the store before this run.
+    archive.orderClock.signed(requireNonNull(archive.history().placed(event.id())));
+    group.answers.add(() -> readiness.signed(event.device(), request.room()));
+    OwnEvent own = new OwnEvent(event.id(), request.transaction(), Delivery.ONLY_ON_THIS_DEVICE);
+    archive.store.putOwn(own);
+    if (event.kind() != Kind.CREATE)
+      archive.store.putNote(lastSignedKey(request), event.id().toString());
+    group.deliveries.add(own);
+    group.signed.add(new Group.Signed(event.device(), request.room()));
+    return event;
+  }
+
+  private RoomEvent compose(Request request) throws Refused {
+    String note = archive.store.note(lastSignedKey(request));
+    EventId lastSigned = note == null ? null : EventId.parse(note);
+    archive.timeCreditor.prepareFor(request.author(), request.room());
+    long now = clock.wallMillis();
+    long time = timeMin(request, lastSigned);
+    return archive
+        .history()
+        .compose(request.author(), request.room(), request.action(), now, time, lastSigned);
+  }
+
+  private long timeMin(Request request, @Nullable EventId lastSigned) {
+    long time =
+        Math.max(
+            archive.orderClock.timeToSign(request.room(), archive.history()),
+            readiness.timeMin(request.room()));
+    Placed lastOwn = archive.store.events().latestOf(request.room(), request.author().id());
+    if (lastOwn == null || lastOwn.id().equals(lastSigned)) return time;
+    return Math.max(time, archive.orderClock.estimateAfterLoss(lastOwn, archive.history()));
+  }
+
+  private static String lastSignedKey(Request request) {
+    return "signed." + request.author().id() + "." + request.room();
+  }
+}

@@ -1,0 +1,233 @@
+package harbor.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import harbor.room.History;
+import harbor.room.WithdrawnTalk;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.sync.Sync;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a server restore withdrawn talk that it had before the act which withdraws it was made, and
+ * talk whose author could now post again. A cut cannot tell such talk from what was backdated.
+ */
+final class TalkRestorer implements Duty {
+  private static final String NOTE = "restoring";
+
+  /** A cut can overtake the talk that it names. After so long, that may be lost. */
+  private static final long TIPS_WAIT_MILLIS = 60_000;
+
+  /** What came from the home server is left to that server, or every gateway would sign too. */
+  private static final long HOME_WAIT_MILLIS = 30_000;
+
+  private static final long RETRY_MILLIS = 1_000;
+  private static final int AUTHORS_PER_TURN = 16;
+
+  /** One author's talk in one room, which is to be looked at. */
+  private static final class Review {
+    final long since;
+    long dueAt;
+    boolean awaitsCatchUp;
+
+    Review(long since) {
+      this.since = since;
+      this.dueAt = since;
+    }
+  }
+
+  private final Archive archive;
+  private final Readiness readiness;
+  private final Sync sync;
+  private final Clock clock;
+  private final KeepSigner signer;
+  private final ArrivalLog log;
+
+  /** The rooms in which anybody's talk may have been withdrawn. */
+  private final Set<EventId> unexamined = new HashSet<>();
+
+  private final Map<EventId, Map<UserId, Review>> reviews = new LinkedHashMap<>();
+  private final NotedIds noted;
+
+  TalkRestorer(Archive archive, Readiness readiness, Sync sync, Clock clock, KeepSigner signer) {
+    this.archive = archive;
+    this.readiness = readiness;
+    this.sync = sync;
+    this.clock = clock;
+    this.signer = signer;
+    log = new ArrivalLog(archive);
+    noted = new NotedIds(archive.store, NOTE);
+    unexamined.addAll(noted.reload());
+  }
+
+  @Override
+  public void reload() {
+    log.reload();
+    reviews.clear();
+    unexamined.clear();
+    unexamined.addAll(noted.reload());
+  }
+
+  @Override
+  public long dueAt() {
+    if (!unexamined.isEmpty()) return clock.steadyMillis();
+    if (reviews.isEmpty()) return Timers.NEVER;
+    boolean catchingUp = readiness.isCatchingUp();
+    long dueAt = Timers.NEVER;
+    for (Map<UserId, Review> inRoom : reviews.values())
+      for (Review each : inRoom.values())
+        dueAt = Math.min(dueAt, each.awaitsCatchUp && catchingUp ? retryAt() : each.dueAt);
+    return dueAt;
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    List<Placed> placed = List.copyOf(archive.group().placed);
+    if (placed.isEmpty() && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
+    boolean catchingUp = readiness.isCatchingUp();
+    log.write(catchingUp);
+    placed.forEach(this::note);
+    if (maySign) reviewWhatIsDue(catchingUp);
+    Set<EventId> rooms = new HashSet<>(unexamined);
+    rooms.addAll(reviews.keySet());
+    noted.write(rooms);
+  }
+
+  private void note(Placed placed) {
+    History history = archive.history();
+    Kind kind = placed.kind();
+    if (placed.room().equals(EventId.VENUE)) {
+      if ((kind.revokes() || kind == Kind.BAN) && history.verdict(placed).isAccepted())
+        for (UserId user : WithdrawnTalk.subjectsOf(placed))
+          unexamined.addAll(history.roomsConcerning(user));
+    } else if (kind.isPost() || kind == Kind.REDACTION) {
+      if (history.wouldRestore(placed, true) && (kind == Kind.REDACTION || mayPostAgain(placed)))
+        schedule(placed.room(), placed.id().author());
+    } else if (kind == Kind.INVITE) {
+      UserId guest = requireNonNull(placed.subject());
+      if (!history.lastOfSender(placed.room(), guest, 1).isEmpty()) schedule(placed.room(), guest);
+    } else if (kind.governs() && kind != Kind.CREATE && history.verdict(placed).isAccepted()) {
+      unexamined.add(placed.room());
+    }
+  }
+
+  private void schedule(EventId room, UserId author) {
+    Review review =
+        reviews
+            .computeIfAbsent(room, same -> new TreeMap<>())
+            .computeIfAbsent(author, same -> new Review(clock.steadyMillis()));
+    review.awaitsCatchUp = false;
+  }
+
+  private void reviewWhatIsDue(boolean catchingUp) {
+    for (EventId room : unexamined.stream().sorted().collect(toList())) {
+      WithdrawnTalk withdrawn = archive.history().withdrawnTalk(room);
+      if (withdrawn != null) withdrawn.authors().forEach(author -> schedule(room, author));
+    }
+    unexamined.clear();
+    int left = AUTHORS_PER_TURN;
+    for (Map.Entry<EventId, Map<UserId, Review>> room : reviews.entrySet()) {
+      for (UserId author : List.copyOf(room.getValue().keySet())) {
+        Review review = requireNonNull(room.getValue().get(author));
+        if (review.dueAt > clock.steadyMillis() || (review.awaitsCatchUp && catchingUp)) continue;
+        if (left-- > 0 && review(room.getKey(), author, review, catchingUp))
+          room.getValue().remove(author);
+      }
+    }
+    reviews.values().removeIf(Map::isEmpty);
+  }
+
+  /** Returns whether it is done with. */
+  private boolean review(EventId room, UserId author, Review review, boolean catchingUp) {
+    WithdrawnTalk withdrawn = archive.history().withdrawnTalk(room);
+    List<Placed> talk = withdrawn == null ? List.of() : withdrawn.of(author, true);
+    if (withdrawn == null || talk.isEmpty()) return true;
+    long age = clock.steadyMillis() - review.since;
+    review.dueAt = retryAt();
+    boolean awaitsTime = sync.homeLag().hearsHome() && !archive.venueClock.agreesWithOthers();
+    if (age < TIPS_WAIT_MILLIS && (awaitsTime || withdrawn.awaitsTipsOf(author))) return false;
+
+    Map<EventId, ArrivalLog.@Nullable Entry> arrivals = new HashMap<>();
+    List<Placed> chosen = new ArrayList<>();
+    List<Placed> readmitted = new ArrayList<>();
+    for (Placed each : talk) {
+      if (cameInTime(each, withdrawn, arrivals)) chosen.add(each);
+      else if (mayPostAgain(each)) readmitted.add(each);
+    }
+    // What it lacks may be the act that takes the right away again, or another server's KEEP.
+    review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
+    if (!review.awaitsCatchUp) chosen.addAll(readmitted);
+    chosen.addAll(0, deletionsOfRestoredTalk(talk, chosen));
+    if (age < HOME_WAIT_MILLIS && isLeftToHome(chosen)) return false;
+    if (!chosen.isEmpty())
+      signer.keep(
+          room, author, chosen.stream().map(Placed::id).distinct().collect(toList()), List.of());
+    review.dueAt = clock.steadyMillis();
+    return !review.awaitsCatchUp;
+  }
+
+  private long retryAt() {
+    return clock.steadyMillis() + RETRY_MILLIS;
+  }
+
+  private boolean mayPostAgain(Placed talk) {
+    return archive.history().couldPost(talk.room(), talk.roomEvent().device());
+  }
+
+  private boolean cameInTime(
+      Placed talk, WithdrawnTalk withdrawn, Map<EventId, ArrivalLog.@Nullable Entry> arrivals) {
+    ArrivalLog.Entry came = log.of(talk.id());
+    if (came == null) return false;
+    return withdrawn.wasAcceptedBefore(
+        talk,
+        act -> {
+          ArrivalLog.Entry actCame = arrivals.computeIfAbsent(act.id(), log::of);
+          if (actCame == null || actCame.upTo() <= came.upTo()) return false;
+          long madeAt = madeAt(act);
+          // In a catch-up all talk would seem earlier than an act that is dated in the future.
+          boolean isFromTheFuture = madeAt > actCame.atMillis() + LateEvents.CLOCK_ERROR_MILLIS;
+          return madeAt > came.atMillis() && !(came.catchingUp() && isFromTheFuture);
+        });
+  }
+
+  /** Its time in the order is free of its author's known error, but has its room's lead. */
+  private long madeAt(Placed act) {
+    long lead = archive.orderClock.nowMillis(act.room()) - archive.venueClock.nowMillis();
+    return Math.max(Math.min(act.event().clock(), act.time()), act.time() - lead);
+  }
+
+  /** A message must not come back without its author's deletion of it, whenever that was made. */
+  private List<Placed> deletionsOfRestoredTalk(List<Placed> talk, List<Placed> chosen) {
+    List<Placed> deletions = new ArrayList<>();
+    for (Placed each : talk) {
+      if (each.kind() != Kind.REDACTION || !archive.isNearItsRoomsTime(each.room(), each.time()))
+        continue;
+      Placed target = archive.history().placed(requireNonNull(each.target()));
+      if (target != null && (chosen.contains(target) || archive.history().isRestored(target)))
+        deletions.add(each);
+    }
+    return deletions;
+  }
+
+  private boolean isLeftToHome(List<Placed> talk) {
+    if (talk.isEmpty() || !sync.homeLag().hearsHome()) return false;
+    for (Placed each : talk) {
+      ArrivalLog.Entry came = log.of(each.id());
+      if (came == null || !came.fromHome()) return false;
+    }
+    return true;
+  }
+}

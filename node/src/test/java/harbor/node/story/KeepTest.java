@@ -1,0 +1,439 @@
+package harbor.node.story;
+
+import static harbor.node.store.Delivery.REACHED_HOME;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Cut;
+import harbor.room.event.Device;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.graph.Relation;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a gateway or home server restores by itself, and what it leaves withdrawn. */
+class KeepTest {
+  private static final int MINUTE = 60_000;
+
+  private final Conference venue = new Conference(5);
+  private final RawEvents raw = new RawEvents(venue.creation.id());
+  private final Peer home = venue.home();
+  private final Peer gateway = venue.gateway("gateway");
+  private final Peer olga = new Peer(venue, venue.organiser);
+  private final Peer ana = venue.member("ana");
+
+  enum Loss {
+    KICK_FROM_A_CLOSED_ROOM,
+    DEMOTION,
+    LOST_BADGE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot(Loss loss) {
+    split();
+    Event before = sayAt(gateway, "Before");
+    takeAnasRight(loss);
+    sayAt(gateway, "After");
+
+    heal();
+
+    for (Peer each : List.of(home, gateway, olga))
+      assertThat(each.timeline()).containsExactly(before);
+    assertThat(keeps()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void soItIsAcrossRestartsAndAFullDisk(boolean crashesAtTheAct, boolean isFull) {
+    split();
+    Event before = sayAt(gateway, "Before");
+    gateway.reboot();
+    venue.pass(MINUTE);
+    Event kick = takeAnasRight(Loss.KICK_FROM_A_CLOSED_ROOM);
+    sayAt(gateway, "After");
+    gateway.restart();
+    if (crashesAtTheAct) {
+      // It is still holding its sends, so it can only note what it owes.
+      gateway.publish(kick);
+      gateway.restart();
+    }
+    gateway.disk.setFull(isFull);
+    venue.internet.connect(gateway);
+    venue.pass(MINUTE);
+    gateway.disk.setFull(false);
+
+    venue.pass(3 * MINUTE);
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, 0", "-3600000, 0", "0, 3600000", "0, -3600000"})
+  void andWhateverTheClocksOfTheAuthorAndTheModeratorSay(long anasSkew, long olgasSkew) {
+    ana.skewMillis = anasSkew;
+    olga.skewMillis = olgasSkew;
+    split();
+    Event before = sayAt(gateway, "Before");
+    takeAnasRight(Loss.DEMOTION);
+    sayAt(gateway, "After");
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_600_000, -3_600_000})
+  void orAGatewayThatStartedOfflineWithAWrongClock(long skewMillis) {
+    split();
+    gateway.switchOff();
+    gateway.skewMillis = skewMillis;
+    gateway.loseOrderMarks();
+    gateway.reboot();
+    venue.pass(MINUTE);
+    Event before = sayAt(gateway, "Before");
+    // A time that is told over a line is right only to within a second.
+    venue.pass(1_000);
+    takeAnasRight(Loss.DEMOTION);
+    venue.pass(1_000);
+    sayAt(gateway, "After");
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(before);
+  }
+
+  @Test
+  void talkThatMetNoServerInTimeIsLeftToAModerator() {
+    split();
+    Event unseen = ana.post("Only on her phone");
+    takeAnasRight(Loss.DEMOTION);
+    gateway.publish(unseen);
+
+    heal();
+
+    assertThat(home.timeline()).isEmpty();
+    assertThat(keeps()).isEmpty();
+  }
+
+  @Test
+  void aBanInForceWithdrawsItAndAnUnbanBringsItBack() {
+    split();
+    Event said = sayAt(gateway, "Before");
+    olga.act(new Action.Ban(ana.device.user()));
+    heal();
+    assertThat(home.timeline()).isEmpty();
+    assertThat(keeps()).isEmpty();
+
+    olga.act(new Action.Unban(ana.device.user(), ""));
+    venue.pass(2 * MINUTE);
+
+    for (Peer each : List.of(home, gateway, olga))
+      assertThat(each.timeline()).containsExactly(said);
+  }
+
+  @Test
+  void talkThatComesAfterAnUnbanIsShown() {
+    split();
+    olga.act(new Action.Ban(ana.device.user()));
+    olga.act(new Action.Unban(ana.device.user(), ""));
+    Event said = ana.post("Said while nobody is banned");
+
+    venue.internet.connect(ana);
+
+    venue.within(MINUTE, () -> olga.shows(said));
+  }
+
+  @Test
+  void aStolenBadgesRevocationIsNotSoftened() {
+    split();
+    sayAt(gateway, "Before");
+    revokeAna(Revocation.Reason.STOLEN);
+
+    heal();
+
+    assertThat(home.timeline()).isEmpty();
+  }
+
+  @Test
+  void aGuestsTalkOutlastsTheBanOfWhoeverInvitedHer() {
+    Peer ben = venue.member("ben");
+    venue.meet(olga, ben);
+    olga.act(new Action.SetPower(PowerLevels.USUAL.with(ben.device.user(), 50)));
+    olga.act(new Action.SetJoinRule(JoinRule.INVITE));
+    split();
+    Peer cy = venue.bystander("cy");
+    venue.meet(gateway, ben, cy);
+    ben.act(new Action.Invite(cy.device.user()));
+    venue.meet(gateway, ben, cy);
+    cy.act(new Action.Join());
+    Event said = cy.post("Thank you");
+    venue.meet(gateway, cy);
+    olga.actIn(EventId.VENUE, new Action.Ban(ben.device.user()));
+
+    heal();
+
+    assertThat(home.timeline()).containsExactly(said);
+  }
+
+  @Test
+  void aRestoredMessageDoesNotOutliveItsAuthorsDeletion() {
+    split();
+    Event said = sayAt(gateway, "Before");
+    takeAnasRight(Loss.KICK_FROM_A_CLOSED_ROOM);
+    Event deletion = ana.act(new Action.Redact(said.id()));
+    heal();
+
+    gateway.publish(deletion);
+    venue.pass(2 * MINUTE);
+
+    assertThat(home.replica().history().verdict(placedAtHome(deletion)).isAccepted()).isTrue();
+  }
+
+  @Test
+  void whatTheHomeServerPassedOnIsKeptByItAlone() {
+    List<Peer> others = List.of(venue.gateway("east"), venue.gateway("west"), gateway);
+    venue.meet(olga, ana, home);
+    olga.act(new Action.SetJoinRule(JoinRule.INVITE));
+    others.forEach(venue.internet::connect);
+    venue.pass(MINUTE);
+    Event said = sayAt(home, "Olga is offline");
+
+    Event kick = olga.act(new Action.Kick(ana.device.user()));
+    venue.internet.connect(olga);
+    venue.pass(3 * MINUTE);
+
+    assertThat(others).allMatch(each -> each.holds(kick) && each.shows(said));
+    assertThat(keeps()).hasSize(1);
+  }
+
+  @Test
+  void aNewGatewayKeepsNothingInItsCatchUp() {
+    split();
+    for (int i = 0; i < 200; i++) sayAt(home, "Seen " + i);
+    venue.awaitAgreement(home, olga);
+    olga.act(new Action.Ban(ana.device.user()));
+    olga.act(new Action.Unban(ana.device.user(), ""));
+    Peer fresh = venue.gateway("fresh");
+
+    venue.internet.connect(fresh);
+    venue.pass(5 * MINUTE);
+
+    assertThat(fresh.timeline()).hasSize(200);
+    assertThat(keeps()).isEmpty();
+  }
+
+  @Test
+  void onePersonGetsOnlySoMuchOfAServer() {
+    split();
+    olga.act(new Action.Ban(ana.device.user()));
+    olga.act(new Action.Unban(ana.device.user(), ""));
+    venue.pass(MINUTE);
+
+    for (int i = 0; i < 40; i++) {
+      sayAt(home, "From a client that ignores it " + i);
+      if (i == 10) home.restart();
+      venue.pass(20_000);
+    }
+
+    assertThat(keeps()).hasSize(16);
+  }
+
+  @Test
+  void aCutWhoseLastTipIsLostForGoodIsMended() {
+    split();
+    Event first = sayAt(gateway, "First");
+    Event second = ana.post("Only Olga gets this");
+    olga.publish(first);
+    olga.publish(second);
+    venue.pass(1_000);
+    Event demotion = olga.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
+
+    gateway.publish(demotion);
+    venue.pass(2 * MINUTE);
+
+    assertThat(gateway.timeline()).containsExactly(first);
+  }
+
+  @Test
+  void aMessageWhoseLinkIsLostIsReleasedOnlyOnceSomebodyWaitsOnIt() {
+    Peer ben = venue.member("ben");
+    venue.meet(ana, ben, home, gateway);
+    Event lost = ana.post("Lost");
+    RoomEvent next = ana.post("Next");
+    ben.publish(lost);
+    ben.publish(next);
+    Event reply = ben.act(new Action.Post("Reply", next.id()));
+    gateway.publish(next);
+    venue.pass(5 * MINUTE);
+    assertThat(gateway.timeline()).isEmpty();
+
+    gateway.publish(reply);
+    gateway.restart();
+
+    venue.within(3 * MINUTE, () -> gateway.timeline().equals(List.of(next, reply)));
+  }
+
+  @Test
+  void butNoAccompliceGivesADemotedUserHerVoiceBackThatWay() {
+    Peer ben = venue.member("ben");
+    venue.meet(ana, ben, olga, gateway);
+    gateway.publish(olga.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1))));
+    ben.publish(ana.post("Held back"));
+    RoomEvent next = ana.post("Hear me");
+    ben.publish(next);
+
+    gateway.publish(next);
+    gateway.publish(ben.act(new Action.React(next.id(), "+")));
+    venue.pass(5 * MINUTE);
+
+    assertThat(gateway.timeline()).isEmpty();
+  }
+
+  @Test
+  void noReceiptCoversALinkThatItsGiverLacks() {
+    split();
+    RoomEvent first = ana.post("First");
+    RoomEvent second = ana.post("Second");
+    home.publish(second);
+    home.act(new Action.Keep(List.of(second.id())));
+    venue.internet.jam(item -> Air.reveals(item, first));
+    venue.internet.connect(ana);
+    venue.pass(2 * MINUTE);
+    assertThat(home.timeline()).containsExactly(second);
+    assertThat(ana.deliveryOf(first)).isNotEqualTo(REACHED_HOME);
+
+    venue.internet.jam(item -> false);
+
+    venue.within(2 * MINUTE, () -> ana.deliveryOf(second) == REACHED_HOME);
+    assertThat(home.timeline()).containsExactly(first, second);
+  }
+
+  @Test
+  void aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing() {
+    Peer mod = venue.member("mod");
+    Peer ben = venue.member("ben");
+    venue.meet(olga, mod, ana, ben);
+    olga.act(new Action.SetPower(PowerLevels.USUAL.with(mod.device.user(), 50)));
+    Event spam = ana.post("Spam");
+    venue.meet(olga, mod, ana, ben, home, gateway);
+    Event deletion = mod.act(new Action.Redact(spam.id()));
+    Event ban = mod.act(new Action.Ban(ben.device.user()));
+    venue.meet(mod, home);
+
+    for (long i = 0; !home.replica().history().hasOverdrafts(); i++) {
+      Body heavy = new Body.Setting("", "x".repeat(8_000));
+      home.publish(raw.sign(mod.device, null, venue.wallMillis() + i, 0, heavy));
+    }
+    venue.internet.connect(gateway);
+    venue.within(10 * MINUTE, () -> gateway.replica().history().hasOverdrafts());
+    venue.pass(2 * MINUTE);
+
+    for (Peer each : List.of(home, gateway)) {
+      for (Event act : List.of(deletion, ban)) {
+        Placed placed = requireNonNull(each.replica().history().placed(act.id()));
+        assertThat(each.replica().history().verdict(placed).isAccepted()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aDemotionAfterManyConcurrentBansIsSignedAndUndoesNone() {
+    List<Device> moderators = new ArrayList<>();
+    List<RoomEvent> joins = new ArrayList<>();
+    PowerLevels levels = PowerLevels.USUAL;
+    for (int i = 0; i < 40; i++) {
+      Device moderator = venue.enrol("moderator " + i, Role.ATTENDEE);
+      moderators.add(moderator);
+      joins.add(raw.sign(moderator, null, venue.wallMillis(), 0, new Body.Join(null)));
+      olga.publish(moderator.enrolment());
+      olga.publish(joins.get(i));
+      levels = levels.with(moderator.user(), 50);
+    }
+    EventId promotion = olga.act(new Action.SetPower(levels)).id();
+    List<Event> bans = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      Body ban = new Body.SetMembership(Kind.BAN, new UserId(900 + i), null, Cut.KEEPS_NOTHING);
+      Citations cited = new Citations(promotion, null, List.of());
+      Draft draft =
+          new Draft(
+              venue.creation.id(), 0, null, venue.wallMillis() + 9, null, cited, List.of(), ban);
+      bans.add(moderators.get(i).sign(draft.after(joins.get(i))));
+    }
+    bans.forEach(olga::publish);
+
+    olga.act(new Action.SetPower(PowerLevels.USUAL));
+
+    for (Event ban : bans) {
+      Placed placed = requireNonNull(olga.replica().history().placed(ban.id()));
+      assertThat(olga.replica().history().verdict(placed).isAccepted()).isTrue();
+    }
+  }
+
+  /** Olga is online, and Ana is in the hall of a gateway that is not. */
+  private void split() {
+    venue.meet(home, gateway, olga, ana);
+    venue.internet.connect(olga);
+    venue.pass(MINUTE);
+  }
+
+  private void heal() {
+    venue.internet.connect(gateway);
+    venue.pass(3 * MINUTE);
+  }
+
+  private Event sayAt(Peer server, String text) {
+    venue.pass(20);
+    Event said = ana.post(text);
+    server.publish(said);
+    venue.pass(20);
+    return said;
+  }
+
+  private Event takeAnasRight(Loss loss) {
+    return switch (loss) {
+      case KICK_FROM_A_CLOSED_ROOM -> {
+        gateway.publish(olga.act(new Action.SetJoinRule(JoinRule.INVITE)));
+        yield olga.act(new Action.Kick(ana.device.user()));
+      }
+      case DEMOTION -> olga.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
+      case LOST_BADGE -> revokeAna(Revocation.Reason.LOST);
+    };
+  }
+
+  private Event revokeAna(Revocation.Reason reason) {
+    UserId user = ana.device.user();
+    Event revocation = venue.revoke(user, reason, home.replica().history().cutOf(user));
+    home.publish(revocation);
+    return revocation;
+  }
+
+  private Placed placedAtHome(Event event) {
+    return requireNonNull(home.replica().history().placed(event.id()));
+  }
+
+  private List<Placed> keeps() {
+    List<Placed> keeps = new ArrayList<>();
+    home.replica().history().related(Relation.KEEP, venue.creation.id()).forEach(keeps::add);
+    return keeps;
+  }
+}

@@ -1,0 +1,66 @@
+package harbor.node.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.event.Cut;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Revocation;
+import harbor.sync.frame.Frame;
+import harbor.sync.link.Link;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Nodes of different releases say so, and do not just fall silent. */
+class RulesVersionTest {
+  private final Conference venue = new Conference(3);
+  private final Peer gateway = venue.gateway("gateway");
+  private final Peer ana = venue.member("ana");
+
+  @Test
+  void aNodeThatHearsOfLaterRulesAsksForAnUpgradeAndRefusesNothing() {
+    Peer olga = new Peer(venue, venue.organiser);
+    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION + 1));
+    venue.meet(gateway, olga, ana);
+    olga.restart();
+    venue.pass(30_000);
+
+    assertThat(olga.replica().status().needsUpgrade()).isTrue();
+    assertThat(olga.replica().status().mayBeIncomplete()).isTrue();
+    assertThat(olga.ask(new Action.Ban(ana.device.user()), null).confirmations).hasSize(1);
+  }
+
+  @Test
+  void aRevocationTakesThatBack() {
+    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION + 1));
+    venue.meet(gateway, ana);
+
+    ana.publish(venue.revoke(gateway.device.user(), Revocation.Reason.STOLEN, Cut.KEEPS_NOTHING));
+
+    assertThat(ana.replica().status().needsUpgrade()).isFalse();
+  }
+
+  @Test
+  void anAttendeesWordAndTodaysVersionAskForNothing() {
+    ana.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION + 1));
+    gateway.actIn(EventId.VENUE, new Action.AnnounceRules(Event.VERSION));
+    venue.meet(gateway, ana);
+
+    assertThat(gateway.replica().status().needsUpgrade()).isFalse();
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseIsRefusedAndNamed() {
+    byte[] frame =
+        new Frame(Frame.tagOf(ana.device.venue()), ana.device.id(), false, List.of()).encode();
+    frame[0] = 1 << 1;
+
+    gateway.tell(replica -> replica.heard(gateway.radio, Link.EVERYONE, frame));
+
+    assertThat(gateway.replica().outdatedNeighbours()).containsExactly(ana.device.id());
+    assertThat(gateway.replica().status().neighbours()).isZero();
+    venue.pass(180_000);
+    assertThat(gateway.replica().outdatedNeighbours()).isEmpty();
+  }
+}

@@ -1,0 +1,131 @@
+package harbor.room;
+
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Pages;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.state.RoomState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the talk in one room that a {@code KEEP} would restore, and tells whether it came before
+ * what withdraws it. It is good until the next event.
+ */
+public final class WithdrawnTalk {
+  /** Of one author's events in the room, the last so many are looked at. */
+  public static final int EVENTS_READ_MAX = 1_024;
+
+  private final History history;
+  private final EventStore store;
+  private final Rooms rooms;
+  private final RoomState state;
+  private final EventId room;
+  private final List<Placed> venueSanctions;
+
+  /** The acts that can withdraw talk here, and the revocations. */
+  private final List<Placed> acts = new ArrayList<>();
+
+  private final Map<Set<EventId>, Predicate<Placed>> verdictsWithout = new HashMap<>();
+
+  WithdrawnTalk(History history, EventStore store, Rooms rooms, RoomState state) {
+    this.history = history;
+    this.store = store;
+    this.rooms = rooms;
+    this.state = state;
+    room = state.creation().id();
+    venueSanctions = history.venueSanctions();
+    acts.addAll(venueSanctions);
+    for (Placed each : state.stateEvents())
+      if (each.kind().governs() && each.kind() != Kind.CREATE) acts.add(each);
+  }
+
+  /** Everyone who may have any, ascending. Most of them will have none. */
+  public Set<UserId> authors() {
+    Set<UserId> users = new TreeSet<>(state.mayHaveLostTalk());
+    for (Placed sanction : venueSanctions)
+      for (UserId user : subjectsOf(sanction))
+        if (state.roster().member(user) != null) users.add(user);
+    return users;
+  }
+
+  /** For a revocation, a retirement or a ban from the venue. */
+  public static Iterable<UserId> subjectsOf(Placed sanction) {
+    if (sanction.event() instanceof Revocation revocation) return revocation.users();
+    UserId subject = sanction.subject();
+    return subject == null ? List.of() : List.of(subject);
+  }
+
+  /** What a server's or a moderator's {@code KEEP} would restore, the earliest first. */
+  public List<Placed> of(UserId author, boolean byServer) {
+    List<Placed> talk = new ArrayList<>(store.lastOfSender(room, author, EVENTS_READ_MAX));
+    talk.removeIf(each -> !state.wouldRestore(each, byServer));
+    Collections.reverse(talk);
+    return talk;
+  }
+
+  /** Whether a cut names events of the author that have yet to come, and may keep more then. */
+  public boolean awaitsTipsOf(UserId author) {
+    for (Placed act : acts) {
+      for (EventId tip : act.event().cut().all())
+        if (tip.author().equals(author) && store.placed(tip) == null && !history.isVoid(tip))
+          return true;
+    }
+    return false;
+  }
+
+  /** Whether the talk was accepted, with no {@code KEEP}, before the later acts were made. */
+  public boolean wasAcceptedBefore(Placed talk, Predicate<Placed> isLater) {
+    Set<EventId> later = new HashSet<>();
+    for (Placed act : acts) if (isLater.test(act)) later.add(act.id());
+    return !later.isEmpty() && verdictsWithout.computeIfAbsent(later, this::without).test(talk);
+  }
+
+  /**
+   * Of an overdrawn badge's void bans and deletions of others' events, those that would be accepted
+   * but for overdrafts: the last of each chain, since to retain that retains the rest.
+   */
+  public List<EventId> lastVoidedModerationBy(UserId user) {
+    if (history.isVoid(room)) return List.of();
+    RoomState before = rooms.resolve(state.creation(), store.stateEvents(room), any -> true, false);
+    List<RoomEvent> last = new ArrayList<>();
+    for (Placed each : Pages.ofSender(store, room, user)) {
+      EventId target = each.kind() == Kind.REDACTION ? each.target() : null;
+      boolean moderates =
+          each.kind() == Kind.BAN || (target != null && !target.author().equals(user));
+      if (!moderates || !history.isVoid(each.id()) || !before.verdict(each).isAccepted()) continue;
+      last.removeIf(each.roomEvent()::sharesChainWith);
+      last.add(each.roomEvent());
+    }
+    return last.stream().map(RoomEvent::id).collect(Collectors.toList());
+  }
+
+  private Predicate<Placed> without(Set<EventId> later) {
+    Set<EventId> leftOut = new HashSet<>(later);
+    List<Placed> rest = new ArrayList<>(state.stateEvents());
+    for (int size = -1; size != leftOut.size(); ) {
+      size = leftOut.size();
+      for (Placed each : rest) if (needsAny(each, leftOut)) leftOut.add(each.id());
+    }
+    rest.removeIf(each -> leftOut.contains(each.id()));
+    RoomState then =
+        rooms.resolve(state.creation(), rest, each -> !leftOut.contains(each.id()), true);
+    return talk -> !needsAny(talk, leftOut) && then.verdict(talk).isAccepted();
+  }
+
+  private static boolean needsAny(Placed placed, Set<EventId> ids) {
+    return !Collections.disjoint(ids, placed.event().blockingNeeds());
+  }
+}
