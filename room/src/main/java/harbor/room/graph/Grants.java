@@ -24,8 +24,9 @@ public final class Grants {
     List<EventId> grants = new ArrayList<>();
     for (Placed link = event; link != null && seen.add(link.id()); ) {
       boolean needsLevel = link.kind() != Kind.JOIN && link.kind() != Kind.CREATE;
-      if (needsLevel && !link.power().equals(link.room()) && store.placed(link.power()) != null)
-        grants.add(link.power());
+      // Its author may have named anything, and a cut that waited for talk would never be placed.
+      Placed power = needsLevel ? store.placed(link.power()) : null;
+      if (power != null && power.kind() == Kind.SET_POWER) grants.add(power.id());
       Placed membership = link.membership() == null ? null : store.placed(link.membership());
       if (membership == null || !membership.room().equals(event.room())) break;
       if (membership.kind() == Kind.INVITE) grants.add(membership.id());

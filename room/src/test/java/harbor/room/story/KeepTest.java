@@ -256,6 +256,18 @@ class KeepTest extends Story {
   }
 
   @Test
+  void nobodyHoldsUpTheirOwnRevocationByNamingTalkAsTheirLevels() throws Refused {
+    Event talk = hall.post(cy, "talk");
+    hall.forge(ben, new Citations(talk.id(), null, List.of()), talk.id(), new Body.Redaction());
+    Cut cut = hall.history.cutOf(ben.user());
+
+    Event revocation =
+        Revocation.ofBadge(conference.organiser, ben.user(), Revocation.Reason.STOLEN, cut, 0);
+
+    assertThat(hall.verdict(hall.add(revocation))).isEqualTo(Verdict.ACCEPTED);
+  }
+
+  @Test
   void anActThatNeedsTalkIsNeverPlaced() throws Refused {
     Event talk = hall.post(cy, "talk");
 
