@@ -110,7 +110,8 @@ public final class Client {
         json.path("catching_up").asBoolean(),
         json.path("events_missing").asInt(),
         json.path("storage_full").asBoolean(),
-        json.path("events_held").asInt());
+        json.path("events_held").asInt(),
+        json.path("needs_upgrade").asBoolean());
   }
 
   /** Each room that the user is in, read afresh. */
