@@ -35,18 +35,18 @@ final class Contest {
 
   /** Why a power event other than the creation does not contend, or null if it does. */
   @Nullable Verdict objection(Placed event) {
-    if (room.placement.isRevoked(event)) return Verdict.REVOKED;
+    if (room.sanctions.revokes(event)) return Verdict.REVOKED;
     if (!is(room.membership(event), JOIN, CREATE)) return Verdict.NOT_JOINED;
     return isEntitled(event) ? null : Verdict.LEVEL_TOO_LOW;
   }
 
-  private boolean isEntitled(Placed event) {
+  boolean isEntitled(Placed event) {
     if (event.kind() == CREATE) return true;
     Placed power = room.power(event);
     if (!is(room.membership(event), JOIN, CREATE)) return false;
     if (power.kind() != CREATE && !isEntitled(power)) return false;
     PowerLevels cited = room.granted(power);
-    int own = room.level(Terms.sender(event), cited);
+    int own = room.ownLevel(event, cited);
     if (room.unlistings(event).anyMatch(this::isEntitled))
       own = Math.max(own, cited.usersDefault());
     return own >= room.required(event, cited, room.namedPowers(event).filter(this::isEntitled))

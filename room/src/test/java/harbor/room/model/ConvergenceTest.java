@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
-import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -51,21 +50,6 @@ class ConvergenceTest {
     Promises.neverSwap(partial, whole);
     Promises.bansHideNothingMeanwhile(new Outcome(story, partial));
     Promises.hold(new Outcome(story, whole));
-  }
-
-  @Example
-  void aSeniorsKickMayOutlastTheInvitationThatItsJoinRestsOn() {
-    anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(4432071479198319712L);
-  }
-
-  @Example
-  void aRevokedClosingShutsNobodyOut() {
-    anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(2956958023192923597L);
-  }
-
-  @Example
-  void aDefaultThatIsInForceCanBeUsed() {
-    anyOrderAnySubsetAndAnyRestartGiveWhatTheReferenceDoes(-1664329452525485320L);
   }
 
   /** Wholly shuffled, backwards, or roughly as signed: each makes the engine wait differently. */

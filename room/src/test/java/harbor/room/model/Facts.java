@@ -1,5 +1,7 @@
 package harbor.room.model;
 
+import harbor.room.event.Event;
+import harbor.room.graph.Placed;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,10 +16,13 @@ final class Facts {
     HELD,
     PLACEMENT,
     VERDICT,
+    RESTORED,
+    RESTORABLE,
     ORDER,
     LEVELS,
     JOIN_RULE,
     SETTINGS,
+    VALUE,
     MEMBERS,
     JOINED_COUNT,
     DIGEST,
@@ -32,7 +37,31 @@ final class Facts {
   private final Map<Key, Object> values = new LinkedHashMap<>();
 
   void put(Topic topic, Object of, @Nullable Object value) {
-    if (value != null) values.put(new Key(topic, of), value);
+    if (value != null) values.put(new Key(topic, of), comparable(value));
+  }
+
+  /** What talk has as its previous event depends on the order of arrival, and nothing shows it. */
+  private static Object comparable(Object value) {
+    if (value instanceof List<?> list) return list.stream().map(Facts::comparable).toList();
+    if (!(value instanceof Placed at) || !Needs.isTalk(at.event())) return value;
+    return new Placed(
+        at.event(), at.room(), at.time(), null, at.target(), at.power(), at.membership());
+  }
+
+  /** Of rooms, names and the directory, with the verdicts of the state events. */
+  Facts state() {
+    Facts state = new Facts();
+    values.forEach(
+        (key, value) -> {
+          boolean isState =
+              switch (key.topic) {
+                case HELD, RESTORED, RESTORABLE, ORDER, EDIT, REDACTION -> false;
+                case PLACEMENT, VERDICT -> !Needs.isTalk(((Event) key.of).kind());
+                default -> true;
+              };
+          if (isState) state.values.put(key, value);
+        });
+    return state;
   }
 
   List<String> differencesFrom(Facts expected) {

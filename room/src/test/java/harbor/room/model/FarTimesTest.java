@@ -119,18 +119,24 @@ class FarTimesTest {
       List<EventId> names = story.ids(each -> each.kind() == Kind.OPAQUE);
       Set<EventId> after =
           new TreeSet<>(dice.some(names.subList(Math.max(0, names.size() - 15), names.size()), 90));
-      if (dice.percent(50)) after.add(dice.pick(List.copyOf(node.placed.keySet())));
-      Placed previous = latestOf(author);
+      boolean isTalk = dice.percent(60);
+      List<Placed> others =
+          node.placed.values().stream()
+              .filter(each -> isTalk || !Needs.isTalk(each.event()))
+              .toList();
+      if (dice.percent(50)) after.add(dice.pick(others).id());
+      Placed previous = latestActOf(author);
+      EventId basis = isTalk ? previous.membershipHandedOn() : null;
       Draft draft =
           new Draft(
               room,
-              previous.roomEvent().sequence() + 1,
-              previous.id(),
+              isTalk ? 0 : previous.roomEvent().sequence() + 1,
+              isTalk ? null : previous.id(),
               0,
               null,
-              new Citations(null, null, List.copyOf(after)),
+              new Citations(null, basis, List.copyOf(after)),
               List.of(),
-              new Body.Message("Hostile"));
+              isTalk ? new Body.Message("Hostile") : new Body.Join(null));
       long latest = node.latestTimeOf(draft);
       add(author.sign(draft.advancedBy(latest + 1)), room, author);
       add(author.sign(draft.advancedBy(latest)), room, author);
@@ -145,9 +151,10 @@ class FarTimesTest {
       }
     }
 
-    private Placed latestOf(Device author) {
+    private Placed latestActOf(Device author) {
       return node.history().lastOfSender(room, author.user(), 99).stream()
           .filter(each -> each.roomEvent().device().equals(author.id()))
+          .filter(each -> !Needs.isTalk(each.event()))
           .findFirst()
           .orElseThrow();
     }

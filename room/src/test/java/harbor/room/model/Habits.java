@@ -6,13 +6,16 @@ import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.HOME_RECEIPT;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
 import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.LEAVE;
 import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.PROFILE;
 import static harbor.room.event.Kind.REACTION;
 import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.RETIRE;
 import static harbor.room.event.Kind.REVOCATION;
+import static harbor.room.event.Kind.RULES;
 import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
@@ -54,7 +57,9 @@ final class Habits {
     for (Kind kind : List.of(LEAVE, SETTING, EDIT, REDACTION)) {
       kinds.addAll(Collections.nCopies(dice.pick(List.of(0, 0, 1, 3)), kind));
     }
-    kinds.addAll(dice.some(List.of(REACTION, PROFILE, HOME_RECEIPT, REVOCATION, CREATE), 25));
+    kinds.addAll(Collections.nCopies(dice.pick(List.of(0, 1, 2, 4)), KEEP));
+    kinds.addAll(
+        dice.some(List.of(REACTION, PROFILE, HOME_RECEIPT, REVOCATION, RETIRE, RULES, CREATE), 25));
   }
 
   Kind nextKind() {

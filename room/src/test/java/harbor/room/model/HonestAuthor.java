@@ -1,5 +1,14 @@
 package harbor.room.model;
 
+import static harbor.room.event.Kind.BAN;
+import static harbor.room.event.Kind.CREATE;
+import static harbor.room.event.Kind.ENROLMENT;
+import static harbor.room.event.Kind.HOME_RECEIPT;
+import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
+import static harbor.room.event.Kind.PROFILE;
+import static harbor.room.event.Kind.RETIRE;
+import static harbor.room.event.Kind.RULES;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +24,17 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.MessageOptions;
+import harbor.room.event.OldIdentities;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.Revocation.Reason;
 import harbor.room.event.Right;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import java.util.EnumSet;
@@ -54,9 +68,13 @@ final class HonestAuthor {
     }
     Room room = replica.history().room(roomId);
     if (room == null) return;
-    boolean inVenue = Set.of(Kind.CREATE, Kind.PROFILE, Kind.HOME_RECEIPT).contains(kind);
+    if (!replica.isUpgraded() && Set.of(KEEP, RETIRE, RULES).contains(kind)) return;
+    boolean inVenue =
+        Set.of(CREATE, PROFILE, HOME_RECEIPT, RETIRE, RULES).contains(kind)
+            || (kind == BAN && dice.percent(3));
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      Device device = dice.pick(devices);
+      boolean isServers = kind == RULES || (kind == KEEP && dice.percent(35));
+      Device device = isServers ? Cast.GATEWAY : dice.pick(devices);
       Action action = intend(kind, device.user(), room);
       if (action != null && perform(replica, device, inVenue ? EventId.VENUE : roomId, action))
         return;
@@ -65,11 +83,18 @@ final class HonestAuthor {
 
   boolean perform(Replica replica, Device device, EventId room, Action action) {
     try {
-      publish(
-          replica,
-          replica.history().compose(device, room, action, habits.nextClock()),
-          room,
-          device.key());
+      History history = replica.history();
+      boolean joinsFirst = replica.isUpgraded() && history.lacksOfficialJoin(device, room);
+      if (joinsFirst && !(action instanceof Action.Join || action instanceof Action.Leave))
+        perform(replica, device, room, new Action.Join());
+      RoomEvent event = history.compose(device, room, action, habits.nextClock());
+      if (!replica.isUpgraded()) {
+        event = OldAuthor.insteadOf(event, device, replica);
+        // An organiser had no more rights than the levels gave.
+        if (event.kind() == JOIN && !history.verdict(history.placeOf(event)).isAccepted())
+          return false;
+      }
+      publish(replica, event, room, device.key());
       return true;
     } catch (Refused refused) {
       if (FOR_WANT_OF_LEVEL.contains(refused.verdict())) {
@@ -83,20 +108,35 @@ final class HonestAuthor {
 
   /** However the levels in force came about, whoever they allow to act must be able to. */
   private static boolean hasLevelFor(Action action, UserId user, History history, EventId id) {
-    Room room = requireNonNull(history.room(id));
+    Room room = history.room(id);
+    if (room == null) return false;
     // The demotion check comes first, so it may name the refusal of someone who is no member
     // anyway.
     if (room.membership(user) != Membership.JOINED) return false;
     PowerLevels levels = room.levels();
     UserId creator = room.creation().roomEvent().sender();
-    int own = user.equals(creator) ? Integer.MAX_VALUE : levels.of(user);
+    int own =
+        user.equals(creator) || isOfficial(user, room, history)
+            ? Integer.MAX_VALUE
+            : levels.of(user);
     if (action instanceof Action.Post) return own >= levels.neededFor(Right.POST);
     if (action instanceof Action.Configure) return own >= levels.neededFor(Right.SETTINGS);
     if (action instanceof Action.SetJoinRule) return own >= levels.neededFor(Right.GOVERN);
     return action instanceof Action.Ban ban
         && own >= levels.neededFor(Right.BAN)
         && own > levels.of(ban.user())
-        && !ban.user().equals(creator);
+        && !ban.user().equals(creator)
+        && !isOfficial(ban.user(), room, history);
+  }
+
+  private static boolean isOfficial(UserId user, Room room, History history) {
+    Member member = room.member(user);
+    if (member == null || member.membership() != Membership.JOINED) return false;
+    Placed join = member.since();
+    return user.equals(Cast.USERS.get(0))
+        && !Needs.isOld(join.event())
+        && history.enrolments(join.roomEvent().device()).stream()
+            .anyMatch(enrolment -> enrolment.id().equals(join.membership()));
   }
 
   Action founding(UserId creator) {
@@ -105,16 +145,18 @@ final class HonestAuthor {
   }
 
   private void revoke(Replica replica) {
-    UserId user = victim();
-    Device device =
-        dice.pick(Cast.DEVICES.stream().filter(each -> each.user().equals(user)).toList());
+    Device device = dice.percent(15) ? Cast.GATEWAY : dice.pick(Cast.devicesOf(victim()));
     Cut cut = replica.history().cutOf(device.user());
-    Revocation revocation =
-        dice.percent(50)
-            ? Revocation.ofBadge(
-                Cast.ORGANISER, device.user(), Revocation.Reason.STOLEN, cut, habits.nextClock())
-            : Revocation.ofDevice(
-                Cast.ORGANISER, device.id(), Revocation.Reason.STOLEN, cut, habits.nextClock());
+    Reason reason = dice.percent(50) ? Reason.LOST : dice.pick(List.of(Reason.values()));
+    long clock = habits.nextClock();
+    boolean isOne = dice.percent(50);
+    Event revocation =
+        !replica.isUpgraded()
+            ? OldIdentities.revocation(
+                Cast.ORGANISER, device.user(), isOne ? device.id() : null, cut, clock)
+            : isOne
+                ? Revocation.ofDevice(Cast.ORGANISER, device.id(), reason, cut, clock)
+                : Revocation.ofBadge(Cast.ORGANISER, device.user(), reason, cut, clock);
     publish(replica, revocation, EventId.VENUE, Cast.ORGANISER);
   }
 
@@ -148,15 +190,40 @@ final class HonestAuthor {
       case JOIN -> room.membership(user) == Membership.JOINED ? null : new Action.Join();
       case LEAVE -> new Action.Leave();
       case SETTING -> new Action.Configure(dice.pick(List.of("name", "topic")), text);
-      case MESSAGE -> new Action.Post(text, dice.percent(40) ? recent(room) : null);
+      case MESSAGE -> {
+        EventId root = dice.percent(10) ? recent(room) : null;
+        MessageOptions options =
+            new MessageOptions(MessageOptions.Type.TEXT, root, List.of(), false);
+        yield new Action.Post(text, dice.percent(40) ? recent(room) : null, options);
+      }
       case EDIT -> new Action.Edit(recent(room), text);
       case REACTION -> new Action.React(recent(room), "+1");
-      case REDACTION -> new Action.Redact(recent(room));
+      case REDACTION -> new Action.Redact(dice.percent(10) ? someSetting(room) : recent(room));
       case PROFILE -> new Action.Rename(text);
+      case KEEP -> keeping(room);
+      case RETIRE -> new Action.Retire(victim(), dice.percent(70) ? Reason.LOST : Reason.STOLEN);
+      case RULES -> new Action.AnnounceRules(3);
       case HOME_RECEIPT -> new Action.Acknowledge(List.of(recent(room)));
-      case ENROLMENT, REVOCATION, OPAQUE, KEEP, RETIRE, RULES ->
+      case ENROLMENT, REVOCATION, OPAQUE ->
           throw new IllegalArgumentException(kind + " is no action");
     };
+  }
+
+  /** Most of what is withdrawn, whether or not it can come back. */
+  private @Nullable Action keeping(Room room) {
+    List<EventId> withdrawn =
+        room.pageAfter(null, Integer.MAX_VALUE).stream()
+            .filter(entry -> !entry.placed().kind().isState())
+            .filter(entry -> dice.percent(entry.verdict().isAccepted() ? 10 : 80))
+            .map(entry -> entry.placed().id())
+            .sorted()
+            .toList();
+    return withdrawn.isEmpty() ? null : new Action.Keep(withdrawn, List.of());
+  }
+
+  private EventId someSetting(Room room) {
+    Placed name = room.settings().get("name");
+    return name == null ? room.id() : name.id();
   }
 
   /** Often one who has just spoken or moderated, perhaps on another island: that makes races. */

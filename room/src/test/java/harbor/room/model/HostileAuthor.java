@@ -6,11 +6,14 @@ import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.HOME_RECEIPT;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
 import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.PROFILE;
 import static harbor.room.event.Kind.REACTION;
 import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.RETIRE;
 import static harbor.room.event.Kind.REVOCATION;
+import static harbor.room.event.Kind.RULES;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
 import static harbor.room.event.Kind.UNBAN;
@@ -26,14 +29,20 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.MessageOptions;
+import harbor.room.event.OldIdentities;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
+import harbor.room.identity.BadgeRange;
+import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -50,39 +59,57 @@ final class HostileAuthor {
   private final Dice dice;
   private final Habits habits;
 
-  /**
-   * For lies about threads, settings and levels. They have dice of their own, and so change no
-   * plot.
-   */
-  private final Dice lies;
+  /** Whether the event that is being made has the old form. */
+  private boolean isOld;
 
-  private final Habits liarsHabits;
-
-  HostileAuthor(Story story, Dice dice, Habits habits, Dice lies) {
-    this.lies = lies;
-    this.liarsHabits = new Habits(lies);
+  HostileAuthor(Story story, Dice dice, Habits habits) {
     this.story = story;
     this.dice = dice;
     this.habits = habits;
   }
 
-  void act(Kind kind, Device device, EventId intendedRoom) {
+  void act(Kind kind, Device device, EventId intendedRoom, boolean inOldForm) {
+    isOld = inOldForm && !Set.of(KEEP, RETIRE, RULES).contains(kind);
     if (kind == REVOCATION) {
-      SigningKey signer = dice.percent(80) ? Cast.ORGANISER : device.key();
-      Cut cut = Cut.at(dice.some(story.ids(event -> isBy(device.user(), event)), 40));
-      story.add(
-          Revocation.ofDevice(
-              signer, device.id(), Revocation.Reason.STOLEN, cut, habits.nextClock()),
-          EventId.VENUE,
-          signer);
+      revoke(device);
       return;
     }
     Device signer = dice.percent(5) ? forgerOf(device) : device;
     if (kind == MESSAGE && dice.percent(5)) kind = Kind.OPAQUE;
-    Draft draft = kind == CREATE ? founding() : draft(kind, signer, roomFor(kind, intendedRoom));
+    EventId room = roomFor(kind, intendedRoom);
+    Draft draft =
+        kind == CREATE
+            ? founding()
+            : Needs.isTalk(kind) && !isOld ? talk(kind, signer, room) : inChain(kind, signer, room);
     if (kind != CREATE && dice.percent(5))
       draft = draft.advancedBy(dice.pick(List.of(1L, 60_000L, WireReader.VARLONG_MAX)));
-    story.add(signer.sign(draft), draft.room(), signer.key());
+    story.add(
+        isOld ? Version2.sign(signer, draft) : signer.sign(draft), draft.room(), signer.key());
+  }
+
+  private void revoke(Device device) {
+    SigningKey signer = dice.percent(80) ? Cast.ORGANISER : device.key();
+    Cut cut = cut(story.events.stream().filter(event -> isBy(device.user(), event)).toList());
+    Revocation.Reason reason = dice.pick(List.of(Revocation.Reason.values()));
+    BadgeRange range =
+        new BadgeRange(device.user(), new UserId(device.user().number() + dice.below(2)));
+    long clock = habits.nextClock();
+    Event revocation =
+        isOld
+            ? OldIdentities.revocation(signer, device.user(), device.id(), cut, clock)
+            : dice.percent(60)
+                ? Revocation.ofDevice(signer, device.id(), reason, cut, clock)
+                : Revocation.ofRange(signer, range, reason, cut, clock);
+    story.add(revocation, EventId.VENUE, signer);
+  }
+
+  /** At some of these, now and then in the wrong list. */
+  private Cut cut(List<Event> candidates) {
+    Set<EventId> acts = new TreeSet<>();
+    Set<EventId> talk = new TreeSet<>();
+    for (Event tip : dice.some(candidates, 40))
+      (Needs.isTalk(tip) != dice.percent(NONSENSE_PERCENT) ? talk : acts).add(tip.id());
+    return new Cut(List.copyOf(acts), isOld ? List.of() : List.copyOf(talk));
   }
 
   private Device forgerOf(Device victim) {
@@ -92,7 +119,8 @@ final class HostileAuthor {
 
   private EventId roomFor(Kind kind, EventId intended) {
     if (dice.percent(NONSENSE_PERCENT)) return dice.percent(50) ? EventId.VENUE : anything();
-    return (kind == PROFILE || kind == HOME_RECEIPT) && dice.percent(60) ? EventId.VENUE : intended;
+    boolean isVenues = Set.of(PROFILE, HOME_RECEIPT, RETIRE, RULES).contains(kind);
+    return dice.percent(isVenues ? 70 : kind == BAN ? 3 : 0) ? EventId.VENUE : intended;
   }
 
   private Draft founding() {
@@ -103,11 +131,12 @@ final class HostileAuthor {
         EventId.VENUE, 0, null, habits.nextClock(), null, Citations.INHERITED, List.of(), body);
   }
 
-  private Draft draft(Kind kind, Device device, EventId room) {
+  private Draft inChain(Kind kind, Device device, EventId room) {
     Event previous =
         dice.percent(15)
             ? null
-            : cite(room, e -> e instanceof RoomEvent own && own.device().equals(device.id()));
+            : cite(room, e -> isOf(device, e) && !Needs.isTalk(e) && Needs.isOld(e) == isOld);
+    if (dice.percent(3)) previous = cite(room, e -> isOf(device, e));
     int sequence =
         previous instanceof RoomEvent link ? link.sequence() + 1 : previous == null ? 0 : 1;
     if (previous != null && dice.percent(2)) sequence++;
@@ -122,38 +151,90 @@ final class HostileAuthor {
                         || e.kind() == JOIN
                         || e.kind() == CREATE
                         || dice.percent(15)));
-    Set<EventId> after = new TreeSet<>();
-    while (dice.percent(35) && after.size() < 3)
-      after.add(requireNonNullElse(id(cite(room, e -> e.kind().isState())), anything()));
-    EventId target = null;
-    if (kind == EDIT
-        || kind == REACTION
-        || kind == REDACTION
-        || (kind == MESSAGE && dice.percent(30))) {
-      target =
-          requireNonNullElse(
-              id(cite(room, e -> !e.kind().isState() || dice.percent(10))), anything());
-    }
+    if (dice.percent(kind != JOIN ? 1 : device.user().number() == 0 ? 60 : 5))
+      membership = (dice.percent(85) ? device : dice.pick(Cast.DEVICES)).enrolment();
     return new Draft(
         room,
         sequence,
         id(previous),
         dice.percent(40) ? 0 : habits.nextClock(),
-        target,
-        new Citations(
-            inherits ? null : id(power), inherits ? null : id(membership), List.copyOf(after)),
-        List.of(
-            dice.percent(70) ? anything() : EventId.hashOf(dice.pick(story.events).id().toBytes())),
+        id(target(kind, room)),
+        new Citations(inherits ? null : id(power), inherits ? null : id(membership), after(room)),
+        parents(),
         body(kind, room, power));
+  }
+
+  /** Its link may dangle, skip or lead forwards, and its time may be too early. */
+  private Draft talk(Kind kind, Device device, EventId intended) {
+    UserId user = device.user();
+    Event basis =
+        cite(
+            intended,
+            e -> isBy(user, e) && (e.kind() == JOIN || e.kind() == CREATE || dice.percent(2)));
+    if (basis == null || !user.equals(basis.author())) basis = device.enrolment();
+    boolean isServer = device.enrolment().badge().role().compareTo(Role.GATEWAY) >= 0;
+    boolean isServers = kind == KEEP && dice.percent(isServer ? 85 : 10);
+    Event link = dice.percent(15) ? null : cite(intended, e -> isOf(device, e) && Needs.isTalk(e));
+    if (dice.percent(3)) link = cite(intended, e -> isBy(user, e));
+    EventId linkId = id(link);
+    if (dice.percent(8)) linkId = neverSigned();
+    Event target = target(kind, intended);
+    Event power = cite(intended, e -> e.kind() == SET_POWER || e.kind() == CREATE);
+    long clock = habits.nextClock();
+    List<Event> passed = Arrays.asList(basis, link, target);
+    if (dice.percent(kind == KEEP ? 75 : 30)) passed = story.events;
+    long time = 1 + dice.below(3) * dice.below(3);
+    time +=
+        passed.stream()
+            .filter(Objects::nonNull)
+            .mapToLong(Needs::declared)
+            .filter(each -> each < 1L << 50)
+            .max()
+            .orElse(0);
+    if (dice.percent(20)) time = dice.percent(75) ? clock : time - 1;
+    return new Draft(
+        intended,
+        linkId == null ? 0 : 1 + dice.below(255),
+        linkId == null ? null : new EventId(linkId.high(), linkId.middle(), user.number()),
+        clock,
+        time - clock,
+        id(target),
+        new Citations(
+            dice.percent(40) ? null : id(power), isServers ? null : basis.id(), after(intended)),
+        parents(),
+        body(kind, intended, power));
+  }
+
+  private List<EventId> after(EventId room) {
+    Set<EventId> after = new TreeSet<>();
+    while (dice.percent(35) && after.size() < 3)
+      after.add(requireNonNullElse(id(cite(room, e -> e.kind().isState())), anything()));
+    return List.copyOf(after);
+  }
+
+  private @Nullable Event target(Kind kind, EventId room) {
+    if (!Set.of(EDIT, REACTION, REDACTION).contains(kind) && !(kind == MESSAGE && dice.percent(30)))
+      return null;
+    Predicate<Event> isFit = e -> !e.kind().isState() && !(isOld && Needs.isTalk(e));
+    return requireNonNullElse(
+        cite(room, e -> isFit.test(e) || dice.percent(10)), dice.pick(story.events));
+  }
+
+  private List<EventId> parents() {
+    return List.of(
+        dice.percent(70) ? anything() : EventId.hashOf(dice.pick(story.events).id().toBytes()));
   }
 
   private Body body(Kind kind, EventId room, @Nullable Event power) {
     String text = "hostile " + story.events.size();
     UserId banned = kind == INVITE || kind == UNBAN ? dice.pickRecent(story.subjects(BAN)) : null;
     UserId subject = banned != null && dice.percent(70) ? banned : dice.pick(Cast.USERS);
+    Predicate<Event> isHere = e -> isIn(room, e) || room.equals(EventId.VENUE);
     Cut cut =
-        Cut.at(
-            dice.some(story.ids(e -> isIn(room, e) && (isBy(subject, e) || dice.percent(10))), 40));
+        cut(
+            story.events.stream()
+                .filter(isHere.and(e -> isBy(subject, e) || dice.percent(10)))
+                .toList());
     EventId rule = id(cite(room, e -> e.kind() == SET_JOIN_RULE || e.kind() == CREATE));
     EventId prior = id(cite(room, e -> isAbout(subject, e)));
     return switch (kind) {
@@ -166,32 +247,39 @@ final class HostileAuthor {
       case UNBAN, INVITE -> new Body.SetMembership(kind, subject, prior, Cut.KEEPS_NOTHING);
       case JOIN -> new Body.Join(rule);
       case LEAVE -> new Body.Leave();
-      case SETTING -> new Body.Setting(lies.percent(25) ? "address" : "name", text);
+      case SETTING -> new Body.Setting(dice.percent(25) ? "address" : "name", text);
       case MESSAGE -> new Body.Message(text, options(room));
       case EDIT -> new Body.Edit(text);
       case REACTION -> new Body.Reaction("-1");
       case REDACTION -> new Body.Redaction();
       case PROFILE -> new Body.Profile(text);
       case HOME_RECEIPT -> new Body.HomeReceipt(List.of(anything().high()));
+      case KEEP ->
+          new Body.Keep(
+              story.ids(e -> dice.percent(isIn(room, e) && !e.kind().isState() ? 60 : 10)).stream()
+                  .sorted()
+                  .toList());
+      case RETIRE ->
+          new Body.Retire(
+              subject, dice.percent(60) ? Revocation.Reason.LOST : Revocation.Reason.STOLEN, cut);
+      case RULES -> new Body.Rules(dice.below(5));
       case OPAQUE -> new Body.Opaque(31, ByteBuffer.allocate(3));
-      case KEEP, RETIRE, RULES, ENROLMENT, REVOCATION, CREATE ->
-          throw new IllegalArgumentException(kind.name());
+      case ENROLMENT, REVOCATION, CREATE -> throw new IllegalArgumentException(kind.name());
     };
   }
 
   /** Now and then it claims to have seen levels that nobody set, or signs the older form. */
   private Body levelChange(@Nullable Event power, UserId subject, Cut cut) {
     PowerLevels cited = levelsOf(power);
-    PowerLevels claimed =
-        lies.percent(25) ? liarsHabits.changed(cited, lies.pick(Cast.USERS)) : null;
-    PowerLevels replaced = claimed == null && lies.percent(50) ? cited : claimed;
+    PowerLevels claimed = dice.percent(25) ? habits.changed(cited, dice.pick(Cast.USERS)) : null;
+    PowerLevels replaced = claimed == null && (!isOld || dice.percent(50)) ? cited : claimed;
     return new Body.SetPower(
         habits.changed(requireNonNullElse(claimed, cited), subject), cut, replaced);
   }
 
   private MessageOptions options(EventId room) {
-    if (!lies.percent(15)) return MessageOptions.PLAIN;
-    EventId root = lies.pickRecent(story.ids(e -> isIn(room, e) || lies.percent(5)));
+    if (!dice.percent(15)) return MessageOptions.PLAIN;
+    EventId root = dice.pickRecent(story.ids(e -> isIn(room, e) || dice.percent(5)));
     return new MessageOptions(MessageOptions.Type.TEXT, root, List.of(), false);
   }
 
@@ -225,6 +313,10 @@ final class HostileAuthor {
 
   private static boolean isBy(UserId user, Event event) {
     return event instanceof RoomEvent signed && signed.sender().equals(user);
+  }
+
+  private static boolean isOf(Device device, Event event) {
+    return event instanceof RoomEvent signed && signed.device().equals(device.id());
   }
 
   private static boolean isAbout(UserId user, Event event) {

@@ -4,9 +4,13 @@ import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
 import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.LEAVE;
 import static harbor.room.event.Kind.MESSAGE;
+import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.RETIRE;
+import static harbor.room.event.Kind.REVOCATION;
 import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
@@ -22,12 +26,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import harbor.room.event.Body;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.Right;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.limit.Allowance;
@@ -55,13 +61,22 @@ final class Promises {
       followsWhatItAnswers(outcome, event);
       if (outcome.story.sights.containsKey(event.event())) isWelcomeAtHome(outcome, event);
       if (!outcome.isAccepted(event) || event.kind() == CREATE) continue;
+      if (outcome.isRestored(event)) {
+        wasOnceAllowed(outcome, event);
+        continue;
+      }
       outcome.require(
           outcome.revocationsOf(event).noneMatch(act -> outcome.signedBefore(act, event)),
           event,
           "got round a revocation");
-      if (event.room().equals(EventId.VENUE)) continue;
-      doesNotGetRoundABan(outcome, event);
-      doesNotGetRoundADemotion(outcome, event);
+      if (event.room().equals(EventId.VENUE) || Needs.isServersKeep(event.event())) continue;
+      if (outcome.isOfficial(event)) {
+        outcome.require(sender(event).equals(Cast.USERS.get(0)), event, "is no organiser's");
+        outcome.require(wasEverOpen(outcome, event), event, "got into a private room");
+      } else {
+        doesNotGetRoundABan(outcome, event);
+        doesNotGetRoundADemotion(outcome, event);
+      }
       if (event.kind() == SET_POWER) {
         isNotUndoneByOtherChanges(outcome, event);
         isTakenAwayOnlyByADemotion(outcome, event);
@@ -72,6 +87,57 @@ final class Promises {
         outcome.require(isByAMember(outcome, event), event, "is not a member's");
       }
     }
+  }
+
+  /**
+   * Only posts come back, and only those of someone who was once let in and given the level. No
+   * server undoes a ban in force, and nobody a theft or a ban from the venue.
+   */
+  private static void wasOnceAllowed(Outcome outcome, Placed event) {
+    Terms room = outcome.roomOf(event);
+    UserId user = sender(event);
+    boolean isOwnRedaction = is(event, REDACTION) && room.targetsOwn(event);
+    outcome.require(event.kind().isPost() || isOwnRedaction, event, "is restored, and no post");
+    outcome.require(
+        outcome.aboutSender(event, CREATE, INVITE).findAny().isPresent()
+            || outcome
+                .beside(event, CREATE, SET_JOIN_RULE)
+                .anyMatch(act -> rule(act) == JoinRule.PUBLIC),
+        event,
+        "is restored for a stranger");
+    List<PowerLevels> tables = outcome.beside(event, CREATE, SET_POWER).map(Terms::levels).toList();
+    int most =
+        tables.stream()
+            .mapToInt(each -> Math.max(room.ownLevel(event, each), each.usersDefault()))
+            .max()
+            .orElseThrow();
+    outcome.require(
+        isOwnRedaction || tables.stream().anyMatch(each -> each.neededFor(Right.POST) <= most),
+        event,
+        "is restored for someone who could never post");
+    outcome.require(
+        outcome
+            .revocationsOf(event)
+            .allMatch(
+                act -> isOnlyLost(act) || (!is(act, BAN) && outcome.signedBefore(event, act))),
+        event,
+        "is restored for a barred badge");
+    Placed ban = outcome.reference.banInForce(user, event.room());
+    outcome.require(
+        ban == null
+            || outcome.signedBefore(event, ban)
+            || outcome
+                .beside(event, KEEP)
+                .filter(outcome::isAccepted)
+                .anyMatch(keep -> !Needs.isServersKeep(keep.event())),
+        event,
+        "is restored by a server, against a ban");
+  }
+
+  static boolean isOnlyLost(Placed sanction) {
+    return sanction.event() instanceof Revocation revocation
+        ? revocation.reason() == Revocation.Reason.LOST
+        : body(sanction) instanceof Body.Retire retire && retire.why() == Revocation.Reason.LOST;
   }
 
   static void neverSwap(Reference part, Reference whole) {
@@ -95,6 +161,8 @@ final class Promises {
     // An honest event does whatever its verdict, and any other post does unless it is rejected.
     boolean isHonest = outcome.story.sights.containsKey(event.event());
     boolean isShown = event.kind().isPost() && outcome.isAccepted(event);
+    if (isHonest && Needs.link(event.event()) != null)
+      outcome.require(outcome.reference.placement.linkedTo(event) != null, event, "dangles");
     for (EventId earlier : Arrays.asList(event.previous(), event.target(), event.threadRoot())) {
       if (earlier == null || !(isHonest || isShown || earlier.equals(event.previous()))) continue;
       outcome.require(outcome.get(earlier).key().compareTo(event.key()) < 0, event, "is too early");
@@ -185,6 +253,7 @@ final class Promises {
       if (level >= levels(room.create).of(user)) continue;
       for (Placed later : outcome.beside(act, MESSAGE, SETTING, INVITE, BAN, KICK).toList()) {
         if (!sender(later).equals(user) || outcome.signedBefore(later, act)) continue;
+        if (outcome.isRestored(later) || outcome.isOfficial(later)) continue;
         int least = room.required(later, levels(room.create), outcome.beside(act, SET_POWER));
         outcome.require(
             level >= least || !outcome.isAccepted(later), later, "got round a demotion");
@@ -211,10 +280,18 @@ final class Promises {
             });
   }
 
+  private static boolean wasEverOpen(Outcome outcome, Placed event) {
+    return everHad(JoinRule.PUBLIC, outcome, event);
+  }
+
   private static boolean wasEverClosed(Outcome outcome, Placed event) {
+    return everHad(JoinRule.INVITE, outcome, event);
+  }
+
+  private static boolean everHad(JoinRule rule, Outcome outcome, Placed event) {
     return outcome
         .beside(event, CREATE, SET_JOIN_RULE)
-        .anyMatch(act -> outcome.isAccepted(act) && rule(act) == JoinRule.INVITE);
+        .anyMatch(act -> outcome.isAccepted(act) && rule(act) == rule);
   }
 
   /**
@@ -234,7 +311,7 @@ final class Promises {
     Terms room = outcome.roomOf(event);
     List<Placed> acts =
         room.events.stream().filter(act -> POWER_KINDS.contains(act.kind())).toList();
-    ToIntFunction<Placed> rank = act -> room.level(sender(act), levels(room.power(act)));
+    ToIntFunction<Placed> rank = act -> room.ownLevel(act, levels(room.power(act)));
     int backing =
         acts.stream()
             .filter(act -> outcome.withNeeds(act).contains(event.event()))
@@ -249,6 +326,10 @@ final class Promises {
             .toList();
     Set<Event> smaller = new LinkedHashSet<>();
     ahead.forEach(act -> smaller.addAll(outcome.withNeeds(act)));
+    // Without them a revoked closing would stand here, and shut the join out.
+    for (Placed act : outcome.reference.verdicts.keySet())
+      if (is(act, REVOCATION, RETIRE, BAN) && act.room().equals(EventId.VENUE))
+        smaller.addAll(outcome.withNeeds(act));
     Contest contest = new Contest(room);
     List<Placed> needed =
         acts.stream().filter(act -> act.kind() != CREATE && smaller.contains(act.event())).toList();
@@ -256,8 +337,6 @@ final class Promises {
         act -> ahead.stream().anyMatch(each -> each.equals(act) || contest.follows(each, act));
     smaller.remove(event.event());
     smaller.addAll(Placement.only(Enrolment.class, outcome.story.events));
-    // Without them a revoked closing would stand here, and shut the join out.
-    smaller.addAll(Placement.only(Revocation.class, outcome.story.events));
     Predicate<Set<Placed>> isGoodWithout =
         ignored ->
             new Reference(List.copyOf(smaller), outcome.story.witness, Allowance.USUAL, ignored)
@@ -271,6 +350,7 @@ final class Promises {
   /** Throw someone out, then close the room: they stay out, unless invited or it opens again. */
   private static void doesNotGetIntoAClosedRoom(Outcome outcome, Placed join) {
     if (outcome.aboutSender(join, INVITE).anyMatch(outcome::isAccepted)) return;
+    if (outcome.aboutSender(join, JOIN).anyMatch(outcome::isOfficial)) return;
     List<Placed> rules = outcome.beside(join, SET_JOIN_RULE).filter(outcome::isAccepted).toList();
     for (Placed closing : rules) {
       if (rule(closing) != JoinRule.INVITE || !outcome.signedBefore(closing, join)) continue;
@@ -306,7 +386,7 @@ final class Promises {
     Predicate<Placed> lost = grant -> !outcome.isAccepted(grant) && isExcused(outcome, grant);
     return switch (outcome.verdict(event)) {
       case ACCEPTED, OVERRULED -> true;
-      case REVOKED -> outcome.revocationsOf(event).anyMatch(blindCut);
+      case REVOKED -> outcome.revocationsOf(event).anyMatch(blindCut.or(act -> is(act, BAN)));
       case KICKED ->
           outcome.aboutSender(event, KICK).anyMatch(blindCut)
               && (!is(event, MESSAGE, JOIN) || wasEverClosed(outcome, event));

@@ -6,16 +6,19 @@ import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.ENROLMENT;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
 import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.PROFILE;
 import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.RETIRE;
 import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
 import static harbor.room.event.Kind.UNBAN;
 import static harbor.room.model.Terms.is;
 import static harbor.room.model.Terms.sender;
+import static harbor.room.model.Terms.subject;
 import static java.util.stream.Collectors.toSet;
 
 import harbor.room.event.Event;
@@ -83,6 +86,32 @@ enum Situation {
       o ->
           o.accepted(SETTING)
               .anyMatch(a -> o.accepted(SETTING).anyMatch(b -> !a.power().equals(b.power())))),
+  OLD_TALK_RESTORED(o -> restored(o).anyMatch(m -> Needs.isOld(m.event()))),
+  RESTORED_BY_A_SERVER(o -> isRestoredBy(o, true)),
+  RESTORED_BY_A_MODERATOR(o -> isRestoredBy(o, false)),
+  RESTORED_AFTER_A_LOSS(o -> restored(o).anyMatch(o.reference.sanctions::revokes)),
+  LISTED_IN_VAIN(
+      o ->
+          o.all(MESSAGE)
+              .filter(m -> !o.isAccepted(m))
+              .anyMatch(m -> o.accepted(KEEP).anyMatch(keep -> lists(keep, m)))),
+  RELEASED_FROM_ITS_LINK(
+      o ->
+          o.events.stream()
+              .anyMatch(
+                  e -> Needs.link(e.event()) != null && o.reference.placement.linkedTo(e) == null)),
+  BOTH_FORMS_IN_ONE_CUT(
+      o ->
+          o.accepted(BAN, KICK, SET_POWER)
+              .map(Terms::cut)
+              .filter(cut -> !cut.talkTips().isEmpty())
+              .anyMatch(cut -> o.all(MESSAGE).anyMatch(m -> cut.tips().contains(m.id())))),
+  OFFICIAL_ACT_STANDS(o -> o.accepted(BAN, KICK, SET_POWER).anyMatch(o::isOfficial)),
+  CREATOR_REMOVED(
+      o -> o.accepted(BAN, KICK).anyMatch(act -> subject(act).equals(act.room().author()))),
+  RETIREMENT(o -> o.accepted(RETIRE).findAny().isPresent()),
+  SETTINGS_IN_BOTH_FORMS(
+      o -> o.accepted(SETTING).map(e -> Needs.isOld(e.event())).distinct().count() == 2),
   RENAMING(o -> o.accepted(PROFILE).findAny().isPresent());
 
   @SuppressWarnings("ImmutableEnumChecker") // The predicates hold no state.
@@ -94,6 +123,20 @@ enum Situation {
 
   boolean isIn(Outcome outcome) {
     return test.test(outcome);
+  }
+
+  private static Stream<Placed> restored(Outcome o) {
+    return o.events.stream().filter(o::isRestored);
+  }
+
+  private static boolean isRestoredBy(Outcome o, boolean server) {
+    return o.accepted(KEEP)
+        .filter(keep -> Needs.isServersKeep(keep.event()) == server)
+        .anyMatch(keep -> restored(o).anyMatch(talk -> lists(keep, talk)));
+  }
+
+  private static boolean lists(Placed keep, Placed talk) {
+    return Needs.listedBy(keep.event()).contains(talk.id());
   }
 
   private static boolean raced(Outcome o, Placed one, Placed other) {

@@ -83,16 +83,28 @@ final class Story {
       if (event.kind() == Kind.ENROLMENT) continue;
       text.append(sights.containsKey(event) ? "\n  " : "\n! ")
           .append(event)
-          .append(" in ")
+          .append(Needs.isOld(event) ? " (old) in " : " in ")
           .append(rooms.get(event));
       if (event instanceof RoomEvent signed) {
         text.append(
-            " by %s#%d %s after %s"
+            " by %s#%d at %d %s target %s link %s %s"
                 .formatted(
-                    signed.device(), signed.sequence(), signed.body(), signed.citations().after()));
+                    signed.device(),
+                    signed.sequence(),
+                    Needs.declared(event),
+                    signed.body(),
+                    signed.target(),
+                    Needs.link(event),
+                    signed.citations()));
       } else if (event instanceof Revocation revocation) {
         text.append(
-            " of %s %s %s".formatted(revocation.user(), revocation.device(), revocation.cut()));
+            " of %s to %s %s %s %s"
+                .formatted(
+                    revocation.user(),
+                    revocation.lastUser(),
+                    revocation.device(),
+                    revocation.reason(),
+                    revocation.cut()));
       }
       outcome.verdicts.forEach(
           (placed, verdict) -> {
@@ -104,7 +116,7 @@ final class Story {
                         placed.previous(),
                         placed.power(),
                         placed.membership(),
-                        verdict));
+                        outcome.restored.contains(placed) ? "restored" : verdict));
           });
     }
     return text.toString().replaceAll("\\b([0-9a-f]{8})[0-9a-f]{32}\\b", "$1");

@@ -1,5 +1,13 @@
 package harbor.room.model;
 
+import static harbor.room.event.Kind.BAN;
+import static harbor.room.event.Kind.KEEP;
+import static harbor.room.event.Kind.KICK;
+import static harbor.room.event.Kind.MESSAGE;
+import static harbor.room.event.Kind.RETIRE;
+import static harbor.room.event.Kind.REVOCATION;
+import static harbor.room.event.Kind.SET_POWER;
+import static harbor.room.event.Kind.UNBAN;
 import static java.util.Objects.requireNonNull;
 
 import harbor.room.Action;
@@ -23,6 +31,9 @@ import net.jqwik.api.Arbitrary;
  * Makes a history from a seed. People act on a few islands, each with its own replica, and news
  * passes between them now and then, not always whole. A device that turns up on an island without
  * its own latest events is a phone restored from a backup: it forks its sequence.
+ *
+ * <p>Most stories begin in the old forms. An island goes over to the new ones when it is upgraded,
+ * or hears of one. Hostile authors go on using both.
  */
 final class Storyteller {
   private final Story story = new Story();
@@ -37,7 +48,7 @@ final class Storyteller {
     dice = new Dice(seed);
     habits = new Habits(dice);
     honest = new HonestAuthor(story, dice, habits);
-    hostile = new HostileAuthor(story, dice, habits, new Dice(Long.reverse(seed)));
+    hostile = new HostileAuthor(story, dice, habits);
   }
 
   static Story honest(long seed) {
@@ -58,13 +69,17 @@ final class Storyteller {
   private Story tell(int hostilePercent) {
     begin(hostilePercent > 0);
     int newsPercent = dice.pick(List.of(15, 35, 70));
+    int upgradePercent = dice.pick(List.of(0, 3, 10, 10, 30, 30));
     for (int steps = 20 + dice.below(40); steps > 0; steps--) {
       List<EventId> rooms = story.ids(event -> event.kind() == Kind.CREATE);
       EventId room = dice.percent(85) ? rooms.get(0) : dice.pick(rooms);
       Device device = nextActor();
       Replica island = requireNonNull(homes.get(device));
+      if (dice.percent(upgradePercent)) island.upgrade();
       if (dice.percent(hostilePercent)) {
-        hostile.act(habits.nextKind(), device, room);
+        Kind kind = habits.nextKind();
+        Device signer = kind == KEEP && dice.percent(50) ? Cast.GATEWAY : device;
+        hostile.act(kind, signer, room, !island.isUpgraded() || dice.percent(15));
         dice.pick(islands).offer(story.events.get(story.events.size() - 1));
       } else {
         List<Device> here =
@@ -72,6 +87,7 @@ final class Storyteller {
         honest.act(habits.nextKind(), island, here, room);
       }
       if (dice.percent(2)) quarrel(room);
+      if (dice.percent(2)) withdrawAndKeep(room);
       if (dice.percent(newsPercent)) carryNews(dice.pick(islands), dice.pick(islands));
       if (dice.percent(4)) homes.put(device, dice.pick(islands));
     }
@@ -93,6 +109,18 @@ final class Storyteller {
     honest.perform(sides.get(0), three.get(2), roomId, new Action.Kick(three.get(1).user()));
   }
 
+  /** Also too rare: someone loses a right while she talks elsewhere, and others keep the talk. */
+  private void withdrawAndKeep(EventId room) {
+    List<Replica> sides = dice.shuffled(islands);
+    for (int i = 1 + dice.below(3); i > 0; i--)
+      honest.act(MESSAGE, sides.get(0), Cast.DEVICES, room);
+    Kind sanction = dice.pick(List.of(BAN, BAN, KICK, SET_POWER, REVOCATION, RETIRE));
+    honest.act(sanction, sides.get(1), Cast.DEVICES, room);
+    carryNews(sides.get(1), sides.get(0));
+    if (dice.percent(30)) honest.act(UNBAN, sides.get(0), Cast.DEVICES, room);
+    honest.act(KEEP, sides.get(0), Cast.DEVICES, room);
+  }
+
   /** Often one who was just thrown out, and is unaware of it or looking for a way back. */
   private Device nextActor() {
     UserId thrownOut =
@@ -107,8 +135,10 @@ final class Storyteller {
   private void begin(boolean withImpostor) {
     Replica hall = new Replica(story.witness);
     for (Device device : Cast.DEVICES) story.add(device.enrolment(), EventId.VENUE, device.key());
+    story.add(Cast.GATEWAY.enrolment(), EventId.VENUE, Cast.GATEWAY.key());
     if (withImpostor) story.add(Cast.IMPOSTOR.enrolment(), EventId.VENUE, Cast.IMPOSTOR.key());
     story.events.forEach(hall::offer);
+    if (dice.percent(50)) hall.upgrade();
     Device founder = dice.pick(Cast.DEVICES);
     honest.perform(hall, founder, EventId.VENUE, honest.founding(founder.user()));
     Room room =

@@ -14,15 +14,15 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
+import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
-import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -42,11 +42,13 @@ final class Terms {
   private static final int CREATOR_LEVEL = 1_000_000_000;
 
   final Placement placement;
+  final Sanctions sanctions;
   final Placed create;
   final List<Placed> events;
   private final Map<Placed, PowerLevels> grants = new HashMap<>();
 
-  Terms(Placement placement, Placed create) {
+  Terms(Placement placement, Sanctions sanctions, Placed create) {
+    this.sanctions = sanctions;
     this.placement = placement;
     this.create = create;
     this.events = placement.inOrder().stream().filter(e -> e.room().equals(create.id())).toList();
@@ -57,7 +59,11 @@ final class Terms {
   }
 
   static boolean isState(Placed event) {
-    return POWER_KINDS.contains(event.kind()) || is(event, INVITE, JOIN, LEAVE, SETTING);
+    return isState(event.kind());
+  }
+
+  static boolean isState(Kind kind) {
+    return POWER_KINDS.contains(kind) || MEMBERSHIP_KINDS.contains(kind) || kind == SETTING;
   }
 
   static Body body(Placed event) {
@@ -69,6 +75,7 @@ final class Terms {
   }
 
   static UserId subject(Placed event) {
+    if (body(event) instanceof Body.Retire retire) return retire.subject();
     return body(event) instanceof Body.SetMembership change ? change.subject() : sender(event);
   }
 
@@ -76,16 +83,6 @@ final class Terms {
     return body(event) instanceof Body.SetPower set
         ? set.levels()
         : ((Body.Create) body(event)).levels();
-  }
-
-  /** Its target and the root of its thread. */
-  static List<EventId> answeredBy(RoomEvent event) {
-    List<EventId> ids = new ArrayList<>();
-    if (event.target() != null) ids.add(event.target());
-    if (event.body() instanceof Body.Message message && message.options().thread() != null) {
-      ids.add(message.options().thread());
-    }
-    return ids;
   }
 
   /** The levels that the author of a {@code SET_POWER} says that it saw. */
@@ -174,9 +171,7 @@ final class Terms {
   }
 
   static Cut cut(Placed event) {
-    return body(event) instanceof Body.SetPower set
-        ? set.cut()
-        : ((Body.SetMembership) body(event)).cut();
+    return Needs.cut(event.event());
   }
 
   @Nullable Placed inRoom(@Nullable EventId id) {
@@ -216,6 +211,23 @@ final class Terms {
     return rule != null && rule.kind() == SET_JOIN_RULE ? rule : create;
   }
 
+  /** Whether it is an official join, or rests on one. */
+  boolean isOfficial(Placed event) {
+    Placed join = is(event, JOIN) ? event : membership(event);
+    return join != null
+        && is(join, JOIN)
+        && !Needs.isOld(join.event())
+        && placement.isPlaced(join.membership())
+        && placement.get(join.membership()).event() instanceof Enrolment enrolment
+        && enrolment.device().equals(join.roomEvent().device())
+        && enrolment.badge().role() == Role.ORGANISER;
+  }
+
+  /** The level with which its sender acts in it. */
+  int ownLevel(Placed event, PowerLevels levels) {
+    return isOfficial(event) ? CREATOR_LEVEL + 1 : level(sender(event), levels);
+  }
+
   int level(UserId user, PowerLevels levels) {
     return user.equals(sender(create)) ? CREATOR_LEVEL : levels.of(user);
   }
@@ -253,6 +265,7 @@ final class Terms {
       case UNBAN -> Math.max(ban, kick);
       case SET_POWER, SET_JOIN_RULE -> levels.neededFor(Right.GOVERN);
       case MESSAGE, EDIT, REACTION -> levels.neededFor(Right.POST);
+      case KEEP -> Math.max(ban, levels.neededFor(Right.POST));
       case SETTING -> levels.neededFor(Right.SETTINGS);
       case INVITE -> levels.neededFor(Right.INVITE);
       case REDACTION -> targetsOwn(event) ? NOTHING_REQUIRED : levels.neededFor(Right.REDACT);

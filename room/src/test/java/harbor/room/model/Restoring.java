@@ -1,0 +1,66 @@
+package harbor.room.model;
+
+import static harbor.room.event.Kind.CREATE;
+import static harbor.room.event.Kind.EDIT;
+import static harbor.room.event.Kind.INVITE;
+import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
+import static harbor.room.event.Kind.MESSAGE;
+import static harbor.room.event.Kind.REACTION;
+import static harbor.room.event.Kind.REDACTION;
+import static harbor.room.event.Kind.SETTING;
+import static harbor.room.model.Terms.is;
+import static harbor.room.model.Terms.sender;
+
+import harbor.room.event.JoinRule;
+import harbor.room.graph.Placed;
+import java.util.List;
+
+/** What the {@code KEEP}s of one room bring back, once all else is judged. */
+final class Restoring {
+  private final Terms room;
+  private final Walk walk;
+  private final Contest contest;
+  private final List<Placed> keeps;
+
+  Restoring(Terms room, Walk walk) {
+    this.room = room;
+    this.walk = walk;
+    contest = new Contest(room);
+    keeps = room.events.stream().filter(event -> walk.isAccepted(event, KEEP)).toList();
+  }
+
+  /** For an event that the other rules reject. */
+  boolean restores(Placed event) {
+    return keeps.stream()
+        .filter(keep -> keep.time() > event.time())
+        .filter(keep -> Needs.listedBy(keep.event()).contains(event.id()))
+        .anyMatch(keep -> couldRestore(event, Needs.isServersKeep(keep.event())));
+  }
+
+  boolean couldRestore(Placed event, boolean byServer) {
+    return is(event, MESSAGE, EDIT, REACTION, REDACTION)
+        && !room.sanctions.bars(event)
+        && walk.targetElsewhere(event) == null
+        && !walk.hasBadTarget(event)
+        && (!is(event, REDACTION) || (room.targetsOwn(event) && !is(room.target(event), SETTING)))
+        && isEntitled(event)
+        && !(byServer && isUnderTheBanInForce(event));
+  }
+
+  /** By what it cites alone, as if no cut existed. */
+  private boolean isEntitled(Placed event) {
+    if (is(event, CREATE)) return true;
+    Placed membership = room.membership(event);
+    if (!is(event, JOIN))
+      return is(membership, CREATE, JOIN) && isEntitled(membership) && contest.isEntitled(event);
+    Placed rule = room.namedRule(event);
+    return (is(membership, CREATE, JOIN, INVITE) && isEntitled(membership))
+        || (Terms.rule(rule) == JoinRule.PUBLIC && contest.isEntitled(rule));
+  }
+
+  private boolean isUnderTheBanInForce(Placed event) {
+    Placed ban = walk.banInForce(sender(event));
+    return ban != null && !room.placement.keeps(Terms.cut(ban), event);
+  }
+}
