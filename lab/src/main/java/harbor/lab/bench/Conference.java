@@ -23,7 +23,7 @@ import java.util.Random;
 
 /** Makes the events of honest people who all see each other, the same on every run. */
 final class Conference {
-  private static final SigningKey ORGANISER = SigningKey.generate(new Random(1));
+  static final SigningKey ORGANISER = SigningKey.generate(new Random(1));
   static final Venue VENUE = new Venue(ORGANISER.verifyingKey());
 
   static final int SESSIONS = 40;

@@ -68,7 +68,12 @@ public final class HostileBenchmark {
   private List<Event> sign(String graph) {
     EventId message = past.newestTalk(past.plenary(), 1).get(0);
     var victim = new HostileSigner.Victim(past.plenary(), past.people.get(0).user(), message);
-    return HostileSigner.sign(HostileGraph.named(graph), badges, victim, Conference.START_MILLIS);
+    return HostileSigner.sign(
+        HostileGraph.named(graph),
+        badges,
+        victim,
+        HostileSigner.Form.PRESENT,
+        Conference.START_MILLIS);
   }
 
   private static Path write(List<Event> events, Path file) throws IOException {

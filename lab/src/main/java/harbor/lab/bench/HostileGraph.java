@@ -2,20 +2,26 @@ package harbor.lab.bench;
 
 import static harbor.lab.bench.HostileGraph.Trait.ABOUT_SELF;
 import static harbor.lab.bench.HostileGraph.Trait.ABOUT_VICTIM;
+import static harbor.lab.bench.HostileGraph.Trait.AS_SERVER;
 import static harbor.lab.bench.HostileGraph.Trait.BACKDATED;
 import static harbor.lab.bench.HostileGraph.Trait.CITES_FIRST_LEVELS;
 import static harbor.lab.bench.HostileGraph.Trait.CITES_MEMBERSHIP;
+import static harbor.lab.bench.HostileGraph.Trait.DANGLES;
 import static harbor.lab.bench.HostileGraph.Trait.FOLLOWS;
 import static harbor.lab.bench.HostileGraph.Trait.FORK;
 import static harbor.lab.bench.HostileGraph.Trait.IN_HONEST_ROOM;
 import static harbor.lab.bench.HostileGraph.Trait.IN_VENUE;
 import static harbor.lab.bench.HostileGraph.Trait.KEEPS;
 import static harbor.lab.bench.HostileGraph.Trait.LARGE;
+import static harbor.lab.bench.HostileGraph.Trait.LINKS_FAR_BACK;
 import static harbor.lab.bench.HostileGraph.Trait.MANY_TIPS;
+import static harbor.lab.bench.HostileGraph.Trait.MISAIMED;
 import static harbor.lab.bench.HostileGraph.Trait.NEXT_YEAR;
+import static harbor.room.event.Kind.BAN;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
+import static harbor.room.event.Kind.KEEP;
 import static harbor.room.event.Kind.KICK;
 import static harbor.room.event.Kind.LEAVE;
 import static harbor.room.event.Kind.MESSAGE;
@@ -24,6 +30,7 @@ import static harbor.room.event.Kind.REDACTION;
 import static harbor.room.event.Kind.SETTING;
 import static harbor.room.event.Kind.SET_JOIN_RULE;
 import static harbor.room.event.Kind.SET_POWER;
+import static harbor.room.event.Kind.UNBAN;
 
 import harbor.room.event.Kind;
 import java.util.ArrayList;
@@ -50,7 +57,7 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
   enum Trait {
     IN_HONEST_ROOM,
     IN_VENUE,
-    /** It starts a new chain. */
+    /** It starts a new chain, or has no link. */
     FORK,
     NEXT_YEAR,
     BACKDATED,
@@ -66,12 +73,23 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
     CITES_FIRST_LEVELS,
     /** It names the last event of the room, and of its subject, in {@code after}. */
     FOLLOWS,
-    /** Its cut keeps its subject's chain, or its closing keeps all the attackers. */
+    /**
+     * Its cut keeps its subject's chains, or its closing keeps all the attackers. A KEEP lists the
+     * next stretch of its subject's talk.
+     */
     KEEPS,
-    /** Its cut has tips all over its subject's events. */
+    /** Its cut has tips all over its subject's events, or its list is of such. */
     MANY_TIPS,
     /** A message is in a thread under the honest user's message. */
-    IN_THREAD
+    IN_THREAD,
+    /** A message replies to an event of another room, and so is rejected. */
+    MISAIMED,
+    /** Its link names talk that nobody signed. */
+    DANGLES,
+    /** Its link names the first talk of its device. */
+    LINKS_FAR_BACK,
+    /** A KEEP has a server's form. */
+    AS_SERVER
   }
 
   record Step(Kind kind, Set<Trait> traits) {
@@ -115,7 +133,7 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
             phase(0.005, step(JOIN)),
             phase(0.49, step(KICK, FOLLOWS))));
     known.put("invitations", of(phase(0.99, step(INVITE, IN_VENUE, FORK, ABOUT_VICTIM))));
-    known.put("buried", of(phase(0.99, step(MESSAGE, IN_HONEST_ROOM, FORK, NEXT_YEAR))));
+    known.put("buried", of(phase(0.99, step(MESSAGE, IN_HONEST_ROOM, FORK, NEXT_YEAR, MISAIMED))));
     known.put("redactions", of(phase(0.99, step(REDACTION, IN_HONEST_ROOM, ABOUT_VICTIM))));
     known.put("kept-talk", of(phase(0.7, step(MESSAGE)), phase(0.29, step(KICK, KEEPS))));
     known.put("levels", of(phase(0.99, step(SET_POWER, LARGE, CITES_FIRST_LEVELS, BACKDATED))));
@@ -170,7 +188,58 @@ record HostileGraph(List<Phase> phases, boolean backwards) {
                     .ofEveryOther(),
                 phase(0.1, step(KICK, KEEPS))),
             true));
+    addLinksAndKeeps(known, deepJoins);
     return Collections.unmodifiableMap(known);
+  }
+
+  private static void addLinksAndKeeps(Map<String, HostileGraph> known, Phase deepJoins) {
+    Phase bans = phase(0.003, step(BAN));
+    Step keeping = step(KEEP, KEEPS);
+    Step serving = step(KEEP, KEEPS, AS_SERVER, FORK);
+    // Each KEEP ends the wait of hundreds, and the cuts must follow what then links up.
+    known.put(
+        "released",
+        of(
+            phase(0.55, step(MESSAGE, DANGLES), step(MESSAGE)),
+            phase(0.04, step(KICK, KEEPS, MANY_TIPS), step(SET_JOIN_RULE, KEEPS)),
+            phase(0.4, serving)));
+    known.put(
+        "late-links",
+        new HostileGraph(
+            List.of(
+                phase(0.55, step(MESSAGE)),
+                phase(0.1, step(BAN, KEEPS, MANY_TIPS)),
+                phase(0.34, serving)),
+            true));
+    known.put(
+        "forked-links",
+        of(
+            phase(0.6, step(MESSAGE, LINKS_FAR_BACK), step(MESSAGE)),
+            phase(0.39, step(KICK, KEEPS, MANY_TIPS))));
+    // Whether the talk is entitled depends on all the joins, and each change of levels on all
+    // KEEPs.
+    known.put(
+        "restored",
+        of(
+            new Phase(0.2, deepJoins.steps()),
+            phase(0.35, step(MESSAGE)),
+            bans,
+            phase(0.33, keeping, serving),
+            phase(0.1, step(SET_POWER, KEEPS), step(UNBAN), step(BAN))));
+    known.put(
+        "same-keeps", of(phase(0.01, step(MESSAGE)), bans, phase(0.97, step(KEEP, MANY_TIPS))));
+    Step lateTalk = step(MESSAGE, IN_HONEST_ROOM, NEXT_YEAR);
+    Step lateKeep = step(KEEP, IN_HONEST_ROOM, NEXT_YEAR, KEEPS, AS_SERVER);
+    Phase joinsInHall = phase(0.3, step(JOIN, IN_HONEST_ROOM));
+    known.put("lost-badges", of(joinsInHall, phase(0.3, lateTalk), phase(0.39, lateKeep)));
+    known.put(
+        "lost-and-often-kept", of(joinsInHall, phase(0.001, lateTalk), phase(0.68, lateKeep)));
+    known.put(
+        "buried-keeps",
+        of(
+            phase(0.3, step(MESSAGE, IN_HONEST_ROOM, NEXT_YEAR, MISAIMED)),
+            phase(0.3, step(KEEP, IN_HONEST_ROOM, NEXT_YEAR, AS_SERVER, MANY_TIPS)),
+            phase(0.39, step(KEEP, IN_HONEST_ROOM, NEXT_YEAR, AS_SERVER))));
   }
 
   /** By its name among the known ones, or by a seed. */

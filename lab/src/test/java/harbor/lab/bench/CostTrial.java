@@ -3,6 +3,7 @@ package harbor.lab.bench;
 import static java.util.Objects.requireNonNull;
 
 import harbor.lab.bench.Conference.Session;
+import harbor.lab.bench.HostileSigner.Form;
 import harbor.lab.bench.WorkMeter.Steps;
 import harbor.lab.setup.CredulousNotary;
 import harbor.node.store.MemoryStore;
@@ -13,15 +14,23 @@ import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.MemoryEventStore;
+import harbor.room.identity.BadgeRange;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,17 +62,26 @@ public final class CostTrial implements Function<String, String> {
   private final Session hall = conference.convene(people);
   private History history = open();
 
-  /** For a name in {@link HostileGraph#KNOWN}, or a seed. */
+  /**
+   * For a name in {@link HostileGraph#KNOWN}, or a seed. It may be followed by " in version 2" or "
+   * as stubs".
+   */
   @Override
-  public String apply(String name) {
+  public String apply(String title) {
+    String name = title.split(" ", 2)[0];
     HostileGraph graph = HostileGraph.named(name);
     conference.chat(List.of(hall), 20);
     for (byte[] bytes : conference.drain()) history.add(Event.decode(bytes));
     history.room(hall.id());
-    List<Device> badges = Stream.generate(conference::newDevice).limit(BADGES).toList();
+    List<Device> badges = List.of(conference.newDevice(), conference.newDevice(), newGateway());
     var victim = new HostileSigner.Victim(hall.id(), people.get(0).user(), hall.recent().get(0));
-    List<Event> events = HostileSigner.sign(graph, badges, victim, Conference.START_MILLIS);
+    Form form = title.endsWith(" in version 2") ? new Form(Version2::sign, false) : Form.PRESENT;
+    List<Event> events = HostileSigner.sign(graph, badges, victim, form, Conference.START_MILLIS);
+    if (title.endsWith(" as stubs"))
+      events.replaceAll(event -> event.kind().isPost() ? ((RoomEvent) event).stub() : event);
     if (name.equals("retained-levels")) addACrowdThatCitesTheLevelsOf(badges.get(1), events);
+
+    if (name.startsWith("lost-")) events.addAll(events.size() - 1, lossOfTheAttendees(badges));
 
     long batchSteps = 0;
     int last = events.size() - (graph.backwards() ? 0 : 1);
@@ -86,6 +104,10 @@ public final class CostTrial implements Function<String, String> {
         events.size(), batchSteps, firstReadSteps, readSteps, startSteps);
   }
 
+  private Device newGateway() {
+    return Device.enrol(conference.issue(Role.GATEWAY), SigningKey.generate(new Random(1)));
+  }
+
   /** Each of them then retains all that the badge had signed before its levels. */
   private void addACrowdThatCitesTheLevelsOf(Device badge, List<Event> events) {
     int levels = events.size() - 1;
@@ -100,6 +122,14 @@ public final class CostTrial implements Function<String, String> {
       crowd.add(member.sign(join));
     }
     events.addAll(levels + 1, crowd);
+  }
+
+  /** All their talk is then withdrawn, unless the gateway keeps it. */
+  private static List<Event> lossOfTheAttendees(List<Device> badges) {
+    BadgeRange range = new BadgeRange(badges.get(0).user(), badges.get(1).user());
+    return List.of(
+        Revocation.ofRange(
+            Conference.ORGANISER, range, Revocation.Reason.LOST, Cut.KEEPS_NOTHING, 0));
   }
 
   private void takeIn(List<Event> batch) {
