@@ -183,7 +183,7 @@ final class HostileAuthor {
     long clock = habits.nextClock();
     List<Event> passed = Arrays.asList(basis, link, target);
     if (dice.percent(kind == KEEP ? 75 : 30)) passed = story.events;
-    long time = 1 + dice.below(3) * dice.below(3);
+    long time = 1L + (long) dice.below(3) * dice.below(3);
     time +=
         passed.stream()
             .filter(Objects::nonNull)

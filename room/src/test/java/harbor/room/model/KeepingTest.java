@@ -1,5 +1,7 @@
 package harbor.room.model;
 
+import harbor.room.event.Cut;
+import harbor.room.identity.BadgeRange;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.JOIN;
@@ -39,6 +41,8 @@ import net.jqwik.api.Provide;
  */
 class KeepingTest {
   private static final Device NEW_GATEWAY = Cast.gateway(7);
+  private static final Event LOSS_OF_ALL =
+      Revocation.ofRange(Cast.ORGANISER, new BadgeRange(Cast.USERS.get(0), Cast.USERS.get(4)), Revocation.Reason.LOST, Cut.KEEPS_NOTHING, 0);
 
   @Provide
   Arbitrary<Long> seeds() {
@@ -69,9 +73,11 @@ class KeepingTest {
     assertThat(node.verdicts()).as(() -> story.told(stolen)).containsAllEntriesOf(before);
   }
 
+  /** In half of the stories every badge is lost at the end, which withdraws all that was said. */
   @Property(tries = 500, seed = "8")
   void honestTalkIsRestoredUnlessItsBadgeIsBarred(@ForAll("seeds") long seed) throws Refused {
     Story story = seed % 2 == 0 ? Storyteller.honest(seed) : Storyteller.mixed(seed);
+    if (new Dice(~seed).percent(50)) story.add(LOSS_OF_ALL, EventId.VENUE, Cast.ORGANISER);
     Outcome outcome = new Outcome(story, new Reference(story.events, story.witness));
     Replica node = Replica.of(story);
     add(NEW_GATEWAY.enrolment(), NEW_GATEWAY.key(), story, node);

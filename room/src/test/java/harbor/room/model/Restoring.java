@@ -1,5 +1,6 @@
 package harbor.room.model;
 
+import org.jspecify.annotations.Nullable;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.INVITE;
@@ -49,7 +50,8 @@ final class Restoring {
   }
 
   /** By what it cites alone, as if no cut existed. */
-  private boolean isEntitled(Placed event) {
+  private boolean isEntitled(@Nullable Placed event) {
+    if (event == null) return false;
     if (is(event, CREATE)) return true;
     Placed membership = room.membership(event);
     if (!is(event, JOIN))
