@@ -170,8 +170,9 @@ final class HonestAuthor {
     }
     story.sights.put(event, sight);
     replica.offer(event);
-    story.firstVerdicts.put(
-        event, replica.history().verdict(requireNonNull(replica.history().placed(event.id()))));
+    Placed placed = replica.history().placed(event.id());
+    assertThat(placed).as(() -> story.told(new Reference(story.events, story.witness))).isNotNull();
+    story.firstVerdicts.put(event, replica.history().verdict(requireNonNull(placed)));
   }
 
   private @Nullable Action intend(Kind kind, UserId user, Room room) {

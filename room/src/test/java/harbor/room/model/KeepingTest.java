@@ -1,7 +1,5 @@
 package harbor.room.model;
 
-import harbor.room.event.Cut;
-import harbor.room.identity.BadgeRange;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.JOIN;
@@ -17,6 +15,7 @@ import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
+import harbor.room.event.Cut;
 import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
@@ -24,6 +23,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.state.Verdict;
@@ -42,7 +42,12 @@ import net.jqwik.api.Provide;
 class KeepingTest {
   private static final Device NEW_GATEWAY = Cast.gateway(7);
   private static final Event LOSS_OF_ALL =
-      Revocation.ofRange(Cast.ORGANISER, new BadgeRange(Cast.USERS.get(0), Cast.USERS.get(4)), Revocation.Reason.LOST, Cut.KEEPS_NOTHING, 0);
+      Revocation.ofRange(
+          Cast.ORGANISER,
+          new BadgeRange(Cast.USERS.get(0), Cast.USERS.get(4)),
+          Revocation.Reason.LOST,
+          Cut.KEEPS_NOTHING,
+          0);
 
   @Provide
   Arbitrary<Long> seeds() {
@@ -134,7 +139,7 @@ class KeepingTest {
         // The story has thrown this one out.
       }
     }
-    assertThat(server.history().waitsForLink(lie)).isTrue();
+    assertThat(server.placed).doesNotContainKey(lie.id());
     assertThat(replies).noneMatch(reply -> server.placed.containsKey(reply.id()));
 
     add(keeping(shown, server), NEW_GATEWAY.key(), story, server);

@@ -1,6 +1,5 @@
 package harbor.room.model;
 
-import org.jspecify.annotations.Nullable;
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
 import static harbor.room.event.Kind.INVITE;
@@ -16,6 +15,7 @@ import static harbor.room.model.Terms.sender;
 import harbor.room.event.JoinRule;
 import harbor.room.graph.Placed;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@code KEEP}s of one room bring back, once all else is judged. */
 final class Restoring {
