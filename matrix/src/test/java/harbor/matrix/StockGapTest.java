@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.Cut;
 import harbor.room.event.JoinRule;
@@ -120,6 +121,24 @@ class StockGapTest {
     }
 
     assertThat(new HashSet<>(screen.heardByABot())).hasSize(1_000);
+  }
+
+  @Test
+  void aBotHearsAMessageThatAModeratorRestoredInAGap() {
+    String unseen = cy.says(room, "unseen");
+    ben.does(room, new Action.Ban(cy.user()));
+    for (int i = 0; i < 100; i++) ben.says(room, "talk");
+    ben.hears(cy);
+    ben.tells(phone);
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).doesNotContain("unseen");
+
+    ben.does(room, new Action.Keep(List.of(Ids.parseEvent(unseen)), List.of()));
+    ben.tells(phone);
+    phone.restart();
+
+    screen.syncUntilSilent();
+    assertThat(screen.heardByABot()).contains("unseen");
   }
 
   @Test

@@ -3,7 +3,6 @@ package harbor.matrix.feed;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.Room;
-import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.ArrivalOrder;
@@ -50,8 +49,10 @@ final class Withdrawals {
   /** Whether what has arrived in a room since a number may have changed older verdicts there. */
   boolean mayHaveChanged(EventId room, long from, List<EventId> arrived) {
     return lastVenueSanction() > from
-        || arrived.stream().anyMatch(id -> sync.placed(id).kind().governs())
-        || lastTipOfABan(sync.history.stateEvents(room)) > from;
+        || arrived.stream()
+            .map(id -> sync.placed(id).kind())
+            .anyMatch(kind -> kind.governs() || kind == Kind.KEEP)
+        || lastTipOfACut(sync.history.stateEvents(room)) > from;
   }
 
   /** The arrival number of the last event that may have withdrawn talk in every room. */
@@ -63,16 +64,15 @@ final class Withdrawals {
               ? sync.arrivals.latestArrival()
               : sanctions.stream()
                   .mapToLong(sanction -> sync.arrivals.arrivalOf(sanction.id()))
-                  .reduce(lastTipOfABan(sanctions), Math::max);
+                  .reduce(lastTipOfACut(sanctions), Math::max);
     }
     return lastVenueSanction;
   }
 
-  /** A ban is placed before its tips, and what it keeps changes when they come. */
-  private long lastTipOfABan(List<Placed> events) {
+  /** A cut can be placed before its tips, and what it keeps changes when they come. */
+  private long lastTipOfACut(List<Placed> events) {
     return events.stream()
-        .filter(each -> each.kind() == Kind.BAN)
-        .flatMap(ban -> ((Body.SetMembership) ban.roomEvent().body()).cut().tips().stream())
+        .flatMap(each -> each.event().cut().all().stream())
         .mapToLong(sync.arrivals::arrivalOf)
         .reduce(ArrivalOrder.START, Math::max);
   }
