@@ -59,6 +59,10 @@ final class Phone implements AutoCloseable {
     return new Phone(Badges.device(number, Role.GATEWAY, "Gateway"));
   }
 
+  static Phone organiser(int number) {
+    return new Phone(Badges.device(number, Role.ORGANISER, "Olga"));
+  }
+
   private void start() {
     // A node that has just started holds its sends, so this one is told that it started long ago.
     AtomicLong agoMillis = new AtomicLong(60_000);

@@ -6,6 +6,7 @@ import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
 import harbor.room.event.EventId;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +32,9 @@ public final class KnownNodes {
     Path beside = file.toAbsolutePath().normalize().resolveSibling(".");
     for (Path folder : List.of(beside.normalize(), beside.resolve("../..").normalize())) {
       try {
-        if (VenueFolder.hasRegister(folder)) remember(folder, data);
+        // The folder's owner could read neither another user's note nor their data.
+        if (VenueFolder.hasRegister(folder) && Files.getOwner(folder).equals(Files.getOwner(data)))
+          remember(folder, data);
       } catch (IOException e) {
         LOG.debug("Cannot tell {} where this node's data is", folder, e);
       }
@@ -39,7 +42,8 @@ public final class KnownNodes {
   }
 
   static void remember(Path folder, Path data) throws IOException {
-    byte[] path = data.toRealPath().toString().getBytes(UTF_8);
+    // As a URI, a path can be read back under any locale.
+    byte[] path = data.toRealPath().toUri().toString().getBytes(UTF_8);
     PrivateFiles.write(folder.resolve(NODES).resolve(EventId.hashOf(path).toString()), path);
   }
 
@@ -47,7 +51,10 @@ public final class KnownNodes {
   static List<Path> of(Path folder) throws IOException {
     Set<Path> named = new TreeSet<>();
     for (Path server : entriesOf(folder.resolve("setup"))) named.add(server.resolve("data"));
-    for (Path note : entriesOf(folder.resolve(NODES))) named.add(Path.of(Files.readString(note)));
+    for (Path note : entriesOf(folder.resolve(NODES))) {
+      boolean isDraft = note.toString().endsWith(".new");
+      if (!isDraft) named.add(Path.of(URI.create(Files.readString(note))));
+    }
     Set<Path> found = new TreeSet<>();
     for (Path data : named) {
       if (Files.exists(data.resolve(DataFolder.DATABASE))) found.add(data.toRealPath());
