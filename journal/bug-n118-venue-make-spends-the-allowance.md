@@ -1,10 +1,9 @@
 # N118. `venue make` spent the founder's allowance on levels, and then refused to run
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** a tester of the operator's tools
-- **Test:** `VenueMakeTest.aRunThatCannotAffordNewLevelsStillMakesBadgesRoomsAndTopics`; `anyNumberOfRunsCanAddAnOrganiser`, expected to fail
+- **Test:** `VenueMakeTest.anyNumberOfRunsCanAddAnOrganiser`; `OfficialJoinTest`
 - **Cost:** The folder stops changing levels about a tenth sooner
-- **Known issue:** A venue's folder can sign about a thousand changes of levels, and each run of `venue make` that adds organisers takes one for every room. After that it still issues their badges, but says that they must be promoted in the app. Add organisers together.
 
 **How it showed.** With ten organisers and 40 rooms, the thirtieth run that added an organiser failed: "this room cannot be made: this badge has signed all that it may". The room existed. No badge was issued while that organiser was in the CSV.
 
@@ -13,3 +12,5 @@
 **Fix.** The folder signs no new levels once less than 4 MiB of its share is left, and says for each room that the newcomers must be promoted in the app. The run goes on, so badges are issued, and the rest of the share serves for rooms and topics. If that is spent too, the error says so.
 
 **What is left.** The limit itself. Every node must use the same allowance, so it cannot be raised for u0 without a change of protocol. A second badge that signed for the folder would not be the rooms' creator, whose changes come first among concurrent ones and who cannot be demoted.
+
+**The second fix.** An organiser's rights in a public room now come from [an official join](official-joins.md), so adding one signs nothing. The reserve stays for runs that add moderators, which cost one change of levels in the room concerned.

@@ -1,10 +1,9 @@
 # N92. `venue make` fails to change a topic that was set in the app after a promotion
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** a tester of the operator's tools
-- **Test:** `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `aTopicThatWasOverruledPrevailsOnceANodeIsNamed`; `soItDoesWithNoNodeAtHand`, expected to fail
-- **Cost:** `venue make` copies each store that it reads. A repeated setting takes an enrolment too, and the room's history lists that change twice
-- **Known issue:** If no server is running from the venue's folder, `venue make` cannot replace a topic or name that was set in the app after a change of levels. It says so. Run it again with `--history` and a gateway's data folder, or set the topic in the app.
+- **Test:** `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `soItDoesWithNoNodeAtHand`; `SettingsTest`
+- **Cost:** None: the repeated settings are gone
 
 **How it showed.** An organiser promoted a moderator and set the topic in the app. She then changed the topic in the venue file. `venue make` succeeded, and the room kept the app's topic.
 
@@ -18,3 +17,5 @@
 - Have `venue make` fetch the levels from a running server. It has no client for that and no login, and with no server in reach the case would remain.
 
 **Review.** A tester found that a stopped server's history silenced the note, though it lacked the app's change, and that a damaged one made the command fail. Only a server that is running and up to date now counts, and damage is only noted: `aStoppedServersHistoryIsNotTakenForAllThatTheAppHasDone`, `aDamagedHistoryInTheFolderIsOnlyNoted`.
+
+**The second fix.** The rule changed: among version 3 settings the last in order wins, and old ones keep their order among themselves, so no store needed a migration. `OverruledSettings` is deleted. [The decision](venue-folder-and-the-app.md) has the rest.
