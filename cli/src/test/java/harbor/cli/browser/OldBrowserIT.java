@@ -4,6 +4,7 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.microsoft.playwright.Route;
 import java.nio.file.Files;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,7 +63,11 @@ class OldBrowserIT extends BrowserTest {
   }
 
   private Chat open(Host host, JsonNode storage, String room) throws Exception {
-    Tab tab = browsers.open(host.publicAddress() + "/icon.png");
+    Tab tab = browsers.open("about:blank");
+    Route.FulfillOptions blank = new Route.FulfillOptions().setContentType("text/html").setBody("");
+    tab.page().route("**/blank", route -> route.fulfill(blank));
+    tab.page().navigate(host.publicAddress() + "/blank");
+    tab.page().unrouteAll();
     tab.page().evaluate(FILL_STORAGE, storage.toString());
     tab.page().navigate(host.publicAddress());
     return Chat.open(tab, room);
