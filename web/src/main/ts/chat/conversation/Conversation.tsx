@@ -4,6 +4,7 @@ import type { Room } from "../model/Room";
 import { Announcer } from "./Announcer";
 import { Composer } from "./Composer";
 import { History } from "./History";
+import { Restorable } from "./Restorable";
 import type { Row } from "./rows";
 import type { RowWindow } from "./RowWindow";
 import { Pins } from "./Pins";
@@ -21,6 +22,7 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   return (
     <div class="conversation">
       <Pins room={room} />
+      <Restorable room={room} />
       {hasGap && (
         <p class="reach-note alarm" role="status">
           Some earlier messages are missing here. Still trying to load them.

@@ -6,6 +6,7 @@ import { Icon } from "../ui/Icon";
 import { AbsentMark, DeliveryMark } from "./DeliveryMark";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
+import { awaitsRestoring } from "./Restorable";
 import { Text } from "./Text";
 import { clockOf, NOT_HERE, whyWithdrawn } from "./words";
 import { StaffMark } from "../members/StaffMark";
@@ -72,8 +73,9 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
           <div class="words">
             <Content room={room} message={message} />
             <span class="meta">
-              {late && <span class="late">Arrived late</span>}
+              {late && !message.isRestored && <span class="late">Arrived late</span>}
               {message.isAbsent && <AbsentMark room={room} id={id} />}
+              {message.isRestored && <span class="late">Restored</span>}
               {edit && <span>edited</span>}
               <time>{clockOf(message.time)}</time>
               {delivery && <DeliveryMark delivery={delivery} session={session} spelt={last} />}
@@ -107,7 +109,12 @@ function Content({ room, message }: { room: Room; message: Message }) {
     return (
       <p class="text">
         {words && <s dir="auto">{words}</s>}
-        {withdrawn === UNEXPLAINED ? `It is ${NOT_HERE}` : `Withdrawn: ${whyWithdrawn(withdrawn)}`}.
+        {withdrawn === UNEXPLAINED
+          ? `It is ${NOT_HERE}`
+          : awaitsRestoring(id)
+            ? "Waiting for a moderator to restore it"
+            : `Withdrawn: ${whyWithdrawn(withdrawn)}`}
+        .
       </p>
     );
   }

@@ -188,7 +188,7 @@ export class Room {
   /** Whether someone else names the user in it, or answers the user. */
   mentionsUser(message: Message): boolean {
     const { user } = this.session;
-    if (message.sender === user) return false;
+    if (message.sender === user || message.isRestored) return false;
     const { replyTo = "" } = message;
     const answered = this.timeline.get(replyTo)?.sender;
     const answersUser = answered ? answered === user : mayBeBy(replyTo, user);

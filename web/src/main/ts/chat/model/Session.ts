@@ -186,7 +186,8 @@ export class Session {
         if (!isMessage(event) || event.sender === this.user || this.blocked.has(event.sender))
           continue;
         const message = loneMessage(event);
-        if (isReadable(message)) this.listeners.forEach((listener) => listener(room, message));
+        if (isReadable(message) && !message.isRestored)
+          this.listeners.forEach((listener) => listener(room, message));
       }
     }
     this.status.value = sync["chat.harbor.status"];

@@ -19,6 +19,8 @@ export interface Message {
   withdrawn?: string;
   /** Whether it was read at another host, and this one lacks it. */
   isAbsent?: boolean;
+  /** Whether it was withdrawn, and has been brought back. It then notifies nobody. */
+  isRestored?: boolean;
   reactions?: RoomEvent[];
 }
 
@@ -79,6 +81,7 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
     deletion,
     withdrawn,
     isAbsent: event.unsigned["chat.harbor.absent"],
+    isRestored: event.unsigned["chat.harbor.restored"],
   };
 }
 

@@ -1,6 +1,7 @@
 import { useComputed, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
+import { nodeOf } from "../conversation/DeliveryMark";
 import { keepsNothing } from "../entry/storage";
 import type { Status } from "../model/events";
 import type { Session } from "../model/Session";
@@ -44,6 +45,7 @@ export function Reach({ session }: { session: Session }) {
       <div role="status">
         {session.connection.value === "connecting" && <Note icon="clock" text="Connecting…" calm />}
         {session.connection.value === "lost" && <Note icon="warning" text={lostText(session)} />}
+        {status?.needs_upgrade && <Note icon="warning" text={upgradeText(session)} />}
         {status?.storage_full && (
           <Note icon="warning" text="Storage is full: nothing new is saved" />
         )}
@@ -113,6 +115,11 @@ function loadAnew() {
   history.replaceState(null, "", "?");
   location.replace(href);
 }
+
+const upgradeText = (session: Session) =>
+  session.hosted.value
+    ? `This ${nodeOf(session)} needs a newer Harbor, and may not show everything. Tell the organiser`
+    : "Update Harbor: the venue has moved on, and this version may not show everything";
 
 function lostText(session: Session): string {
   if (!session.ready.value || !session.hosted.value) return "Cannot reach Harbor. Trying again…";

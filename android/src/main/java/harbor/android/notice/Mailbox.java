@@ -56,6 +56,7 @@ public final class Mailbox implements harbor.node.Listener {
     if (!change.shows() || change.before() != null) return;
     if (placed.kind() == Kind.REDACTION && placed.target() != null)
       notices.retract(placed.target());
+    if (replica.history().isRestored(placed)) return;
     // Another organiser's pin can arrive before the message that it names.
     if (placed.kind() == Kind.MESSAGE && !considerPin(placed.room(), "pin." + placed.id()))
       consider(placed);

@@ -64,7 +64,10 @@ class OldBrowserIT extends BrowserTest {
 
   private Chat open(Host host, JsonNode storage, String room) throws Exception {
     Tab tab = browsers.open("about:blank");
-    Route.FulfillOptions blank = new Route.FulfillOptions().setContentType("text/html").setBody("");
+    Route.FulfillOptions blank =
+        new Route.FulfillOptions()
+            .setContentType("text/html")
+            .setBody("<link rel=icon href=data:,>");
     tab.page().route("**/blank", route -> route.fulfill(blank));
     tab.page().navigate(host.publicAddress() + "/blank");
     tab.page().unrouteAll();

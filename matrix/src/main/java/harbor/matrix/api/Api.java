@@ -64,6 +64,7 @@ public final class Api {
     TimelineApi.addTo(api, syncs);
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
+    new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
     return api.routes;
   }

@@ -19,6 +19,7 @@ public final class StatusJson {
         .put("catching_up", status.catchingUp())
         .put("events_missing", status.eventsMissing())
         .put("storage_full", status.storageFull())
+        .put("needs_upgrade", status.needsUpgrade())
         .put("events_held", status.eventsHeld());
   }
 }

@@ -1,0 +1,103 @@
+package harbor.cli.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.DIALOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.cli.role.RunningNode;
+import harbor.cli.role.Shell;
+import harbor.cli.role.SmallVenue;
+import harbor.node.folder.Bundle;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
+import harbor.room.event.Device;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.SigningKey;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Talk that met no server before its author lost the right to post, and newer rules. */
+class RestoreIT extends BrowserTest {
+  @Test
+  void aModeratorInABrowserRestoresItWithOneTapAndItsAuthorSeesWhyItWaits() throws Exception {
+    venue.addOrganiser("Olga");
+    Host gateway = start(SmallVenue.GATEWAY);
+    Host bensPhone = start(SmallVenue.BEN);
+    String room = gateway.createRoom("Panel");
+    giveBenTheLevel(10, gateway, room);
+    Chat ben = enter(bensPhone, room);
+    Chat olga = arrive(gateway, "u6");
+    olga.page().evaluate("location.hash = '#/browse'");
+    olga.tab().button("Join Panel").click();
+    ben.send("In good time");
+    assertThat(olga.message("In good time")).isVisible();
+
+    bensPhone.leaveHall();
+    ben.send("@Olga, across the split");
+    bensPhone.awaitText(room, "@Olga, across the split");
+    giveBenTheLevel(0, gateway, room);
+    ben.send("After the change");
+    bensPhone.awaitText(room, "After the change");
+    bensPhone.enterHall();
+
+    assertThat(ben.page().getByText("A message of yours waits for a moderator")).isVisible();
+    assertThat(ben.message("across the split")).containsText("Waiting for a moderator");
+    assertThat(ben.message("After the change")).containsText("Withdrawn");
+    ben.tab().audit("restore-author");
+    assertThat(olga.tab().button("A message from Ben")).isVisible();
+    olga.tab().audit("restore-offer");
+    olga.tab().button("Read first").click();
+    assertThat(olga.tab().find(DIALOG, "Restore")).containsText("across the split");
+    assertThat(olga.tab().find(DIALOG, "Restore")).not().containsText("After the change");
+    olga.tab().audit("restore-review");
+    olga.page().keyboard().press("Escape");
+
+    olga.tab().button("^Restore$").click();
+
+    for (Chat each : new Chat[] {olga, ben}) {
+      assertThat(each.message("across the split")).containsText("Restored");
+      assertThat(each.page().locator(".restorable")).hasCount(0);
+    }
+    olga.tab().audit("restored");
+    assertThat(gateway.node().texts(room))
+        .containsExactly("In good time", "@Olga, across the split");
+    assertThat(olga.page().locator(".mentioning")).hasCount(0);
+    assertThat(olga.page().evaluate("[...notices].join()").toString()).doesNotContain("split");
+  }
+
+  @Test
+  void aNodeThatMeetsNewerRulesSaysThatItNeedsAnUpgrade() throws Exception {
+    PrintedBadge badge =
+        PrintedBadge.parse(Files.readString(folder.resolve("v/badges/u1.badge")).strip());
+    Device home = Device.enrol(badge, SigningKey.generate(new Random(1)));
+    Body rules = new Body.Rules(Event.VERSION + 1);
+    long now = System.currentTimeMillis();
+    Event newer =
+        home.sign(
+            new Draft(EventId.VENUE, 0, null, now, null, Citations.INHERITED, List.of(), rules));
+    new Bundle(badge.venue(), List.of(home.enrolment(), newer))
+        .write(folder.resolve("newer.events"));
+    Chat ana = enter(start(SmallVenue.ANA), venue.room);
+    assertThat(ana.page().getByText("Update Harbor")).hasCount(0);
+
+    startKnowingNothing(SmallVenue.GATEWAY + " --import newer.events");
+
+    assertThat(ana.page().getByText("Update Harbor")).isVisible();
+    ana.tab().audit("needs-upgrade");
+  }
+
+  /** It takes 10 to post. */
+  private static void giveBenTheLevel(int level, Host host, String room) throws Exception {
+    String path = "v3/rooms/" + RunningNode.id(room) + "/state/m.room.power_levels";
+    ObjectNode levels = (ObjectNode) host.node().call("GET", path, "");
+    levels.withObjectProperty("users").put("@u4:harbor", level);
+    String changed = levels.put("events_default", 10).toString();
+    Shell.await("the change", () -> host.node().call("PUT", path, changed).has("event_id"));
+  }
+}

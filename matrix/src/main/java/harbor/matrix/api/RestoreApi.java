@@ -1,0 +1,186 @@
+package harbor.matrix.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Ids;
+import harbor.node.Listener;
+import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.room.Action;
+import harbor.room.Change;
+import harbor.room.Room;
+import harbor.room.WithdrawnTalk;
+import harbor.room.event.Body;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.Right;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Lets a moderator restore talk that a cut withdrew although it was said before that cut was made.
+ * Servers do so by themselves for what they had in time, so this is for what met none.
+ */
+final class RestoreApi implements Listener {
+  /** As many as one {@code KEEP} lists. */
+  private static final int PAGE_EVENTS = 256;
+
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private record Offer(Placed talk, boolean isDeleted) {}
+
+  /**
+   * Finding them resolves the room again, and every moderator's page asks often. On the node's
+   * thread.
+   */
+  private final Map<EventId, List<Placed>> restorableByRoom = new HashMap<>();
+
+  RestoreApi(Node node) {
+    node.tell(replica -> replica.listen(this));
+  }
+
+  void addTo(Api api) {
+    api.addExtension("GET", "/rooms/:room/restorable", this::list);
+    api.addExtension("POST", "/rooms/:room/restore", RestoreApi::restore);
+  }
+
+  @Override
+  public void changed(Change change) {
+    if (change.before() != null || !change.shows() || change.placed().kind().governs())
+      restorableByRoom.remove(change.placed().room());
+    if (change.placed().room().equals(EventId.VENUE) && change.placed().kind() != Kind.PROFILE)
+      restorableByRoom.clear();
+  }
+
+  @Override
+  public void reset(EventId room) {
+    restorableByRoom.remove(room);
+  }
+
+  private CompletableFuture<JsonNode> list(Exchange exchange) {
+    UserId reader = exchange.session().user();
+    return exchange.read(
+        replica -> {
+          Room room = exchange.view(replica).room();
+          List<Placed> all =
+              new ArrayList<>(
+                  restorableByRoom.computeIfAbsent(room.id(), id -> find(replica, room)));
+          if (!mayRestore(room, reader))
+            all.removeIf(each -> !each.roomEvent().sender().equals(reader));
+          return firstPage(all, room);
+        },
+        RestoreApi::json);
+  }
+
+  /** What a ban in force withdrew is not offered, nor what was said after the right was lost. */
+  private static List<Placed> find(Replica replica, Room room) {
+    WithdrawnTalk withdrawn = requireNonNull(replica.history().withdrawnTalk(room.id()));
+    List<Placed> found = new ArrayList<>();
+    for (UserId author : withdrawn.authors()) {
+      if (room.membership(author) == Membership.BANNED) continue;
+      Set<EventId> offered = new HashSet<>();
+      for (Placed talk : withdrawn.of(author, false)) {
+        // A message must not come back without its deletion, whenever that was made.
+        boolean deletesOffered = talk.kind() == Kind.REDACTION && offered.contains(talk.target());
+        if (!deletesOffered && !withdrawn.wasAcceptedBefore(talk, act -> act.time() > talk.time()))
+          continue;
+        offered.add(talk.id());
+        found.add(talk);
+      }
+    }
+    found.sort(Comparator.comparing(Placed::key));
+    return found;
+  }
+
+  private static boolean mayRestore(Room room, UserId user) {
+    int needed = Math.max(room.levels().neededFor(Right.BAN), room.levels().neededFor(Right.POST));
+    return room.membership(user) == Membership.JOINED
+        && (room.isOfficial(user)
+            || user.equals(room.creation().roomEvent().sender())
+            || room.levels().of(user) >= needed);
+  }
+
+  /**
+   * Deletions come first, and the text of what they delete is left out, so that restoring a page
+   * never shows what its author took back.
+   */
+  private static List<Offer> firstPage(List<Placed> all, Room room) {
+    Set<EventId> deleted = new HashSet<>();
+    for (Placed each : all) if (each.kind() == Kind.REDACTION) deleted.add(each.target());
+    all.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
+    List<Offer> page = new ArrayList<>();
+    int bytes = 0;
+    for (Placed each : all) {
+      if (page.size() == PAGE_EVENTS || bytes > PAGE_BYTES) break;
+      page.add(
+          new Offer(each, deleted.contains(each.id()) || room.entry(each).redaction() != null));
+      bytes += each.event().bytes().length;
+    }
+    return page;
+  }
+
+  private static JsonNode json(List<Offer> page) {
+    ObjectNode json = Json.object();
+    ArrayNode chunk = json.putArray("chunk");
+    for (Offer offer : page) {
+      Placed talk = offer.talk();
+      ObjectNode item =
+          chunk
+              .addObject()
+              .put("event_id", Ids.event(talk.id()))
+              .put("sender", Ids.user(talk.roomEvent().sender()))
+              .put("origin_server_ts", talk.event().clock())
+              .put("kind", Ids.word(talk.kind()));
+      Body body = talk.roomEvent().body();
+      if (offer.isDeleted()) continue;
+      if (body instanceof Body.Message message) item.put("body", message.text());
+      if (body instanceof Body.Edit edit) item.put("body", edit.text());
+      if (body instanceof Body.Reaction reaction) item.put("body", reaction.key());
+    }
+    return json;
+  }
+
+  private static CompletableFuture<JsonNode> restore(Exchange exchange) {
+    List<String> asked = exchange.call().body().texts("event_ids");
+    if (asked.isEmpty() || asked.size() > PAGE_EVENTS)
+      throw MatrixError.invalid("event_ids lists 1 to " + PAGE_EVENTS + " events.");
+    List<EventId> ids = asked.stream().map(Ids::parseEvent).collect(Collectors.toList());
+    return exchange
+        .node()
+        .ask(replica -> keeping(ids, exchange, replica))
+        .thenCompose(keep -> exchange.submit(exchange.roomId(), keep))
+        .thenApply(event -> Json.object());
+  }
+
+  /** Another moderator may have been quicker, so an event that counts is no error. */
+  private static Action keeping(List<EventId> ids, Exchange exchange, Replica replica) {
+    Room room = exchange.readable(replica).room();
+    // This is asked here too, since the rules would let a server's own device sign one anywhere.
+    if (!mayRestore(room, exchange.session().user()))
+      throw MatrixError.forbidden("Only a moderator of this room can restore messages.");
+    for (EventId id : ids) {
+      Placed talk = replica.history().placed(id);
+      if (talk == null || !talk.room().equals(room.id()))
+        throw Exchange.missing(replica, Refusals.unknownEvent());
+      if (!replica.history().verdict(talk).isAccepted()
+          && !replica.history().wouldRestore(talk, false))
+        throw MatrixError.forbidden(Ids.event(id) + " cannot be restored.");
+    }
+    return new Action.Keep(ids, List.of());
+  }
+}

@@ -1,0 +1,147 @@
+import { signal, useSignal } from "@preact/signals";
+import { useEffect, useRef } from "preact/hooks";
+import { HARBOR } from "../../common/api";
+import { roomPath } from "../model/requests";
+import type { Room } from "../model/Room";
+import { ActionButton } from "../ui/ActionButton";
+import { Dialog } from "../ui/Dialog";
+import { Icon } from "../ui/Icon";
+import { clockOf } from "./words";
+
+/** No sync tells of talk that arrives withdrawn. */
+const ASK_EVERY_MILLIS = 5_000;
+const DECLINED_MAX = 1_000;
+
+/** An entry of `/restorable`. */
+interface Talk {
+  event_id: string;
+  sender: string;
+  origin_server_ts: number;
+  kind: "message" | "edit" | "reaction" | "redaction";
+  body?: string;
+}
+
+/** Of the room that is open. */
+const offered = signal<Talk[]>([]);
+
+export const awaitsRestoring = (id: string) => offered.value.some((each) => each.event_id === id);
+
+/**
+ * Talk that was withdrawn although it was written before its author lost the right to post. A
+ * moderator can restore it here, and its author is told that it waits for that.
+ */
+export function Restorable({ room }: { room: Room }) {
+  const { session, state } = room;
+  const moderates = state.may(session.user, "ban") && room.mayPost.value;
+  const hasOwn = room.messages.value.some((each) => each.withdrawn && each.sender === session.user);
+  const isWanted = (moderates || hasOwn) && session.connection.value === "live";
+  const isOpen = useRef(false);
+  const ask = async () => {
+    const path = HARBOR + roomPath(room.id, "restorable");
+    const { chunk } = await session.request<{ chunk: Talk[] }>("GET", path);
+    if (isOpen.current) offered.value = chunk;
+  };
+  useEffect(() => {
+    if (!isWanted) return;
+    isOpen.current = true;
+    const askIfSeen = () => void (document.hidden || ask().catch(() => {}));
+    const timer = setInterval(askIfSeen, ASK_EVERY_MILLIS);
+    askIfSeen();
+    return () => {
+      clearInterval(timer);
+      isOpen.current = false;
+      offered.value = [];
+    };
+  }, [isWanted]);
+  if (offered.value.length === 0) return null;
+  return moderates ? (
+    <Offer room={room} all={offered.value} ask={ask} />
+  ) : (
+    <Wait all={offered.value} />
+  );
+}
+
+function Wait({ all }: { all: Talk[] }) {
+  const [they, wait] = countOf(all) === 1 ? ["it", "waits"] : ["them", "wait"];
+  return (
+    <p class="restorable" role="status">
+      <Icon name="clock" size={18} />
+      <span>
+        {howMany(all)} of yours {wait} for a moderator to restore {they}. You wrote {they} while you
+        could still post, but out of reach of whoever changed that.
+      </span>
+    </p>
+  );
+}
+
+function Offer({ room, all, ask }: { room: Room; all: Talk[]; ask(): Promise<void> }) {
+  const reviewing = useSignal(false);
+  const declined = useSignal(room.shelf.get<string[]>("not restored") ?? []);
+  const open = all.filter((each) => !declined.value.includes(each.event_id));
+  if (open.length === 0) return null;
+  const restore = async (some: Talk[]) => {
+    // Without its author's deletions, a message could show that they had taken back.
+    const authors = new Set(some.map((each) => each.sender));
+    const deletions = all.filter((each) => each.kind === "redaction" && authors.has(each.sender));
+    const event_ids = [...new Set([...some, ...deletions].map((each) => each.event_id))];
+    await room.session.request("POST", HARBOR + roomPath(room.id, "restore"), { event_ids });
+    await ask();
+  };
+  const decline = () => {
+    declined.value = [...declined.value, ...open.map((each) => each.event_id)].slice(-DECLINED_MAX);
+    room.shelf.put("not restored", declined.value);
+    reviewing.value = false;
+  };
+  const names = [...new Set(open.map((each) => room.state.nameOf(each.sender)))];
+  return (
+    <div class="restorable">
+      <button type="button" class="quote-link" onClick={() => (reviewing.value = true)}>
+        {howMany(open)} from <bdi>{names[0]}</bdi>
+        {names.length > 1 && " and others"} came too late to count. <u>Read first</u>
+      </button>
+      <ActionButton class="pill" act={() => restore(open)}>
+        Restore
+      </ActionButton>
+      {reviewing.value && (
+        <Dialog title="Restore these?" onClose={() => (reviewing.value = false)}>
+          <p class="quiet">
+            By their times, they were written before their authors lost the right to post here. A
+            time can be false. What you restore is labelled, and notifies nobody.
+          </p>
+          <ul class="rows restorable-list">
+            {open.map((each) => (
+              <li key={each.event_id}>
+                <p>
+                  <strong>
+                    <bdi>{room.state.nameOf(each.sender)}</bdi>
+                  </strong>{" "}
+                  <time class="quiet">{clockOf(each.origin_server_ts)}</time>
+                  <span dir="auto">{wordsOf(each)}</span>
+                </p>
+                <ActionButton class="pill" act={() => restore([each])}>
+                  Restore
+                </ActionButton>
+              </li>
+            ))}
+          </ul>
+          <button type="button" class="action" onClick={decline}>
+            Leave them withdrawn
+          </button>
+        </Dialog>
+      )}
+    </div>
+  );
+}
+
+const countOf = (all: Talk[]) => all.filter((each) => each.kind === "message").length || all.length;
+
+function howMany(all: Talk[]): string {
+  const thing = all.some((each) => each.kind === "message") ? "message" : "change";
+  return countOf(all) === 1 ? `A ${thing}` : `${countOf(all)} ${thing}s`;
+}
+
+function wordsOf({ kind, body }: Talk): string {
+  if (kind === "redaction") return "A deletion of their own";
+  if (body === undefined) return "Deleted";
+  return kind === "message" ? body : `${kind === "edit" ? "An edit" : "A reaction"}: ${body}`;
+}
