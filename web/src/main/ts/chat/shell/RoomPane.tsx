@@ -15,7 +15,7 @@ import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
-import { useOfficialJoin } from "./useOfficialJoin";
+import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
@@ -40,6 +40,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
       (part === "search" && <Search session={session} room={room} />));
   return (
     <>
+      <OfficialJoin room={room} />
       {(!aside || wide.value) && (
         <section class="pane">
           <Heading room={room} />
@@ -57,7 +58,6 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
 function Heading({ room }: { room: Room }) {
   const { name, topic, joinedCount, joinRule } = room.state;
   const joined = room.membership.value === "join";
-  useOfficialJoin(room);
   return (
     <Bar>
       <RoomAvatar room={room} size="small" />

@@ -34,8 +34,8 @@ class OrganiserIT extends BrowserTest {
     bensPhone.say(room, "Buy my coins");
     assertThat(tab.page().getByText("Buy my coins").last()).isVisible();
 
-    setRule(bensPhone, path, "public");
     tab.find(LINK, "^Members$").click();
+    setRule(bensPhone, path, "public");
     tab.button("^Ben").click();
     assertThat(tab.button("^\\s*Ban$")).isVisible();
     assertThat(tab.button("Demote")).hasCount(0);

@@ -10,7 +10,7 @@ const done = new WeakSet<Room>();
  * An organiser's rights rest on an official join. She has none if she came in before the room was
  * public, or under an earlier release. So she joins again, and the host drafts nothing if she has one.
  */
-export function useOfficialJoin(room: Room) {
+export function OfficialJoin({ room }: { room: Room }) {
   const { session, state } = room;
   const isDue =
     room.membership.value === "join" &&
@@ -33,4 +33,5 @@ export function useOfficialJoin(room: Room) {
       clearTimeout(timer);
     };
   }, [room, isDue]);
+  return null;
 }
