@@ -4,7 +4,6 @@ import harbor.lab.scenario.Deed;
 import harbor.lab.scenario.RoomSpec;
 import harbor.lab.scenario.Step;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,7 @@ import java.util.Set;
 final class Acts {
   private final RoomSpec room;
   private final Set<String> founders;
-  private final Map<String, List<Act>> byUser = new HashMap<>();
+  private final Map<String, List<Act>> byUser = new LinkedHashMap<>();
   private final List<Act> onTopic = new ArrayList<>();
   private final Map<String, Double> members = new LinkedHashMap<>();
 
@@ -25,7 +24,7 @@ final class Acts {
       if (act.is(Deed.SetTopic.class)) onTopic.add(act);
       else byUser.computeIfAbsent(subject(act.step()), unused -> new ArrayList<>()).add(act);
     }
-    users.forEach(this::noteIfMember);
+    for (String user : users) if (isFounder(user) || byUser.containsKey(user)) noteIfMember(user);
   }
 
   private void noteIfMember(String user) {
@@ -49,6 +48,18 @@ final class Acts {
 
   boolean isFounder(String user) {
     return founders.contains(user);
+  }
+
+  /** Whether the room is followed, and nobody ever gave the user a right to post in it. */
+  boolean onlyReads(String user) {
+    return room.followed()
+        && !isStaff(user)
+        && on(user).stream().noneMatch(act -> act.is(Deed.SetPower.class));
+  }
+
+  /** All on whom anything was done. */
+  Set<String> subjects() {
+    return byUser.keySet();
   }
 
   /** In the order of the steps. */

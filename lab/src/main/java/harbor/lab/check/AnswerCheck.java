@@ -89,6 +89,7 @@ record AnswerCheck(Evidence run, Findings findings) {
     if (before.stream().anyMatch(act -> act.removes() || act.is(Deed.Leave.class) || !act.sure())) {
       return true;
     }
+    if (step.deed() instanceof Deed.Send && room.onlyReads(step.node())) return true;
     if (step.deed() instanceof Deed.Send || step.deed() instanceof Deed.Leave) {
       return !room.isFounder(step.node())
           && before.stream().noneMatch(act -> act.is(Deed.Join.class));

@@ -22,6 +22,7 @@ public final class Checker {
     new ViewCheck(run, findings).check();
     new OrderCheck(run, findings).check();
     new RejectionCheck(run, findings).check();
+    WindowCheck.check(run, findings);
     new CustodyCheck(run, findings).check();
     new FloorCheck(run, findings).check();
     for (Expectation expectation : run.scenario().expectations()) {
@@ -33,6 +34,8 @@ public final class Checker {
         new ClockCheck(run, findings, clocks).check();
       } else if (expectation instanceof Expectation.Idle idle) {
         new AirCheck(run, findings).check(idle);
+      } else if (expectation instanceof Expectation.Recent recent) {
+        new RecentCheck(run, findings, recent).check();
       } else {
         new CatchUpCheck(run, findings, (Expectation.CaughtUp) expectation).check();
       }

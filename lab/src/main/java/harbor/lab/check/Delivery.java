@@ -5,7 +5,7 @@ package harbor.lab.check;
  *
  * @param sentAt the time of the message's step
  * @param joinedAt minus infinity for a member from the start
- * @param shownAt infinite if never
+ * @param shownAt infinite if never. A message in a gap counts once the window has reached it
  */
 public record Delivery(
     String id,

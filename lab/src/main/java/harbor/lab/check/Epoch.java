@@ -1,18 +1,23 @@
 package harbor.lab.check;
 
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.FloorSpec;
 import harbor.lab.scenario.Places;
 import harbor.lab.scenario.Point;
 import harbor.sync.link.Link.Medium;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,70 +134,86 @@ final class Epoch {
   Set<String> neighbours(String node) {
     Set<String> near = new HashSet<>();
     for (CellSpec cell : cells) {
-      forEachRange(
-          cell,
-          Reach.FRINGE,
-          range -> {
-            if (range.contains(node)) near.addAll(range);
-          });
+      FloorSpec floor = cell.floor();
+      if (floor == null) {
+        rangesIn(cell).filter(range -> range.contains(node)).forEach(near::addAll);
+      } else if (nodesIn(cell).contains(node)) {
+        Point here = placeOf(node);
+        for (String other : nodesIn(cell)) {
+          if (here.metresTo(placeOf(other)) <= floor.fringeMetres()) near.add(other);
+        }
+      }
     }
     near.remove(node);
     return near;
   }
 
   private Set<String> findCompany(Reach reach) {
-    Set<String> found = new HashSet<>();
-    for (CellSpec cell : cells) {
-      forEachRange(
-          cell,
-          reach,
-          range -> {
-            if (found.containsAll(range)) return;
-            List<String> on = range.stream().filter(this::isOn).distinct().toList();
-            if (on.size() > 1) found.addAll(on);
-          });
-    }
-    return found;
+    return cells.stream()
+        .flatMap(cell -> groupsIn(cell, reach, this::isOn))
+        .filter(group -> group.size() > 1)
+        .flatMap(List::stream)
+        .collect(toSet());
   }
 
   private Islands findIslands(Route route) {
     Islands found = new Islands();
     for (CellSpec cell : cells) {
-      if (!route.mayCross(cell.medium())) continue;
-      forEachRange(cell, Reach.RANGE, range -> found.join(range, this::isLive));
+      if (route.mayCross(cell.medium()))
+        groupsIn(cell, Reach.RANGE, this::isLive).forEach(found::join);
     }
     return found;
   }
 
-  /** A range is a set of nodes that all reach each other inside the cell. */
-  private void forEachRange(CellSpec cell, Reach reach, Consumer<Collection<String>> action) {
-    Set<String> here = inside.getOrDefault(cell.id(), Set.of());
+  /** Sets of the chosen nodes, each of which the cell links without the help of any others. */
+  private Stream<List<String>> groupsIn(CellSpec cell, Reach reach, Predicate<String> chosen) {
     FloorSpec floor = cell.floor();
-    if (cell.medium() == Medium.INTERNET) {
-      for (String node : here) {
-        if (home != null && !node.equals(home)) action.accept(List.of(node, home));
-      }
-    } else if (floor != null) {
-      double metres = reach == Reach.RANGE ? floor.rangeMetres() : floor.fringeMetres();
-      forEachPairWithin(List.copyOf(here), metres, action);
-    } else if (cell.pairs() == null) {
-      action.accept(here);
-    } else {
-      for (CellSpec.Pair pair : cell.pairs()) {
-        List<String> both = List.of(pair.one(), pair.other());
-        if (here.containsAll(both)) action.accept(both);
-      }
-    }
+    if (floor == null)
+      return rangesIn(cell).map(range -> range.stream().filter(chosen).distinct().toList());
+    double metres = reach == Reach.RANGE ? floor.rangeMetres() : floor.fringeMetres();
+    return clusters(nodesIn(cell).stream().filter(chosen).toList(), metres).stream();
   }
 
-  private void forEachPairWithin(
-      List<String> nodes, double metres, Consumer<Collection<String>> action) {
-    Point[] at = nodes.stream().map(node -> places.of(node, placesSeconds)).toArray(Point[]::new);
-    for (int i = 0; i < at.length; i++) {
-      for (int j = 0; j < i; j++) {
-        if (at[i].metresTo(at[j]) <= metres) action.accept(List.of(nodes.get(i), nodes.get(j)));
-      }
+  /** A range is a set of nodes that all reach each other, in a cell that is no floor. */
+  private Stream<Collection<String>> rangesIn(CellSpec cell) {
+    Set<String> here = nodesIn(cell);
+    if (cell.medium() == Medium.INTERNET) {
+      String server = home;
+      if (server == null) return Stream.empty();
+      return here.stream().filter(node -> !node.equals(server)).map(node -> List.of(node, server));
     }
+    if (cell.pairs() == null) return Stream.of(here);
+    return cell.pairs().stream()
+        .<Collection<String>>map(pair -> List.of(pair.one(), pair.other()))
+        .filter(here::containsAll);
+  }
+
+  /** Those who reach each other in hops of so many metres, by a search from each in turn. */
+  private List<List<String>> clusters(List<String> nodes, double metres) {
+    List<String> names = new ArrayList<>(nodes);
+    List<Point> at = names.stream().map(this::placeOf).collect(toCollection(ArrayList::new));
+    List<List<String>> clusters = new ArrayList<>();
+    // Those who have been reached are swapped to the front.
+    for (int next = 0, first = 0, reached = 0; next < names.size(); next++) {
+      if (next == reached) reached++;
+      for (int i = reached; i < names.size(); i++) {
+        if (at.get(next).metresTo(at.get(i)) > metres) continue;
+        Collections.swap(names, i, reached);
+        Collections.swap(at, i, reached++);
+      }
+      if (next + 1 < reached) continue;
+      clusters.add(names.subList(first, reached));
+      first = reached;
+    }
+    return clusters;
+  }
+
+  private Set<String> nodesIn(CellSpec cell) {
+    return inside.getOrDefault(cell.id(), Set.of());
+  }
+
+  private Point placeOf(String node) {
+    return places.of(node, placesSeconds);
   }
 
   private static <K> Map<K, Set<String>> edited(

@@ -26,6 +26,7 @@ public final class Evidence {
   final Observed observed;
   final World world;
   final FinalViews finalViews;
+  final Timelines timelines;
   final double end;
   private final Scenario scenario;
   private final Map<String, Acts> actsByRoom = new HashMap<>();
@@ -46,6 +47,7 @@ public final class Evidence {
       List<Act> here = acts.getOrDefault(room.id(), List.of());
       actsByRoom.put(room.id(), new Acts(room, here, plan.nodes()));
     }
+    this.timelines = new Timelines(this);
   }
 
   public static Evidence of(Scenario scenario, Iterable<? extends Line> record) {
@@ -100,11 +102,12 @@ public final class Evidence {
                     member.getKey(),
                     message.at(),
                     member.getValue(),
-                    observed.shown.at(message.id(), member.getKey())));
+                    timelines.readableAt(member.getKey(), message.room(), message.id())));
   }
 
   /** The class of path by which the pair is timed; empty if no wait is promised for it. */
   public Optional<Route> route(Delivery pair) {
+    if (pair.joinedAt() > pair.sentAt() && plan.isArriving(pair.reader())) return Optional.empty();
     double t = pair.owedFrom();
     if (world.lostDisk(pair.reader(), t, t + World.PATH_SECONDS)) return Optional.empty();
     return world.route(pair.sender(), pair.reader(), t);
@@ -112,7 +115,9 @@ public final class Evidence {
 
   /** False where the set-up had put the message on the reader's disk. */
   public boolean hadToTravel(Delivery pair) {
-    return pair.sentAt() >= 0 || plan.isFresh(pair.reader());
+    return pair.sentAt() >= 0
+        || plan.isFresh(pair.reader())
+        || timelines.mustFetch(pair.reader(), pair.id());
   }
 
   /** Whether the node is on, honest and sound at the end. */

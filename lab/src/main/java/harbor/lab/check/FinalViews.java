@@ -20,7 +20,7 @@ final class FinalViews {
       }
     }
     for (String room : byRoom.keySet()) {
-      List<String> messages = first(room).orElseThrow().messages();
+      List<String> messages = messages(room);
       for (int i = 0; i < messages.size(); i++) places.put(messages.get(i), i);
     }
   }
@@ -32,6 +32,11 @@ final class FinalViews {
 
   Optional<Line.View> first(String room) {
     return of(room).values().stream().findFirst();
+  }
+
+  /** In order; empty if the room has no final view. */
+  List<String> messages(String room) {
+    return first(room).map(Line.View::messages).orElse(List.of());
   }
 
   Set<String> messages() {

@@ -3,7 +3,6 @@ package harbor.lab.check;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** Groups of nodes that reach each other, over any number of hops: a union-find. */
 final class Islands {
@@ -22,11 +21,9 @@ final class Islands {
 
   private final Map<String, Place> places = new HashMap<>();
 
-  /** Joins those of the nodes that are live. */
-  void join(Collection<String> nodes, Predicate<String> isLive) {
+  void join(Collection<String> nodes) {
     Place root = null;
     for (String node : nodes) {
-      if (!isLive.test(node)) continue;
       if (root == null) root = place(node).root();
       else place(node).root().parent = root;
     }

@@ -20,6 +20,7 @@ final class Observed implements Consumer<Line> {
   final Map<String, Integer> attackCounts = new HashMap<>();
   final Map<String, List<Line.Air>> airByCell = new HashMap<>();
   final List<Line.View> views = new ArrayList<>();
+  final Map<Seat, List<Line.Window>> windows = new LinkedHashMap<>();
   Line.@Nullable Mode mode;
   Line.@Nullable Cost cost;
 
@@ -34,9 +35,15 @@ final class Observed implements Consumer<Line> {
     else if (line instanceof Line.Attacked it)
       attackCounts.merge(it.id(), it.count(), Integer::sum);
     else if (line instanceof Line.Air it) file(it);
+    else if (line instanceof Line.Window it) file(it);
     else if (line instanceof Line.View it) views.add(it);
     else if (line instanceof Line.Run it) mode = it.mode();
     else cost = (Line.Cost) line;
+  }
+
+  private void file(Line.Window window) {
+    Seat seat = new Seat(window.node(), window.room());
+    windows.computeIfAbsent(seat, unused -> new ArrayList<>()).add(window);
   }
 
   private void file(Line.Air air) {

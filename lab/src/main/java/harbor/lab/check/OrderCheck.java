@@ -9,23 +9,21 @@ import java.util.Map;
 record OrderCheck(Evidence run, Findings findings) {
   private static final int NODES_NAMED = 3;
 
-  private record Talker(String node, String room) {}
-
   void check() {
-    Map<Talker, Message> latest = new HashMap<>();
+    Map<Seat, Message> latest = new HashMap<>();
     for (Message message : run.plan.messages()) {
       Line.Sent sent = run.observed.sent.get(message.id());
       if (sent == null) continue;
       String answered = sent.replyTo();
       checkSentAsReply(message, sent);
       if (answered != null) {
-        checkFollows(Promise.REPLIES_FOLLOW, run.plan.confirmed(answered), message);
+        checkFollows(Promise.REPLIES_FOLLOW, run.plan.confirmed(answered), message, true);
       }
-      Message previous = latest.put(new Talker(message.sender(), message.room()), message);
+      Message previous = latest.put(new Seat(message.sender(), message.room()), message);
       if (previous == null) continue;
-      if (previous.id().equals(answered)
-          || !run.world.lostDisk(message.sender(), previous.at(), message.at())) {
-        checkFollows(Promise.SENDER_ORDER, previous, message);
+      boolean answers = previous.id().equals(answered);
+      if (answers || !run.world.lostDisk(message.sender(), previous.at(), message.at())) {
+        checkFollows(Promise.SENDER_ORDER, previous, message, answers);
       } else if (couldLearnOf(previous, message)) {
         checkListedAfter(Promise.SENDER_ORDER, previous, message);
       }
@@ -49,13 +47,11 @@ record OrderCheck(Evidence run, Findings findings) {
         .anyMatch(shown -> run.world.route(later.sender(), shown.getKey(), later.at()).isPresent());
   }
 
-  private void checkFollows(Promise promise, Message earlier, Message later) {
+  private void checkFollows(Promise promise, Message earlier, Message later, boolean answers) {
     checkListedAfter(promise, earlier, later);
-    // Nobody reports showing the set-up, and a removed sender's message may be hidden for a time.
-    if (bothLast(earlier, later)
-        && !earlier.isSetUp()
-        && !run.acts(later.room()).mayHaveRemoved(earlier.sender())) {
-      checkShownAfter(promise, earlier, later);
+    // A removed sender's message may be hidden for a time.
+    if (bothLast(earlier, later) && !run.acts(later.room()).mayHaveRemoved(earlier.sender())) {
+      checkShownAfter(promise, earlier, later, answers);
     }
   }
 
@@ -66,10 +62,17 @@ record OrderCheck(Evidence run, Findings findings) {
     }
   }
 
-  private void checkShownAfter(Promise promise, Message earlier, Message later) {
+  /** A sender's earlier message may wait in a gap, but not one that the later one answers. */
+  private void checkShownAfter(Promise promise, Message earlier, Message later, boolean answers) {
     List<String> hasty =
         run.observed.shown.of(later.id()).entrySet().stream()
             .filter(shown -> run.observed.shown.at(earlier.id(), shown.getKey()) > shown.getValue())
+            .filter(
+                shown ->
+                    !earlier.isSetUp() || run.timelines.mustFetch(shown.getKey(), earlier.id()))
+            .filter(
+                shown ->
+                    answers || !isInGap(earlier, shown.getKey(), later.room(), shown.getValue()))
             .map(Map.Entry::getKey)
             .filter(run::survives)
             .limit(NODES_NAMED)
@@ -77,6 +80,10 @@ record OrderCheck(Evidence run, Findings findings) {
     if (!hasty.isEmpty()) {
       findings.broken(promise, earlier.id(), later.id(), "on", String.join(" ", hasty));
     }
+  }
+
+  private boolean isInGap(Message message, String node, String room, double t) {
+    return run.finalViews.place(message.id()) < run.timelines.windowStart(node, room, t);
   }
 
   private boolean bothLast(Message earlier, Message later) {

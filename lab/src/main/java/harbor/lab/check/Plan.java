@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harbor.lab.json.BadFile;
 import harbor.lab.scenario.CellSpec;
 import harbor.lab.scenario.Deed;
+import harbor.lab.scenario.Expectation;
 import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.RoomSpec;
 import harbor.lab.scenario.Scenario;
@@ -21,7 +22,8 @@ import java.util.Set;
 /** A scenario's parts, by name. */
 final class Plan {
   private final List<String> nodes;
-  private final Set<String> fresh = new HashSet<>();
+  private final Map<String, NodeSpec> nodeSpecs = new HashMap<>();
+  private final Set<String> arriving = new HashSet<>();
   private final Map<String, CellSpec> cells = new HashMap<>();
   private final Map<String, RoomSpec> rooms = new HashMap<>();
   private final Map<String, Message> messages = new LinkedHashMap<>();
@@ -29,7 +31,10 @@ final class Plan {
 
   Plan(Scenario scenario) {
     nodes = scenario.nodes().stream().map(NodeSpec::id).toList();
-    scenario.nodes().stream().filter(NodeSpec::fresh).forEach(node -> fresh.add(node.id()));
+    scenario.nodes().forEach(node -> nodeSpecs.put(node.id(), node));
+    for (Expectation expectation : scenario.expectations()) {
+      if (expectation instanceof Expectation.Recent recent) arriving.addAll(recent.nodes());
+    }
     scenario.cells().forEach(cell -> cells.put(cell.id(), cell));
     scenario.rooms().forEach(room -> rooms.put(room.id(), room));
     scenario.steps(Step.Attack.class).forEach(attack -> attacks.put(attack.id(), attack));
@@ -42,8 +47,19 @@ final class Plan {
     return nodes;
   }
 
+  NodeSpec node(String id) {
+    NodeSpec node = nodeSpecs.get(id);
+    if (node == null) throw new BadFile("the record names an unknown node '" + id + "'");
+    return node;
+  }
+
   boolean isFresh(String node) {
-    return fresh.contains(node);
+    return node(node).fresh();
+  }
+
+  /** Whether a check of {@code recent} times how soon it shows its rooms' past. */
+  boolean isArriving(String node) {
+    return arriving.contains(node);
   }
 
   CellSpec cell(String id) {

@@ -14,6 +14,7 @@ public enum Promise {
   NO_SWAPS("messages never swap or repeat"),
   TEXTS_INTACT("texts are intact"),
   MESSAGES_IN_THEIR_ROOM("messages stay in their room"),
+  READERS_DO_NOT_POST("readers do not post"),
   MEMBERS_RIGHT("the members are right"),
   NO_BAN_WITHOUT_CAUSE("nobody is banned without a ban"),
   BANS_HOLD("bans hold"),
@@ -22,6 +23,10 @@ public enum Promise {
   SENT_AS_REPLIES("replies are sent as replies"),
   REPLIES_FOLLOW("replies follow what they answer"),
   SENDER_ORDER("each sender's order is kept"),
+  WINDOW_CLOSES("every window closes"),
+  WINDOW_STARTS_SHOWN("a window starts at a shown message"),
+  WINDOW_SKIPS_LONG("a window skips only a long gap"),
+  WINDOW_WHOLE("a window is whole"),
   ONLY_KNOWN_MESSAGES("only known messages are shown"),
   FORGERIES_REJECTED("forgeries are rejected"),
   NO_WITHDRAWAL_WITHOUT_CAUSE("only a ban or a kick withdraws a message"),
@@ -34,6 +39,7 @@ public enum Promise {
   LINKS_SHAPED("the links were shaped"),
   AIRTIME("airtime"),
   IDLE("idle"),
+  RECENT("recent"),
   CAUGHT_UP("caught_up");
 
   private final String title;

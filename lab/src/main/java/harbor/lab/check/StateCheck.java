@@ -8,18 +8,21 @@ import harbor.lab.scenario.Deed;
 import harbor.room.wire.Sha256;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A room's final view has the texts, members, bans and topic that the steps call for. */
 record StateCheck(Evidence run, Findings findings, Line.View view) {
   void check() {
     Acts acts = run.acts(view.room());
-    checkMessages();
-    checkMembers(acts);
-    for (String user : run.plan.nodes()) checkBans(acts, user);
+    checkMessages(acts);
+    if (!run.plan.room(view.room()).followed()) checkMembers(acts);
+    for (String user : run.plan.nodes()) {
+      if (acts.subjects().contains(user) || view.banned().contains(user)) checkBans(acts, user);
+    }
     checkTopic(acts);
   }
 
-  private void checkMessages() {
+  private void checkMessages(Acts acts) {
     List<Message> messages =
         view.messages().stream().flatMap(id -> run.plan.message(id).stream()).toList();
     String texts = messages.stream().map(message -> message.text() + "\n").collect(joining());
@@ -29,15 +32,16 @@ record StateCheck(Evidence run, Findings findings, Line.View view) {
     if (!messages.stream().allMatch(message -> message.room().equals(view.room()))) {
       findings.broken(Promise.MESSAGES_IN_THEIR_ROOM, view.room());
     }
+    if (messages.stream().map(Message::sender).anyMatch(acts::onlyReads)) {
+      findings.broken(Promise.READERS_DO_NOT_POST, view.room());
+    }
   }
 
   private void checkMembers(Acts acts) {
-    int sure = 0;
-    int unsure = 0;
-    for (String user : run.plan.nodes()) {
-      if (acts.on(user).stream().anyMatch(act -> act.removes() || !act.sure())) unsure++;
-      else if (acts.members().containsKey(user)) sure++;
-    }
+    Predicate<String> isUnsure =
+        user -> acts.on(user).stream().anyMatch(act -> act.removes() || !act.sure());
+    long unsure = acts.subjects().stream().filter(isUnsure).count();
+    long sure = acts.members().keySet().stream().filter(isUnsure.negate()).count();
     if (view.joined() < sure || view.joined() > sure + unsure) {
       findings.broken(Promise.MEMBERS_RIGHT, view.room(), view.joined(), "for", sure);
     }

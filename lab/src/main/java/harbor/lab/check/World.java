@@ -46,12 +46,11 @@ final class World {
             .map(NodeSpec::id)
             .findAny()
             .orElse(null);
-    List<String> fresh =
-        scenario.nodes().stream().filter(NodeSpec::fresh).map(NodeSpec::id).toList();
+    List<String> off =
+        scenario.nodes().stream().filter(NodeSpec::startsOff).map(NodeSpec::id).toList();
     places = new Places(scenario);
     begin(
-        Double.NEGATIVE_INFINITY,
-        new Epoch(scenario.cells(), home, places).with(Trouble.OFF, fresh));
+        Double.NEGATIVE_INFINITY, new Epoch(scenario.cells(), home, places).with(Trouble.OFF, off));
     List<Step> steps = new ArrayList<>(scenario.steps());
     steps.addAll(unplanned);
     steps.sort(Comparator.comparingDouble(Step::at));

@@ -5,6 +5,8 @@ import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Step;
 import harbor.room.event.EventId;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ final class Attendee implements Screen {
   private final Machine machine;
   private final BitSet shown;
   private final BitSet left = new BitSet(0);
+
+  /** Where the window starts, in each room that has a gap. */
+  private final Map<EventId, String> windows = new HashMap<>();
 
   /** Null while the node is off. */
   private @Nullable ChatQueue chat;
@@ -27,7 +32,7 @@ final class Attendee implements Screen {
     this.node = spec.id();
     this.stage = stage;
     this.machine = machine;
-    this.shown = spec.fresh() ? new BitSet() : stage.script().messagesOfSetup();
+    this.shown = stage.script().heldAtFirst(spec);
   }
 
   boolean isRunning() {
@@ -117,6 +122,14 @@ final class Attendee implements Screen {
     left.set(message.number);
     stage.write(new Line.Left(stage.now(), node, message.id));
     if (message.send != null && message.send.destroyOnLeft()) destroy();
+  }
+
+  @Override
+  public void showsWholeFrom(EventId room, @Nullable String text) {
+    String first = text == null ? null : stage.script().withText(text).id;
+    String before = first == null ? windows.remove(room) : windows.put(room, first);
+    if (Objects.equals(before, first)) return;
+    stage.write(new Line.Window(stage.now(), node, stage.script().nameOf(room), first));
   }
 
   private void start() {

@@ -123,7 +123,7 @@ public final class Director {
   private void switchOn(long gapMicros) {
     long delayMicros = 0;
     for (NodeSpec node : scenario.nodes()) {
-      if (node.fresh()) continue;
+      if (node.startsOff()) continue;
       Attendee attendee = attendee(node.id());
       if (stage.now() > 0) attendee.resume();
       else if (gapMicros == 0) attendee.switchOn();

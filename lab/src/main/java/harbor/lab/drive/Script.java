@@ -2,6 +2,7 @@ package harbor.lab.drive;
 
 import harbor.lab.record.Line;
 import harbor.lab.scenario.Deed;
+import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import harbor.lab.setup.Setup;
@@ -41,20 +42,23 @@ final class Script {
   private final Map<String, Message> byText = new HashMap<>();
   private final Map<String, Message> byId = new HashMap<>();
   private final Map<EventId, String> roomNames = new HashMap<>();
-  private final BitSet ofSetup = new BitSet();
+  private final Map<EventId, List<Line.Sent>> setUpIn = new HashMap<>();
 
   Script(Scenario scenario, Setup setup) {
     this.setup = setup;
     scenario.rooms().forEach(room -> roomNames.put(setup.room(room.id()), room.id()));
+    Map<String, EventId> rooms = new HashMap<>();
     for (Step.Chat step : scenario.steps(Step.Chat.class)) {
       if (!(step.deed() instanceof Deed.Send send)) continue;
       Message message = new Message(byText.size(), send.id(), send);
       byText.put(send.text(), message);
       byId.put(send.id(), message);
+      rooms.put(send.id(), setup.room(step.room()));
     }
     for (Line.Sent sent : setup.sent()) {
       withId(sent.id()).event = setup.eventOf(sent);
-      ofSetup.set(withId(sent.id()).number);
+      EventId room = Objects.requireNonNull(rooms.get(sent.id()));
+      setUpIn.computeIfAbsent(room, unused -> new ArrayList<>()).add(sent);
     }
   }
 
@@ -67,8 +71,19 @@ final class Script {
     return Objects.requireNonNull(byId.get(id), id);
   }
 
-  BitSet messagesOfSetup() {
-    return (BitSet) ofSetup.clone();
+  /** The messages that the set-up has left in a node's timelines. */
+  BitSet heldAtFirst(NodeSpec node) {
+    BitSet held = new BitSet();
+    for (EventId room : setup.roomsOf(node.id())) {
+      for (Line.Sent sent : setUpIn.getOrDefault(room, List.of())) {
+        if (sent.t() < node.holdsUntil()) held.set(withId(sent.id()).number);
+      }
+    }
+    return held;
+  }
+
+  String nameOf(EventId room) {
+    return Objects.requireNonNull(roomNames.get(room));
   }
 
   Line.View view(double seconds, String node, RoomSight sight) {
@@ -82,7 +97,7 @@ final class Script {
     return new Line.View(
         seconds,
         node,
-        Objects.requireNonNull(roomNames.get(sight.room())),
+        nameOf(sight.room()),
         ids,
         HexFormat.of().formatHex(Sha256.of(texts.toString().getBytes(StandardCharsets.UTF_8))),
         sight.joined(),

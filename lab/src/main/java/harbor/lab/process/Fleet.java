@@ -80,7 +80,31 @@ public final class Fleet implements AutoCloseable {
       Handset handset = new Handset(this, node, logs);
       handsets.put(node.id(), handset);
       if (node.role() == NodeSpec.Role.HOME) home = handset;
-      if (!node.fresh() && !resumes) workshop.then(() -> handset.disk.copyFrom(prepared));
+      if (!node.startsOff() && !resumes) workshop.then(() -> handset.disk.copyFrom(prepared));
+    }
+    if (!resumes) prepareThoseWhoAreOff(scenario);
+  }
+
+  /** One store grows through the set-up, and each such node gets it as it was when it went off. */
+  private void prepareThoseWhoAreOff(Scenario scenario) {
+    Path part = workshop.scratch.resolve("part-of-the-set-up");
+    double from = Double.NEGATIVE_INFINITY;
+    for (double until : scenario.offTimes()) {
+      double since = from;
+      workshop.then(() -> replay(since, until, part));
+      for (NodeSpec node : scenario.nodes()) {
+        Handset handset = handsets.get(node.id());
+        if (handset != null && node.holdsUntil() == until)
+          workshop.then(() -> handset.disk.copyFrom(part));
+      }
+      from = until;
+    }
+  }
+
+  private void replay(double fromSeconds, double toSeconds, Path folder) throws IOException {
+    try (DataFolder data = new DataFolder(folder);
+        Store store = data.openStore(Sqlite.NO_QUOTA)) {
+      setup.replay(fromSeconds, toSeconds, store);
     }
   }
 

@@ -55,6 +55,13 @@ public sealed interface Line {
   record Hidden(double t, String node, String id) implements Line {}
 
   /**
+   * The client was told that the room is whole from one message on, and lacks earlier ones.
+   *
+   * @param from null if it lacks none
+   */
+  record Window(double t, String node, String room, @Nullable String from) implements Line {}
+
+  /**
    * What was sent in a cell in the second that ends at {@code t}.
    *
    * @param kinds what the bytes were spent on, with each frame's cost as header; may be empty

@@ -69,6 +69,8 @@ public final class RecordReader {
       case "left" -> new Line.Left(t, node(line), id(line));
       case "shown" -> new Line.Shown(t, node(line), id(line));
       case "hidden" -> new Line.Hidden(t, node(line), id(line));
+      case "window" ->
+          new Line.Window(t, node(line), shared(line.text("room")), line.textOrNull("from"));
       case "air" ->
           new Line.Air(
               t,

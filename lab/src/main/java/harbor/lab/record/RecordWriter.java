@@ -74,6 +74,10 @@ public final class RecordWriter implements Consumer<Line>, Closeable {
       aboutNode("refused", refused.node());
       json.writeNumberField("step", refused.step());
       json.writeStringField("why", refused.why());
+    } else if (line instanceof Line.Window window) {
+      aboutNode("window", window.node());
+      json.writeStringField("room", window.room());
+      json.writeStringField("from", window.from());
     } else if (line instanceof Line.Air air) {
       air(air);
     } else if (line instanceof Line.View view) {

@@ -103,7 +103,7 @@ final class FloorPlayer {
             new ArrayList<>(),
             from(node.pocket()),
             from(cell.nodes().contains(node.id())),
-            from(!node.fresh()),
+            from(!node.startsOff()),
             frames);
     indexes.put(node.id(), actors.size());
     actors.add(actor);

@@ -4,8 +4,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A room as the set-up makes it. */
-public record RoomSpec(String id, String creator, List<String> moderators, List<String> members) {
+/**
+ * A room as the set-up makes it.
+ *
+ * @param followed only the creator and the moderators post, and the other members read
+ */
+public record RoomSpec(
+    String id, String creator, List<String> moderators, List<String> members, boolean followed) {
   public static final int MODERATOR_LEVEL = 50;
 
   public RoomSpec {

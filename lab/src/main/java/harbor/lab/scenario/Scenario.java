@@ -47,6 +47,16 @@ public record Scenario(
         name, about, other, durationSeconds, nodes, cells, rooms, steps, expectations);
   }
 
+  /** The times since which nodes have been off with a part of the set-up, each once, in order. */
+  public List<Double> offTimes() {
+    return nodes.stream()
+        .filter(node -> node.startsOff() && !node.fresh())
+        .map(NodeSpec::holdsUntil)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** The steps of one type, in order. */
   public <S extends Step> List<S> steps(Class<S> type) {
     return steps.stream().filter(type::isInstance).map(type::cast).toList();

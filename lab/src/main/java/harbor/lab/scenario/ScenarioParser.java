@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Turns JSON into a {@link Scenario}, or says in one line what is wrong with it. */
 final class ScenarioParser {
   private static final double SHARE_DEFAULT = 0.9;
+  private static final int RECENT_DEFAULT = 50;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -25,6 +28,7 @@ final class ScenarioParser {
   private final Names rooms = new Names("room");
   private final FloorRoster roster = new FloorRoster();
   private final CellParser cells = new CellParser(nodes, roster);
+  private final Map<String, Double> offSince = new HashMap<>();
   private final Fields root;
   private final double durationSeconds;
 
@@ -77,8 +81,16 @@ final class ScenarioParser {
         fields.choice("role", NodeSpec.Role.values()),
         fields.has("clock_skew_s") ? fields.number("clock_skew_s") : 0,
         fields.flag("fresh"),
+        fields.has("off_since") ? offSince(id, fields) : null,
         fields.has("xy") ? roster.place(id, fields) : null,
         fields.flag("pocket"));
+  }
+
+  private double offSince(String node, Fields fields) {
+    double seconds = fields.number("off_since");
+    if (seconds >= 0) throw fields.wrong("off_since", "expected a negative time");
+    offSince.put(node, seconds);
+    return seconds;
   }
 
   private RoomSpec room(Fields fields) {
@@ -86,23 +98,33 @@ final class ScenarioParser {
         rooms.declare(fields, "id"),
         nodes.one(fields, "creator"),
         fields.has("moderators") ? nodes.all(fields, "moderators") : List.of(),
-        nodes.all(fields, "members"));
+        nodes.all(fields, "members"),
+        fields.flag("followed"));
   }
 
   private List<Step> steps() {
     StepParser parser = new StepParser(nodes, rooms, cells, roster, durationSeconds);
-    List<Step> steps = root.objects("steps", parser::step);
+    List<Step> steps = root.objects("steps", fields -> whileOn(parser.step(fields), fields));
     root.objects("steps", step -> step).forEach(parser::checkReply);
     return steps;
+  }
+
+  /** Every step of the set-up is done, so none may fall to a node that is off by then. */
+  private Step whileOn(Step step, Fields fields) {
+    if (step instanceof Step.Chat chat
+        && chat.at() < 0
+        && chat.at() >= offSince.getOrDefault(chat.node(), 0.0)) {
+      throw fields.wrong("node", "'" + chat.node() + "' is off by then");
+    }
+    return step;
   }
 
   private Expectation expectation(Fields fields) {
     double from = fields.has("from") ? fields.number("from") : 0;
     double to = fields.has("to") ? fields.atLeast("to", from) : durationSeconds;
     return switch (fields.text("check")) {
-      case "latency" ->
-          new Expectation.Latency(
-              from, to, fields.has("share") ? fields.number("share", 0, 1) : SHARE_DEFAULT);
+      case "latency" -> new Expectation.Latency(from, to, share(fields));
+      case "recent" -> recent(from, fields);
       case "airtime" ->
           new Expectation.Airtime(
               from,
@@ -118,5 +140,16 @@ final class ScenarioParser {
               fields.number("since"), fields.atLeast("within_s", 0), fields.flag("only_connected"));
       default -> throw fields.wrong("check", "unknown check '" + fields.text("check") + "'");
     };
+  }
+
+  private Expectation recent(double from, Fields fields) {
+    List<String> timed = nodes.all(fields, "nodes");
+    if (timed.isEmpty()) throw fields.wrong("nodes", "expected at least one node");
+    int count = fields.has("count") ? fields.whole("count", 1, Integer.MAX_VALUE) : RECENT_DEFAULT;
+    return new Expectation.Recent(from, timed, fields.atLeast("within_s", 0), count, share(fields));
+  }
+
+  private static double share(Fields fields) {
+    return fields.has("share") ? fields.number("share", 0, 1) : SHARE_DEFAULT;
   }
 }

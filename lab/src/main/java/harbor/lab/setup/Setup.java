@@ -18,6 +18,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,13 +26,15 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * All that happened before a scenario's clock reads zero: enrolments, rooms, joins, and the chat
- * steps with a negative time. It is made once, into one store, and each node that is not fresh
+ * steps with a negative time. It is made once, into one store, and each node that is on at zero
  * starts on a copy of that store.
  */
 public final class Setup {
@@ -46,6 +49,9 @@ public final class Setup {
   private final Map<String, EventId> messages = new HashMap<>();
   private final List<Event> events = new ArrayList<>();
   private final List<Line.Sent> sent = new ArrayList<>();
+
+  /** How many events there were before the first step at each time. */
+  private final NavigableMap<Double, Integer> eventsBefore = new TreeMap<>();
 
   /**
    * Fills the store, and commits it.
@@ -65,7 +71,9 @@ public final class Setup {
     // An hour before anyone talks, and a second apart: two rooms must not be the same event.
     double founded = (steps.isEmpty() ? 0 : steps.get(0).at()) - 3_600 - scenario.rooms().size();
     for (RoomSpec room : scenario.rooms()) found(room, founded++);
+    eventsBefore.put(Double.NEGATIVE_INFINITY, 0);
     steps.forEach(this::perform);
+    eventsBefore.put(0.0, events.size());
     store.commit();
   }
 
@@ -92,6 +100,21 @@ public final class Setup {
     return List.copyOf(events);
   }
 
+  /**
+   * Adds to a store what the set-up did from one time to before another, and commits it. The rooms
+   * and their first members come before any finite time.
+   */
+  public void replay(double fromSeconds, double toSeconds, Store store) {
+    History copy =
+        new History(cast.venue(), store.events(), new CredulousNotary(), new History.Observer() {});
+    events.subList(countBefore(fromSeconds), countBefore(toSeconds)).forEach(copy::add);
+    store.commit();
+  }
+
+  private int countBefore(double seconds) {
+    return eventsBefore.ceilingEntry(seconds).getValue();
+  }
+
   public EventId eventOf(Line.Sent message) {
     return Objects.requireNonNull(messages.get(message.id()));
   }
@@ -113,6 +136,8 @@ public final class Setup {
 
   private void found(RoomSpec room, double at) {
     PowerLevels levels = PowerLevels.USUAL;
+    // Harbor has no following yet, so a reader joins the room, and lacks only the right to post.
+    if (room.followed()) levels = levels.requiring(Right.POST, RoomSpec.MODERATOR_LEVEL);
     for (String moderator : room.moderators()) {
       if (moderator.equals(room.creator())) continue;
       levels = levels.with(cast.user(moderator), RoomSpec.MODERATOR_LEVEL);
@@ -127,6 +152,7 @@ public final class Setup {
   }
 
   private void perform(Step.Chat step) {
+    eventsBefore.putIfAbsent(step.at(), events.size());
     EventId room = room(step.room());
     EventId replyTo = step.deed() instanceof Deed.Send send ? messages.get(send.replyTo()) : null;
     Action action =

@@ -49,7 +49,8 @@ public final class Share {
       owners.put(node.id(), owner);
       if (node.role() == NodeSpec.Role.HOME) homeOwner = owner;
     }
-    if (resumes && (hasFreshNodes() || scenario.steps().stream().anyMatch(this::befallsOurs))) {
+    if (resumes
+        && (hasNodesThatStartOff() || scenario.steps().stream().anyMatch(this::befallsOurs))) {
       throw new BadFile("a share cannot resume if the scenario itself stops or starts its nodes");
     }
   }
@@ -92,8 +93,8 @@ public final class Share {
         .toList();
   }
 
-  private boolean hasFreshNodes() {
-    return scenario.nodes().stream().anyMatch(node -> node.fresh() && has(node.id()));
+  private boolean hasNodesThatStartOff() {
+    return scenario.nodes().stream().anyMatch(node -> node.startsOff() && has(node.id()));
   }
 
   private boolean befallsOurs(Step step) {

@@ -282,7 +282,7 @@ final class Crowd {
     List<Step> walks = new ArrayList<>();
     for (int i = 0; i < SIZE; i++) {
       Point place = layout.place(i, random);
-      nodes.add(new NodeSpec("p" + i, NodeSpec.Role.PHONE, 0, false, place, false));
+      nodes.add(new NodeSpec("p" + i, NodeSpec.Role.PHONE, 0, false, null, place, false));
       walks.addAll(layout.walks("p" + i, i, place, random));
     }
     walks.sort(Comparator.comparingDouble(Step::at));
@@ -299,7 +299,7 @@ final class Crowd {
             null,
             conditions,
             floor);
-    RoomSpec talk = new RoomSpec("talk", "p0", List.of(), names.subList(1, SIZE));
+    RoomSpec talk = new RoomSpec("talk", "p0", List.of(), names.subList(1, SIZE), false);
     return new Scenario(
         "crowd", "", seed, 1, nodes, List.of(cell), List.of(talk), walks, List.of());
   }

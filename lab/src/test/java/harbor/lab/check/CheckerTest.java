@@ -58,6 +58,34 @@ class CheckerTest {
   }
 
   @Test
+  void aQuotedMessageInTheGapCountsOnlyOnceTheWindowHasReachedIt() {
+    Evidence run = Backlog.story().evidence();
+
+    assertThat(run.deliveries(-100, 0).filter(pair -> pair.reader().equals("late")))
+        .filteredOn(pair -> pair.id().equals(Backlog.old(Backlog.QUOTED)))
+        .extracting(Delivery::shownAt)
+        .containsExactly(45.0);
+    assertThat(Checker.judge(run).lines())
+        .contains(
+            "caught up 5.0 s after 40 s",
+            "the newest 20 of each room: p50 40.5 s, p90 40.5 s, worst 40.5 s over 1 nodes");
+  }
+
+  @Test
+  void aReplyInAWindowWaitsForWhatItAnswersInTheGap() {
+    Story story = Backlog.story().showAt(45, "late", Backlog.old(Backlog.QUOTED));
+
+    assertThat(story.verdict().broken()).containsOnlyKeys(Promise.REPLIES_FOLLOW);
+  }
+
+  @Test
+  void withoutAWindowOneWhoWasOffOwesTheOrderOfTheSetUp() {
+    Story story = Backlog.story().drop(Line.Window.class, window -> true);
+
+    assertThat(story.verdict().broken()).containsOnlyKeys(Promise.SENDER_ORDER);
+  }
+
+  @Test
   void theRecordOfAnotherScenarioIsAnErrorAndNotAVerdict() {
     Story story = new Story().add(new Line.Sent(50, "ana", "m77", 100, null));
 

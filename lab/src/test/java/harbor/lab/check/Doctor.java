@@ -2,6 +2,7 @@ package harbor.lab.check;
 
 import harbor.lab.record.Line;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -35,6 +36,22 @@ final class Doctor {
             .forEach(page -> page.messages.add(0, "welcome"));
         yield story;
       }
+      case READERS_DO_NOT_POST -> {
+        story.room("talk").put("followed", true);
+        yield story;
+      }
+      case WINDOW_CLOSES ->
+          Backlog.story().drop(Line.Window.class, it -> it.from() == null).withoutCatchingUp();
+      case WINDOW_STARTS_SHOWN ->
+          Backlog.story()
+              .add(new Line.Window(40, "late", "talk", Backlog.old(Backlog.WINDOW_FROM)));
+      case WINDOW_SKIPS_LONG ->
+          Backlog.story()
+              .add(new Line.Window(43, "late", "talk", Backlog.old(Backlog.MESSAGES - 1)));
+      case WINDOW_WHOLE -> Backlog.story().showAt(42, "late", Backlog.old(Backlog.MESSAGES - 1));
+      case RECENT ->
+          Backlog.story()
+              .expecting(Map.of("check", "recent", "nodes", List.of("late"), "within_s", 42));
       case MEMBERS_RIGHT -> story.inTalk(page -> page.joined = 5);
       case NO_BAN_WITHOUT_CAUSE -> story.inTalk(page -> page.banned.add("cy"));
       case BANS_HOLD -> keepingSpam(story).inTalk(page -> page.banned.clear());
@@ -85,6 +102,10 @@ final class Doctor {
         () -> destroyingTheLatecomer().drop(Line.Left.class, left -> left.id().equals("sorry")),
         "a message lost with its sender and a neighbour",
         () -> destroyingTheLatecomer().fault(60, "wipe", "gate"),
+        "the newest talk first, in a window, with a reply to a message in the gap",
+        Backlog::story,
+        "a refusal of a reader's message, and any count of a followed room's members",
+        Doctor::refusingAReader,
         "a forgery that only the forger shows",
         () -> new Story().showAt(22, "eve", "fake.0"),
         "a slow member who was paused",
@@ -110,6 +131,18 @@ final class Doctor {
               page.messages.remove("answer");
               page.messages.add(0, "answer");
             });
+  }
+
+  private static Story refusingAReader() {
+    Story story =
+        new Story()
+            .lose("sorry", "nobody")
+            .drop(Line.Sent.class, sent -> sent.id().equals("sorry"))
+            .drop(Line.Left.class, left -> left.id().equals("sorry"))
+            .add(new Line.Refused(2.1, "late", 2, "no"))
+            .inTalk(page -> page.joined = 2);
+    story.room("talk").put("followed", true);
+    return story;
   }
 
   private static Story refusingThanks(Story story) {

@@ -50,6 +50,12 @@ class RefereeAgreementTest {
     assertAgreesOn(Scrambler.storyOnAFloor(seed));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onBacklogsAndWindowsAlteredAtRandom(long seed) throws Exception {
+    assertAgreesOn(Scrambler.storyWithABacklog(seed));
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("scrambles", 100));
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 
 /** Alters the story at random, in its steps and in its record, to reach the checker's corners. */
 final class Scrambler {
@@ -30,20 +31,20 @@ final class Scrambler {
   private final Random random;
   private final Story story;
 
-  private Scrambler(long seed) {
+  private Scrambler(long seed, Function<Random, Story> beginning) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
-    story = Doctor.breaking(any(List.of(Promise.values())));
+    story = beginning.apply(random);
     story.step(Map.of("at", 0, "do", "snapshot", "nodes", NODES));
   }
 
   static Story story(long seed) {
-    Scrambler scrambler = new Scrambler(seed);
+    Scrambler scrambler = new Scrambler(seed, Scrambler::doctored);
     for (int left = 1 + scrambler.random.nextInt(10); left > 0; left--) scrambler.alter();
     return scrambler.story;
   }
 
   static Story storyOnAFloor(long seed) {
-    Scrambler scrambler = new Scrambler(seed);
+    Scrambler scrambler = new Scrambler(seed, Scrambler::doctored);
     Random random = scrambler.random;
     int lengthMetres = 10 + random.nextInt(70);
     scrambler.story.onAFloor(node -> random.nextInt(lengthMetres));
@@ -56,6 +57,19 @@ final class Scrambler {
       if (random.nextBoolean()) scrambler.alter();
     }
     return scrambler.story;
+  }
+
+  static Story storyWithABacklog(long seed) {
+    Scrambler scrambler = new Scrambler(seed, random -> Backlog.story());
+    for (int left = 1 + scrambler.random.nextInt(8); left > 0; left--) {
+      if (scrambler.random.nextInt(4) == 0) scrambler.alter();
+      else Backlog.alter(scrambler.story, scrambler.random);
+    }
+    return scrambler.story;
+  }
+
+  private static Story doctored(Random random) {
+    return Doctor.breaking(Promise.values()[random.nextInt(Promise.values().length)]);
   }
 
   private void alter() {

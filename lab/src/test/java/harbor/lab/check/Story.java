@@ -210,8 +210,35 @@ public final class Story {
   }
 
   Story expectingClocks(int slackSeconds) {
-    scenario.withArray("expect").addObject().put("check", "clocks").put("slack_s", slackSeconds);
+    return expecting(Map.of("check", "clocks", "slack_s", slackSeconds));
+  }
+
+  Story expecting(Map<String, Object> keys) {
+    scenario.withArray("expect").add(JSON.<JsonNode>valueToTree(keys));
     return this;
+  }
+
+  Story withoutCatchingUp() {
+    ArrayNode expected = scenario.withArray("expect");
+    for (int i = expected.size() - 1; i >= 0; i--) {
+      if (expected.get(i).get("check").asText().equals("caught_up")) expected.remove(i);
+    }
+    return this;
+  }
+
+  ObjectNode node(String id) {
+    return named("nodes", id);
+  }
+
+  ObjectNode room(String id) {
+    return named("rooms", id);
+  }
+
+  private ObjectNode named(String list, String id) {
+    for (JsonNode each : scenario.get(list)) {
+      if (each.get("id").asText().equals(id)) return (ObjectNode) each;
+    }
+    throw new IllegalArgumentException(id);
   }
 
   Story fault(double at, String kind, String node) {

@@ -155,6 +155,22 @@ class DirectorTest {
   }
 
   @Test
+  void aGapIsRecordedWheneverItsEndMoves() {
+    begin(send(1, "ana", "m1"), send(2, "ana", "m2"));
+    runUntil(5);
+
+    for (String id : new String[] {null, "m2", "m2", "m1", null, null}) {
+      ben.screen().showsWholeFrom(talk, id == null ? null : "text of " + id);
+    }
+
+    assertThat(linesOf(Line.Window.class))
+        .containsExactly(
+            new Line.Window(5, "ben", "talk", "m2"),
+            new Line.Window(5, "ben", "talk", "m1"),
+            new Line.Window(5, "ben", "talk", null));
+  }
+
+  @Test
   void aGreatCrowdIsSwitchedOnInTurnOverTwentySeconds() {
     List<String> crowd = IntStream.range(0, 399).mapToObj(i -> "p" + i).collect(toList());
     crowd.add("ben");

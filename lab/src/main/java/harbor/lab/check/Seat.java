@@ -1,0 +1,4 @@
+package harbor.lab.check;
+
+/** One node in one room. */
+record Seat(String node, String room) {}
