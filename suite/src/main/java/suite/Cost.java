@@ -29,8 +29,10 @@ record Cost(int seconds, double cores, double gibibytes, int shards, List<String
     return costs;
   }
 
-  boolean isPatient() {
-    return marks.contains("patient");
+  /** Each step gets about an eighth of the share of the one before, when the cores are full. */
+  int niceness() {
+    if (marks.contains("deadlines")) return 0;
+    return marks.contains("patient") ? 19 : 10;
   }
 
   boolean isOnlyForCi() {

@@ -18,7 +18,7 @@ record Job(String name, Cost cost, Path folder, List<String> command, Path log, 
   /** A hang fails its job, so that the run still ends with a report. */
   List<Result> run(long secondsMax) throws InterruptedException {
     List<String> words = new ArrayList<>(command);
-    if (cost.isPatient()) words.addAll(0, List.of("nice", "-n", "19"));
+    words.addAll(0, List.of("nice", "-n", "" + cost.niceness()));
     try {
       Process process =
           new ProcessBuilder(words)

@@ -7,7 +7,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +18,7 @@ class SummitIT {
   private static final Path OUT = Path.of("target/summit");
   private static final Path REFEREE = Path.of("../../shared/referee");
   private static final Duration TIME_MAX = Duration.ofMinutes(10);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long RESIDENT_KIB_MAX = 20L << 20;
 
   @Test
@@ -26,18 +26,19 @@ class SummitIT {
     assertThat(start("python3", "../scripts/make-scenarios", OUT.toString()).waitFor()).isZero();
     String scenario = OUT.resolve("summit.json").toString();
 
-    Instant began = Instant.now();
     Process run = start("../harbor", "lab", "run", scenario, "--mode=simulated", "--out=" + OUT);
+    FairStopwatch watch = new FairStopwatch(run.toHandle(), CORES);
     long peakKib = 0;
     try {
       while (!run.waitFor(200, TimeUnit.MILLISECONDS)) {
-        assertThat(Duration.between(began, Instant.now())).isLessThan(TIME_MAX);
+        assertThat(watch.read()).isLessThan(TIME_MAX);
         peakKib = Math.max(peakKib, peakResidentKib(run));
       }
     } finally {
       run.destroyForcibly();
     }
 
+    System.out.printf("summit: %d s, and %d MiB%n", watch.read().toSeconds(), peakKib >> 10);
     assertThat(run.exitValue()).as(Files.readString(OUT.resolve("output.txt"))).isZero();
     assertThat(peakKib).isPositive().isLessThan(RESIDENT_KIB_MAX);
     if (Files.exists(REFEREE)) {
@@ -62,8 +63,7 @@ class SummitIT {
 
   private static Process start(String... command) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command);
-    int cores = Runtime.getRuntime().availableProcessors();
-    builder.environment().put("HARBOR_JAVA_OPTS", "-XX:ActiveProcessorCount=" + cores);
+    builder.environment().put("HARBOR_JAVA_OPTS", "-XX:ActiveProcessorCount=" + CORES);
     return builder
         .redirectOutput(Files.createDirectories(OUT).resolve("output.txt").toFile())
         .redirectError(Redirect.INHERIT)
