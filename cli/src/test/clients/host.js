@@ -1,6 +1,7 @@
 // matrix-js-sdk hosts a room, answers its guest, and then bans it. Lines with "> " are for the test.
 // Usage: node host.js URL USER PASSWORD_FILE
 import { readFileSync } from "node:fs";
+import "./webcrypto.js";
 import { createClient } from "matrix-js-sdk";
 import { logger } from "matrix-js-sdk/lib/logger.js";
 

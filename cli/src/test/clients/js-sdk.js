@@ -1,4 +1,5 @@
 // matrix-js-sdk as a puppet. What it shows is the SDK's own live timeline, as in Element.
+import "./webcrypto.js";
 import { createClient, Filter } from "matrix-js-sdk";
 import { logger } from "matrix-js-sdk/lib/logger.js";
 import { obey } from "./puppet.js";
