@@ -137,7 +137,7 @@ final class Planner {
             "-am",
             "test-compile",
             "spotless:check");
-    add("java-lint", new Cost(240, 2, 3, 1, List.of("patient")), root, lint, Job::readExitCode);
+    add("java-lint", new Cost(150, 1.5, 3, 1, List.of("patient")), root, lint, Job::readExitCode);
     if (!selection.modules().contains("web")) return;
     Path web = root.resolve("web");
     add(
