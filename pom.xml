@@ -299,7 +299,7 @@
       </build>
     </profile>
     <!-- scripts/test runs the checks with -Dlint, after a quick build and beside its tests. They compile
-         into a folder of their own, so they disturb no test, and see only what has changed. -->
+         into a folder of their own, so they disturb no test. -->
     <profile>
       <id>lint</id>
       <activation>
@@ -310,7 +310,6 @@
       <properties>
         <exec.skip>true</exec.skip>
         <maven.antrun.skip>true</maven.antrun.skip>
-        <maven.clean.skip>true</maven.clean.skip>
         <maven.resources.skip>true</maven.resources.skip>
         <mdep.skip>true</mdep.skip>
       </properties>

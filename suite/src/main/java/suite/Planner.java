@@ -123,21 +123,19 @@ final class Planner {
   }
 
   private void addChecks() {
-    String modules = String.join(",", selection.modules());
-    List<String> lint =
-        List.of(
-            "mvn",
-            "-B",
-            "-q",
-            "-fae",
-            "-T2",
-            "-Dlint",
-            "-pl",
-            modules,
-            "-am",
-            "test-compile",
-            "spotless:check");
-    add("java-lint", new Cost(150, 1.5, 3, 1, List.of("patient")), root, lint, Job::readExitCode);
+    List<String> lint = maven("test-compile", "-am");
+    // A file that has not changed can still break a rule, by another's change. Only a full run sees
+    // that.
+    if (selection.quick())
+      lint.addAll(
+          List.of("-Dmaven.clean.skip", "-Dmaven.compiler.useIncrementalCompilation=false"));
+    add("java-lint", new Cost(200, 1, 3, 1, List.of()), root, lint, Job::readExitCode);
+    add(
+        "java-format",
+        new Cost(60, 1, 2, 1, List.of()),
+        root,
+        maven("spotless:check"),
+        Job::readExitCode);
     if (!selection.modules().contains("web")) return;
     Path web = root.resolve("web");
     add(
@@ -147,6 +145,14 @@ final class Planner {
         List.of("npm", "run", "--silent", "check"),
         Job::readExitCode);
     add("web-tests", Cost.QUICK_CLASSES, web, List.of("node", "test.js"), Job::readNodeCounts);
+  }
+
+  private List<String> maven(String... words) {
+    List<String> command =
+        new ArrayList<>(List.of("mvn", "-B", "-q", "--fail-at-end", "-T2", "-Dlint"));
+    command.addAll(List.of("-pl", String.join(",", selection.modules())));
+    command.addAll(List.of(words));
+    return command;
   }
 
   private void add(String name, Cost cost, Path folder, List<String> command, Job.Reader reader) {
