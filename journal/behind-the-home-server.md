@@ -24,3 +24,5 @@ The home server's count was kept only by a node that *might have lost* events ([
 `Readiness` lost its guesses `mayHaveLostEvents`, `trailsHome`, `isNew` and `awaitsWhatHomeCounted`. The cost is one question and one sketch on the internet after each catch-up.
 
 **What failed.** The phone's 15 minutes first ran only while it had no stream. A line that connects and carries nothing stopped that clock, so they now run from the last event of the catch-up.
+
+The proof ends a second or so after the last event has come. A moderator who banned a flooder just then was refused for nothing (`HeldUpTalkTest`), so such a request now waits for up to 5 s while the home server is heard (`RequestQueue`).

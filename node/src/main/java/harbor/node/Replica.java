@@ -64,7 +64,7 @@ public final class Replica {
   private final Deliveries deliveries;
   private final @Nullable HomeReceipts homeReceipts;
   private final Readers readers = new Readers();
-  private final List<Write> requests = new ArrayList<>();
+  private final RequestQueue requests;
   private final List<Write> chores = new ArrayList<>();
   private boolean enrolled;
   private long dueAt = Timers.NEVER;
@@ -93,6 +93,7 @@ public final class Replica {
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
+    requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(archive, isHome(device), marks);
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     for (OwnEvent own : deliveries.load()) track(own);
@@ -201,21 +202,23 @@ public final class Replica {
     return sync.arrivalCount();
   }
 
-  /** Requests are answered in the order given. Just after a start they wait, 10 s at most. */
+  /** A device's requests are answered in the order given, within 10 s: see {@link RequestQueue}. */
   public void submit(Request request, Answer answer) {
-    requests.add(new Submission(request, answer, archive, readiness, clock));
+    requests.add(request, new Submission(request, answer, archive, readiness, clock));
   }
 
   /**
    * As {@link #submit}, for a room's creation and the steps that set it up: see {@link Founding}.
    */
   public void found(Request creation, List<Action> steps, Answer answer) {
-    requests.add(new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
+    requests.add(
+        creation, new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
   public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
-    if (canStore()) requests.add(new Drafting(request, terms, draft, archive, readiness, clock));
+    if (canStore())
+      requests.add(request, new Drafting(request, terms, draft, archive, readiness, clock));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
@@ -310,10 +313,7 @@ public final class Replica {
   private List<Write> takeWrites() {
     List<Write> writes = new ArrayList<>(chores);
     chores.clear();
-    if (!requests.isEmpty() && !readiness.isHolding()) {
-      writes.addAll(requests);
-      requests.clear();
-    }
+    writes.addAll(requests.take(archive.history()));
     return writes;
   }
 
@@ -438,7 +438,7 @@ public final class Replica {
   private long nextOwnDeadline() {
     if (!chores.isEmpty() || (canStore() && archive.history().hasBacklog()))
       return clock.steadyMillis();
-    long signingDueAt = requests.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+    long signingDueAt = requests.dueAt();
     if (homeReceipts != null && canStore())
       signingDueAt = Math.min(signingDueAt, homeReceipts.dueAt());
     return Math.min(probeAt, Math.max(signingDueAt, sync.holdsSendsUntil()));

@@ -1,0 +1,58 @@
+package harbor.node;
+
+import harbor.room.History;
+import harbor.room.identity.DeviceId;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Clients' requests, until they may be signed. All wait just after a start. An act with a cut also
+ * waits for a comparison with the home server that is under way, since that mostly ends in a second
+ * and a refusal would send its author away for nothing.
+ */
+final class RequestQueue {
+  private static final long WAIT_MILLIS_MAX = 5_000;
+  private static final long REVIEW_MILLIS = 100;
+
+  private record Entry(Request request, Write write, long since) {}
+
+  private final Readiness readiness;
+  private final Clock clock;
+  private final List<Entry> entries = new ArrayList<>();
+  private long dueAt = Timers.NEVER;
+
+  RequestQueue(Readiness readiness, Clock clock) {
+    this.readiness = readiness;
+    this.clock = clock;
+  }
+
+  void add(Request request, Write write) {
+    entries.add(new Entry(request, write, clock.steadyMillis()));
+    dueAt = clock.steadyMillis();
+  }
+
+  long dueAt() {
+    return dueAt;
+  }
+
+  /** Each device's come in the order given. */
+  List<Write> take(History history) {
+    if (entries.isEmpty() || readiness.isHolding()) return List.of();
+    List<Write> taken = new ArrayList<>();
+    Set<DeviceId> waiting = new HashSet<>();
+    List<Entry> all = List.copyOf(entries);
+    entries.clear();
+    for (Entry entry : all) {
+      DeviceId author = entry.request().author().id();
+      boolean mayWait = clock.steadyMillis() - entry.since() < WAIT_MILLIS_MAX;
+      if (mayWait && readiness.awaitsAnswerOfHome(entry.request(), history)) waiting.add(author);
+      if (waiting.contains(author)) entries.add(entry);
+      else taken.add(entry.write());
+    }
+    dueAt = entries.isEmpty() ? Timers.NEVER : clock.steadyMillis() + REVIEW_MILLIS;
+    return taken;
+  }
+}
