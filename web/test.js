@@ -15,6 +15,6 @@ const { metafile } = await build({
   outdir: BUNDLES,
   metafile: true,
 });
-const options = ["--enable-source-maps", "--test", "--test-reporter=spec"];
+const options = ["--import=./node18.js", "--enable-source-maps", "--test", "--test-reporter=spec"];
 const files = Object.keys(metafile.outputs);
 process.exit(spawnSync(process.execPath, [...options, ...files], { stdio: "inherit" }).status ?? 1);
