@@ -69,7 +69,7 @@ public final class Replica {
   private final RulesVersion rulesVersion;
   private final List<Duty> duties = new ArrayList<>();
   private final Readers readers = new Readers();
-  private final List<Write> requests = new ArrayList<>();
+  private final RequestQueue requests;
   private final List<Write> chores = new ArrayList<>();
   private boolean enrolled;
   private long dueAt = Timers.NEVER;
@@ -98,6 +98,7 @@ public final class Replica {
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
+    requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(archive, isHome(device), marks);
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     rulesVersion = new RulesVersion(archive, device, readiness, clock);
@@ -218,21 +219,23 @@ public final class Replica {
     return sync.arrivalCount();
   }
 
-  /** Requests are answered in the order given. Just after a start they wait, 10 s at most. */
+  /** A device's requests are answered in the order given, within 10 s: see {@link RequestQueue}. */
   public void submit(Request request, Answer answer) {
-    requests.add(new Submission(request, answer, archive, readiness, clock));
+    requests.add(request, new Submission(request, answer, archive, readiness, clock));
   }
 
   /**
    * As {@link #submit}, for a room's creation and the steps that set it up: see {@link Founding}.
    */
   public void found(Request creation, List<Action> steps, Answer answer) {
-    requests.add(new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
+    requests.add(
+        creation, new Founding(new Submission(creation, answer, archive, readiness, clock), steps));
   }
 
   /** As {@link #submit}, for a device that signs elsewhere: see {@link Drafting}. */
   public void draft(Request request, DraftTerms terms, CompletableFuture<Placed> draft) {
-    if (canStore()) requests.add(new Drafting(request, terms, draft, archive, readiness, clock));
+    if (canStore())
+      requests.add(request, new Drafting(request, terms, draft, archive, readiness, clock));
     else
       draft.completeExceptionally(
           new Refused(Refused.Reason.STORAGE_FULL, "this device cannot store"));
@@ -327,10 +330,7 @@ public final class Replica {
   private List<Write> takeWrites() {
     List<Write> writes = new ArrayList<>(chores);
     chores.clear();
-    if (!requests.isEmpty() && !readiness.isHolding()) {
-      writes.addAll(requests);
-      requests.clear();
-    }
+    writes.addAll(requests.take(archive.history()));
     return writes;
   }
 
@@ -455,7 +455,7 @@ public final class Replica {
   private long nextOwnDeadline() {
     if (!chores.isEmpty() || (canStore() && archive.history().hasBacklog()))
       return clock.steadyMillis();
-    long signingDueAt = requests.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+    long signingDueAt = requests.dueAt();
     if (canStore()) for (Duty duty : duties) signingDueAt = Math.min(signingDueAt, duty.dueAt());
     return Math.min(probeAt, Math.max(signingDueAt, sync.holdsSendsUntil()));
   }
