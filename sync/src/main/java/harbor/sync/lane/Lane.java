@@ -360,9 +360,9 @@ public final class Lane {
 
   /** Whether catch-up is coming over a connection that loses nothing, however slowly. */
   public boolean isBringingCatchUp() {
-    return link.isLossless()
-        && !isStream()
-        && local.timers.since(gainedCatchUpAt) < PACED_GAP_MILLIS;
+    // A stream is paced by its round trip, and a lost segment holds it up for another.
+    long gapMillis = isStream() ? 3L * bulkRoundTripMillis() : PACED_GAP_MILLIS;
+    return link.isLossless() && local.timers.since(gainedCatchUpAt) < gapMillis;
   }
 
   public void servedAnother() {
