@@ -29,6 +29,10 @@ final class Border {
   private static final int COUNTED_MAX = 256;
   private static final long GAP_MIN_MILLIS = 10_000;
   private static final long GAP_MAX_MILLIS = 160_000;
+
+  /** A beacon and what follows from it are lost so often that one silence means little. */
+  private static final int CALLS_BEFORE_BACKING_OFF = 3;
+
   private static final long ELECTION_MILLIS = 120_000;
   private static final long SIGHTING_MILLIS = 1_800_000;
 
@@ -39,6 +43,7 @@ final class Border {
   private final Runnable announce;
   private final Timers.Alarm next;
   private long gapMillis;
+  private int calls;
   private long firstSightedAt = Timers.LONG_AGO;
   private long sightedAt = Timers.LONG_AGO;
 
@@ -78,6 +83,7 @@ final class Border {
     for (int hint : want.hints()) if (isOld(hint) && counted.put(hint, true) == null) count++;
     carried.add(count);
     if (count == 0 || carried.perSecond() < CARRIED_SHARE_MIN * lane.traffic.perSecond()) return;
+    calls = 0;
     gapMillis = GAP_MIN_MILLIS;
     next.within(gapMillis);
   }
@@ -88,7 +94,7 @@ final class Border {
 
   private void call() {
     announce.run();
-    gapMillis *= 2;
+    if (++calls >= CALLS_BEFORE_BACKING_OFF) gapMillis *= 2;
     if (gapMillis <= GAP_MAX_MILLIS) next.after(gapMillis);
   }
 }
