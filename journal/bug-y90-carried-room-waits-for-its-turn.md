@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the project's own tests, run by a developer
-- **Test:** `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix`, `andOnTheOneThatStillMisses`
+- **Test:** `BusyVenueTest.soItDoesWhateverTheSeed`; expected to fail: `soDoesACrowdOfTwentySix`
 - **Cost:** in a crowd of 16 to 24 under heavy talk, a phone sends its feeder four sketches of carried rooms in a round, instead of one
 - **Known issue:** Under heavy talk, a phone among more than 24 can lack a message or two of a room that it has not joined for minutes. If its user joins that room, they come within about 20 s as a rule. In one run of 300 with 18 phones, such a phone still lacked a member after 35 s. Nothing is lost.
 

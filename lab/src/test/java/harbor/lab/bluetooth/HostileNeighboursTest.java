@@ -31,7 +31,7 @@ class HostileNeighboursTest {
 
   @Test
   void norDoTwentyWhereMostPhonesOnlyRead() {
-    Crowd crowd = talkBeside(20, liar -> liar.mute = true, 2);
+    Crowd crowd = talkBeside(1, 20, liar -> liar.mute = true, 2);
 
     assertAgreesWithin(600, crowd);
   }
@@ -50,12 +50,12 @@ class HostileNeighboursTest {
     assertAgreesWithin(1, crowd);
   }
 
+  /** It ends at the first seed that misses. */
   @Test
   @ExpectedToFail("They pass every challenge, so a phone stops seeking once it has its receipts")
   void norDoSixWhoHoldBadges() {
-    Crowd crowd = talkBeside(6, liar -> liar.censorsAll = true, 20);
-
-    assertAgreesWithin(600, crowd);
+    for (int seed = 1; seed <= 10; seed++)
+      assertAgreesWithin(600, talkBeside(seed, 6, liar -> liar.censorsAll = true, 20));
   }
 
   @Test
@@ -89,12 +89,12 @@ class HostileNeighboursTest {
   }
 
   private static Crowd talkBesideFalseListeners(int count) {
-    return talkBeside(count, liar -> liar.mute = true, 20);
+    return talkBeside(1, count, liar -> liar.mute = true, 20);
   }
 
   /** The honest phones have no extended advertising, and so depend on connections. */
-  private static Crowd talkBeside(int count, Consumer<Phone> corrupt, int messages) {
-    Crowd crowd = new Crowd(1, 1, ONE_TABLE);
+  private static Crowd talkBeside(int seed, int count, Consumer<Phone> corrupt, int messages) {
+    Crowd crowd = new Crowd(seed, 1, ONE_TABLE);
     for (Phone liar : crowd.phones.subList(50, 50 + count)) {
       corrupt.accept(liar);
       crowd.arrive(liar);

@@ -20,8 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
 class BusyVenueTest {
-  private static final int MISSING_SEED = 50;
-
   private Plan plan = new Plan(0);
   private List<String> home = List.of();
   private List<String> gateway = List.of();
@@ -164,13 +162,7 @@ class BusyVenueTest {
   }
 
   static IntStream manySeeds() {
-    return IntStream.rangeClosed(2, 300).filter(seed -> seed != MISSING_SEED);
-  }
-
-  @Test
-  @ExpectedToFail("A phone that has joined a carried room still lacks a member there")
-  void andOnTheOneThatStillMisses() {
-    carryOtherRooms(MISSING_SEED, 18);
+    return IntStream.rangeClosed(2, 300);
   }
 
   /** It ends at the first that misses. */

@@ -12,6 +12,7 @@ import java.util.Map;
 /** Follows the numbers of one peer's {@link Dispatch}, and asks for those that are skipped. */
 final class GapWatch {
   private static final int GAPS_MAX = 32;
+  private static final int COPIES_MAX = 6;
   private static final int UNKNOWN = -1;
   private static final long REST_MIN_MILLIS = 1_500;
   private static final long BACK_OFF_MILLIS = 100;
@@ -115,6 +116,17 @@ final class GapWatch {
     if (due.isEmpty()) return;
     Item request = new Item.Gaps(due);
     lane.send(Priority.CONTROL, request);
-    if (!lane.channel.isFull() && !lane.channel.isCongested()) lane.sendAgain(request);
+    sendAgain(request, 2);
+  }
+
+  /** Where losses come in runs, a second copy is mostly lost with the first. */
+  private void sendAgain(Item request, int copy) {
+    if (lane.channel.isFull() || lane.channel.isCongested()) return;
+    lane.doAgain(
+        () -> {
+          lane.send(Priority.CONTROL, request);
+          if (copy < COPIES_MAX && losses.comeInRuns() && losses.isRisky(copy))
+            sendAgain(request, copy + 1);
+        });
   }
 }

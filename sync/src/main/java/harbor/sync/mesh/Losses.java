@@ -33,6 +33,11 @@ final class Losses {
     if (ended) afterLoss.note(false);
   }
 
+  /** Whether a loss is more often than not followed by another. */
+  boolean comeInRuns() {
+    return afterLoss.value > 0.5;
+  }
+
   /** Whether so many frames in a row are all lost often enough to be worth sending another. */
   boolean isRisky(int frames) {
     return ofAll.value * StrictMath.pow(Math.max(ofAll.value, afterLoss.value), frames - 1)
