@@ -88,6 +88,8 @@ final class Requests {
       POST /join/ROOM {}
       GET /_matrix/client/unstable/chat.harbor/status
       GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/summary
+      GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/urgent
+      GET /_matrix/client/unstable/chat.harbor/rooms/ROOM/mentions?from=t7FAR&to=t0FAR
       """;
 
   private Requests() {}

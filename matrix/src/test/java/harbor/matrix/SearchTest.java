@@ -32,6 +32,15 @@ class SearchTest {
     assertThat(pages("open cafe", "{}")).containsExactly(List.of(both));
   }
 
+  @Test
+  void findsAPhraseInQuotesAsAWhole() {
+    String phrase = ana.say(room, "The main\u00a0hall is full");
+    ana.say(room, "The hall on the main floor is full");
+
+    assertThat(pages("“Main hall” full", "{}")).containsExactly(List.of(phrase));
+    assertThat(pages("full „main ha", "{}")).containsExactly(List.of(phrase));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Kapı açık, KAPI",

@@ -65,6 +65,7 @@ public final class Api {
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new SearchApi().addTo(api);
+    AlertsApi.addTo(api);
     return api.routes;
   }
 

@@ -29,11 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryApi {
   private static final int PAGE_MAX = 100;
 
+  private static final UserId VENUE_ITSELF = new UserId(0);
+
   private record Listing(
-      EventId id, @Nullable String name, @Nullable String topic, int joined, boolean official) {
+      EventId id,
+      @Nullable String name,
+      @Nullable String topic,
+      int joined,
+      boolean official,
+      boolean byVenue,
+      boolean archived) {
+    /** The term has no case or accents. */
     boolean mentions(String term) {
       String text = Objects.toString(name, "") + "\n" + Objects.toString(topic, "");
-      return term.length() <= text.length() && Folding.lower(text).contains(Folding.lower(term));
+      return term.isEmpty() || Folding.plain(text).contains(term);
     }
   }
 
@@ -94,13 +103,20 @@ final class DirectoryApi {
       String topic = room.setting(Body.Setting.TOPIC);
       listings.add(
           new Listing(
-              room.id(), name, topic, room.joinedCount(), RoomView.isOfficial(room, replica)));
+              room.id(),
+              name,
+              topic,
+              room.joinedCount(),
+              RoomView.isOfficial(room, replica),
+              room.creation().roomEvent().sender().equals(VENUE_ITSELF),
+              "true".equals(room.setting(Body.Setting.ARCHIVED))));
     }
     return listings;
   }
 
   private static JsonNode json(List<Listing> listings, String term, int start, int size) {
-    listings.removeIf(listing -> !listing.mentions(term));
+    String wanted = Folding.plain(term);
+    listings.removeIf(listing -> !listing.mentions(wanted));
     ObjectNode json = Json.object().put("total_room_count_estimate", listings.size());
     ArrayNode chunk = json.putArray("chunk");
     for (int i = start; i < Math.min(start + size, listings.size()); i++) {
@@ -114,6 +130,8 @@ final class DirectoryApi {
               .put("chat.harbor.official", listing.official())
               .put("world_readable", false)
               .put("guest_can_join", false);
+      if (listing.byVenue()) room.put("chat.harbor.by_venue", true);
+      if (listing.archived()) room.put("chat.harbor.archived", true);
       if (listing.name() != null) room.put("name", listing.name());
       if (listing.topic() != null) room.put("topic", listing.topic());
     }

@@ -1,13 +1,17 @@
 package harbor.matrix.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.EventId;
+import harbor.room.identity.Badge;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Display names, which hold for the whole venue. */
 final class ProfileApi {
@@ -24,10 +28,16 @@ final class ProfileApi {
     return exchange.read(
         replica -> {
           String name = replica.history().displayName(user);
-          if (name != null) return name;
+          if (name != null) return profile(name, replica.history().badgeOf(user));
           throw Exchange.missing(replica, MatrixError.notFound("This node knows no such user."));
         },
-        name -> Json.object().put("displayname", name));
+        json -> json);
+  }
+
+  private static JsonNode profile(String name, @Nullable Badge badge) {
+    ObjectNode json = Json.object().put("displayname", name);
+    boolean isServer = badge != null && (badge.role() == Role.GATEWAY || badge.role() == Role.HOME);
+    return isServer ? json.put("chat.harbor.server", true) : json;
   }
 
   private static CompletableFuture<JsonNode> rename(Exchange exchange) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Refusals {
   private static final long RETRY_MILLIS = 1_000;
 
+  private static final String TOO_LONG = "That is too long. Make it shorter, and try again.";
+
   private Refusals() {}
 
   /** A failure that is none of the node's reasons is returned as it is. */
@@ -25,7 +27,7 @@ final class Refusals {
     if (failure instanceof StorageException) return storageFailed();
     if (!(failure instanceof Malformed malformed)) return failure;
     return malformed.flaw() == Flaw.TOO_LARGE
-        ? MatrixError.tooLarge("That is too long for an event.")
+        ? MatrixError.tooLarge(TOO_LONG)
         : MatrixError.badJson("No event can say that: " + Ids.word(malformed.flaw()) + ".");
   }
 
@@ -34,7 +36,7 @@ final class Refusals {
       case FORBIDDEN -> forbidden(refusal.verdict());
       case UNKNOWN_ROOM -> unknownRoom();
       case UNKNOWN_TARGET -> unknownEvent();
-      case MALFORMED -> MatrixError.badJson("No event can say that: " + refusal.getMessage());
+      case MALFORMED -> malformed(String.valueOf(refusal.getMessage()));
       case CATCHING_UP -> catchingUp();
       case ALLOWANCE_SPENT ->
           new MatrixError(
@@ -46,10 +48,29 @@ final class Refusals {
     };
   }
 
+  private static MatrixError malformed(String why) {
+    return MatrixError.badJson(
+        why.endsWith(Flaw.TOO_LARGE.name()) ? TOO_LONG : "No event can say that: " + why);
+  }
+
   private static MatrixError forbidden(@Nullable Verdict verdict) {
     if (verdict == null) return MatrixError.forbidden("Not allowed.");
-    return MatrixError.forbidden("Not allowed: " + Ids.word(verdict).replace('_', ' ') + ".")
-        .with("chat.harbor.verdict", Ids.word(verdict));
+    return MatrixError.forbidden(inWords(verdict)).with("chat.harbor.verdict", Ids.word(verdict));
+  }
+
+  private static String inWords(Verdict verdict) {
+    return switch (verdict) {
+      case REVOKED -> "Your badge or device was revoked.";
+      case BANNED -> "You are banned from this room.";
+      case KICKED -> "You were removed from this room.";
+      case NOT_JOINED -> "You are not in this room.";
+      case NOT_INVITED -> "This room is only for those who are invited.";
+      case LEVEL_TOO_LOW, DEMOTED -> "You do not have the right to do that in this room.";
+      case OVERRULED -> "Another moderator's change has overruled that.";
+      case SUBJECT_BANNED -> "They are banned from this room. Unban them first.";
+      case BAD_TARGET, WRONG_ROOM -> "That cannot be done to that message.";
+      default -> "The room does not allow that.";
+    };
   }
 
   static MatrixError unknownRoom() {

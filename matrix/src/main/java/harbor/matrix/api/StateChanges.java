@@ -10,6 +10,7 @@ import harbor.matrix.view.RoomView;
 import harbor.matrix.view.StateKey;
 import harbor.node.Replica;
 import harbor.room.Action;
+import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
@@ -65,7 +66,7 @@ final class StateChanges {
     Room room = view.room();
     if (room.membership(user) != Membership.JOINED) return null;
 
-    String objection = objection(action, room);
+    String objection = objection(action, room, replica.history());
     if (objection != null) throw Exchange.missing(replica, MatrixError.forbidden(objection));
 
     // What a node that is behind takes for the present state may have been replaced since.
@@ -74,7 +75,7 @@ final class StateChanges {
     return current != null && current.placed().roomEvent().sender().equals(user) ? current : null;
   }
 
-  private static @Nullable String objection(Action action, Room room) {
+  private static @Nullable String objection(Action action, Room room, History history) {
     if (action instanceof Action.Kick kick) {
       Membership membership = room.membership(kick.user());
       if (membership != Membership.JOINED && membership != Membership.INVITED)
@@ -84,6 +85,7 @@ final class StateChanges {
     } else if (action instanceof Action.Invite invite) {
       if (room.membership(invite.user()) == Membership.JOINED)
         return "That user is in the room already.";
+      if (history.isBadgeRevoked(invite.user())) return "That badge no longer works.";
     }
     return null;
   }

@@ -91,7 +91,7 @@ final class BatchReader {
   private RoomBatch read(
       EventId id, boolean membershipChanged, boolean afresh, TimelineBudget budget) {
     RoomView view = view(id);
-    Membership membership = view.room().membership(query.user());
+    Membership membership = view.membership();
     boolean departed = membership != Membership.JOINED && membership != Membership.INVITED;
     RoomReader reader = new RoomReader(departed ? view.asDeparted() : view, query, budget);
     for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);

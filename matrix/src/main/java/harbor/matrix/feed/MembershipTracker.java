@@ -2,6 +2,7 @@ package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.room.Room;
 import harbor.room.event.EventId;
@@ -35,7 +36,7 @@ final class MembershipTracker {
     for (EventId id : replica.history().roomsConcerning(user)) {
       Room room = requireNonNull(replica.room(id));
       Tracked known = memberships.get(id);
-      Membership membership = room.membership(user);
+      Membership membership = RoomView.membershipOf(user, room, replica);
       if (membership != (known == null ? Membership.NONE : known.membership())) {
         changes.put(id, new Tracked(membership, feed.mark()));
       }

@@ -172,7 +172,7 @@ final class RoomReader {
   private RoomBatch batch(List<ClientEvent> lines, boolean limited, @Nullable String earlier) {
     budget.spend(lines);
     Room room = view.room();
-    Membership membership = room.membership(query.user());
+    Membership membership = view.membership();
     Map<StateKey, ClientEvent> state = new LinkedHashMap<>();
     for (ClientEvent line : stateFor(membership, lines))
       state.put(requireNonNull(line.slot()), line);

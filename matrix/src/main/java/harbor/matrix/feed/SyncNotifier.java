@@ -220,6 +220,7 @@ final class SyncNotifier implements Listener {
   private void noteVenueBans() {
     Set<UserId> before = banned;
     banned = replica.history().bannedUsers();
+    if (!banned.equals(before)) membershipsUnsure = true;
     for (UserId user : banned) if (!before.contains(user)) notePersonal(user);
     for (UserId user : before) if (!banned.contains(user)) notePersonal(user);
   }

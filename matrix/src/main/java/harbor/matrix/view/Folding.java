@@ -33,7 +33,7 @@ public final class Folding {
   }
 
   /** In lower case, and without accents. */
-  static String plain(String text) {
+  public static String plain(String text) {
     String lower = lower(text);
     StringBuilder apart = new StringBuilder(lower.length());
     for (int from = 0, to; from < lower.length(); from = to) {

@@ -3,23 +3,29 @@ package harbor.matrix.view;
 import harbor.matrix.http.MatrixError;
 import harbor.room.Entry;
 import harbor.room.event.Body;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is searched for. A message must hold every word, as a part, whatever its case and accents.
+ * What is searched for. A message must hold every word, as a part, whatever its case and accents. A
+ * phrase in quotes counts as one word.
  */
 public record SearchTerms(List<String> all) {
   private static final int LENGTH_MAX = 100;
   private static final int COUNT_MAX = 8;
   private static final Pattern SPACE = Pattern.compile("[\\s\\p{Z}]+");
 
+  /** A quote that is still open, as while the phrase is being typed, runs to the end. */
+  private static final Pattern WORD = Pattern.compile("[\"“”„«»]([^\"“”„«»]+)[\"“”„«»]?|[^ ]+");
+
   public static SearchTerms of(String term) {
-    List<String> words =
-        Arrays.asList(SPACE.matcher(Folding.plain(term)).replaceAll(" ").trim().split(" "));
-    if (term.length() > LENGTH_MAX || words.size() > COUNT_MAX || words.contains("")) {
+    List<String> words = new ArrayList<>();
+    for (Matcher next = WORD.matcher(term.length() > LENGTH_MAX ? "" : plain(term)); next.find(); )
+      words.add((next.group(1) != null ? next.group(1) : next.group()).trim());
+    if (words.isEmpty() || words.size() > COUNT_MAX || words.contains("")) {
       throw MatrixError.invalid("Search for one to eight words, of 100 letters at most.");
     }
     return new SearchTerms(words);
@@ -27,7 +33,11 @@ public record SearchTerms(List<String> all) {
 
   public boolean areIn(Entry entry) {
     String shown = shownText(entry);
-    return shown != null && all.stream().allMatch(Folding.plain(shown)::contains);
+    return shown != null && all.stream().allMatch(plain(shown)::contains);
+  }
+
+  private static String plain(String text) {
+    return SPACE.matcher(Folding.plain(text)).replaceAll(" ");
   }
 
   /** What was withdrawn, deleted or edited away must not be found. */

@@ -1,0 +1,100 @@
+package harbor.matrix.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.account.Mentions;
+import harbor.matrix.account.UrgentAnnouncement;
+import harbor.matrix.http.Json;
+import harbor.matrix.json.EventJson;
+import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.Page;
+import harbor.matrix.view.PageTokens;
+import harbor.matrix.view.RoomView;
+import harbor.node.Replica;
+import harbor.room.Entry;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What a user must not miss, even where the client has not loaded it. */
+final class AlertsApi {
+  private AlertsApi() {}
+
+  static void addTo(Api api) {
+    api.addExtension("GET", "/rooms/:room/urgent", AlertsApi::urgent);
+    api.addExtension("GET", "/rooms/:room/mentions", AlertsApi::mentions);
+  }
+
+  private static CompletableFuture<JsonNode> urgent(Exchange exchange) {
+    return exchange.read(replica -> urgentIn(exchange, replica), json -> json);
+  }
+
+  /** They are for everyone in the building, so a ban from the room does not hide them. */
+  private static JsonNode urgentIn(Exchange exchange, Replica replica) {
+    RoomView view = exchange.view(replica);
+    ObjectNode json = Json.object();
+    ArrayNode chunk = json.putArray("chunk");
+    if (!view.mayReadAll() && view.room().joinRule() != JoinRule.PUBLIC) return json;
+    for (UrgentAnnouncement each : UrgentAnnouncement.allIn(view.room(), replica)) {
+      Placed message = each.message().placed();
+      UserId sender = message.roomEvent().sender();
+      ObjectNode item =
+          chunk
+              .addObject()
+              .put("room_id", Ids.room(message.room()))
+              .put("event_id", Ids.event(message.id()))
+              .put("sender_name", requireNonNull(exchange.reads().cache.names().of(sender)).name())
+              .put("origin_server_ts", message.event().clock())
+              .put("body", each.text());
+      putStep(item, "pin", each.pin());
+      putStep(item, "edit", each.message().edit());
+    }
+    return json;
+  }
+
+  private static void putStep(ObjectNode item, String name, @Nullable Placed event) {
+    if (event == null) return;
+    item.putObject(name)
+        .put("event_id", Ids.event(event.id()))
+        .put("order", PageTokens.orderKey(event.key()));
+  }
+
+  private static CompletableFuture<JsonNode> mentions(Exchange exchange) {
+    Page.Query query =
+        new Page.Query(
+            true, place(exchange, "from"), place(exchange, "to"), Page.LINES_MAX, Page.BYTES_MAX);
+    UserId user = exchange.session().user();
+    return exchange.readRoom(
+        view -> Page.read(view, query),
+        page -> {
+          List<ClientEvent> found =
+              page.lines().stream()
+                  .filter(line -> mayMention(line.entry(), user))
+                  .collect(Collectors.toList());
+          ObjectNode json = Json.object().set("chunk", EventJson.of(found, exchange.session()));
+          return page.next() == null ? json : json.put("end", page.next());
+        });
+  }
+
+  private static boolean mayMention(Entry entry, UserId user) {
+    Placed placed = entry.placed();
+    if (placed.kind() != Kind.MESSAGE || entry.redaction() != null) return false;
+    return !placed.roomEvent().sender().equals(user)
+        && (Mentions.areForUser(placed, user) || Mentions.mayBeInText(entry));
+  }
+
+  private static @Nullable OrderKey place(Exchange exchange, String name) {
+    String token = exchange.call().query(name);
+    return token == null ? null : PageTokens.parseToken(token);
+  }
+}

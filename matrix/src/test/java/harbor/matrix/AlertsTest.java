@@ -1,0 +1,75 @@
+package harbor.matrix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
+import harbor.room.identity.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Urgent announcements and mentions, for a client that has not loaded them. */
+class AlertsTest {
+  private final Phone phone = new Phone(17, "Ana");
+  private final Client ana = phone.owner();
+  private final Attendee olga = new Attendee(1, Role.ORGANISER, "Olga");
+  private final String room = olga.creates(JoinRule.PUBLIC);
+
+  @AfterEach
+  void stop() {
+    phone.close();
+  }
+
+  @Test
+  void anUrgentAnnouncementIsGivenAsItReadsNowEvenToWhoeverIsBanned() {
+    String message = olga.says(room, "NORTH");
+    olga.does(room, new Action.Configure("pin." + message.substring(1), "urgent"));
+    assertThat(urgent()).as("in a room that is not the announcements").isEmpty();
+
+    olga.does(room, new Action.Configure("announcements", "true"));
+    assertThat(urgent()).containsExactly("NORTH");
+
+    olga.does(room, new Action.Ban(phone.user()));
+    olga.does(room, new Action.Edit(Ids.parseEvent(message), "SOUTH"));
+    assertThat(urgent()).containsExactly("SOUTH");
+
+    olga.does(room, new Action.Redact(Ids.parseEvent(message)));
+    assertThat(urgent()).isEmpty();
+  }
+
+  private List<String> urgent() {
+    olga.tells(phone);
+    return ana.get(Client.HARBOR + "/rooms/" + room + "/urgent").findValuesAsText("body");
+  }
+
+  @Test
+  void mentionsAreFoundAcrossPagesWithoutTheRest() {
+    olga.tells(phone);
+    ana.post("/join/" + room, "");
+    String question = ana.say(room, "Is @Ana here?");
+    olga.hears(phone, room);
+    olga.does(room, new Action.Post("Answer", Ids.parseEvent(question)));
+    for (var user : List.of(phone.user(), olga.user())) {
+      var listing = new MessageOptions(MessageOptions.Type.TEXT, null, List.of(user), false);
+      olga.does(room, new Action.Post("@" + user, null, listing));
+    }
+    olga.does(room, new Action.Redact(Ids.parseEvent(olga.says(room, "@Ana, deleted"))));
+    for (int i = 0; i < 1_000; i++) olga.says(room, "Chatter");
+    olga.says(room, "@Ana, with no ids");
+    olga.tells(phone);
+
+    List<List<String>> pages = new ArrayList<>();
+    for (String query = ""; query != null; ) {
+      JsonNode page = ana.get(Client.HARBOR + "/rooms/" + room + "/mentions" + query);
+      pages.add(Client.bodies(page.path("chunk")));
+      query = page.has("end") ? "?from=" + page.path("end").asText() : null;
+    }
+
+    assertThat(pages).containsExactly(List.of("@Ana, with no ids"), List.of("@u17", "Answer"));
+  }
+}
