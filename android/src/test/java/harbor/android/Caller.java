@@ -61,7 +61,7 @@ public record Caller(Door door) {
             + "\"}}");
   }
 
-  private String send(String room, String fields) {
+  public String send(String room, String fields) {
     String path = "rooms/" + room + "/send/m.room.message/" + UUID.randomUUID();
     return must("PUT", path, "{\"msgtype\":\"m.text\"," + fields + "}").get("event_id").asText();
   }

@@ -84,6 +84,19 @@ public class MessageNoticesTest {
   }
 
   @Test
+  public void goesByTheIdsThatAMessageListsAndElseByItsText() {
+    String listing = "\"body\":\"%s\",\"m.mentions\":{\"user_ids\":[\"@u%d:harbor\"]}";
+    receive(ben.send(room, listing.formatted("@Ana Lima, your turn", 9)));
+    assertThat(told()).isEmpty();
+
+    receive(ben.send(room, listing.formatted("@Her old name", 7)));
+    assertThat(told()).containsExactly("mentions: Ben in Hall A | @Her old name");
+
+    receive(ben.say(room, "请问@Ana你在哪里"));
+    assertThat(told()).containsExactly("mentions: Ben in Hall A | 请问@Ana你在哪里");
+  }
+
+  @Test
   public void tellsOfAMentionThatRepliesToAnOverdrawnBadgesEnrolment() {
     Device spammer =
         Device.enrol(phone.badge(10, Role.ATTENDEE, "Spam"), SigningKey.generate(new Random(1)));
@@ -160,6 +173,13 @@ public class MessageNoticesTest {
     ben.set(room, pin, "urgent");
     receive(ben.say(room, "Later news"));
     assertThat(told()).containsExactly("urgent: Ben in Hall A | Evacuate");
+
+    String edit =
+        "\"body\":\"\",\"m.new_content\":{\"msgtype\":\"m.text\",\"body\":\"Stay inside\"},"
+            + "\"m.relates_to\":{\"rel_type\":\"m.replace\",\"event_id\":\"$%s\"}";
+    MessageNotices.clear(phone.app);
+    receive(ben.send(room, edit.formatted(pin.substring("pin.".length()))));
+    assertThat(told()).as("once corrected").containsExactly("urgent: Ben in Hall A | Stay inside");
 
     ben.set(room, pin, "");
     receive(ben.say(room, "All clear"));

@@ -3,6 +3,8 @@ package harbor.android.notice;
 import harbor.android.Preferences;
 import harbor.android.notice.MessageNotices.Importance;
 import harbor.matrix.account.IgnoreList;
+import harbor.matrix.account.Mentions;
+import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;
@@ -18,17 +20,13 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Picks the messages that are worth a notification, by the same rules as the web app. */
 public final class Mailbox implements harbor.node.Listener {
-  private static final String NO_LETTER_BEFORE = "(?<![\\p{L}\\p{N}])";
-  private static final String NO_LETTER_AFTER = "(?![\\p{L}\\p{N}])";
-
-  private static final Pattern PIN = Pattern.compile("pin\\.([0-9a-f]{40})");
-
   private final Replica replica;
   private final Names names;
   private final UserId owner;
@@ -53,63 +51,63 @@ public final class Mailbox implements harbor.node.Listener {
     names.changed(change);
     Placed placed = change.placed();
     if (change.withdraws()) notices.retract(placed.id());
-    if (!change.shows() || change.before() != null) return;
-    if (placed.kind() == Kind.REDACTION && placed.target() != null)
+    boolean isNew = change.shows() && change.before() == null;
+    Room room = isNew || change.withdraws() ? replica.room(placed.room()) : null;
+    if (room == null) return;
+    if (isNew && placed.kind() == Kind.REDACTION && placed.target() != null)
       notices.retract(placed.target());
-    // Another organiser's pin can arrive before the message that it names.
-    if (placed.kind() == Kind.MESSAGE && !considerPin(placed.room(), "pin." + placed.id()))
-      consider(placed);
-    if (placed.kind() == Kind.SETTING)
-      considerPin(placed.room(), ((Body.Setting) placed.roomEvent().body()).key());
+    EventId concerned = messageConcernedBy(placed);
+    if (concerned == null) return;
+    UrgentAnnouncement urgent = UrgentAnnouncement.of(concerned, room, replica);
+    if (urgent != null) tellUrgently(urgent, room);
+    else if (placed.kind() == Kind.SETTING && RoomView.isAnnouncements(room, replica))
+      notices.retract(concerned);
+    else if (isNew && placed.kind() == Kind.MESSAGE) consider(placed, room);
   }
 
-  /**
-   * An urgent announcement is told whatever the owner's choice of notifications. Returns whether
-   * one was.
-   */
-  private boolean considerPin(EventId roomId, String key) {
-    Matcher pin = PIN.matcher(key);
-    Room room = replica.room(roomId);
-    if (!pin.matches() || room == null || !RoomView.isAnnouncements(room, replica)) return false;
-    Placed message = replica.history().placed(EventId.parse(pin.group(1)));
-    if (message == null || message.kind() != Kind.MESSAGE || !message.room().equals(room.id())) {
-      return false;
-    }
+  /** The message that an event is, pins or rewords. Another organiser's pin can come before it. */
+  private @Nullable EventId messageConcernedBy(Placed placed) {
+    return switch (placed.kind()) {
+      case MESSAGE -> placed.id();
+      case EDIT -> placed.target();
+      case SETTING -> UrgentAnnouncement.pinnedBy(((Body.Setting) placed.roomEvent().body()).key());
+      case REDACTION -> {
+        Placed deleted = placed.target() == null ? null : replica.history().placed(placed.target());
+        yield deleted != null && deleted.kind() == Kind.EDIT ? deleted.target() : null;
+      }
+      default -> null;
+    };
+  }
+
+  /** Whatever the owner's choice of notifications, and anew for each wording. */
+  private void tellUrgently(UrgentAnnouncement urgent, Room room) {
+    Placed message = urgent.message().placed();
     notices.retract(message.id());
-    Entry entry = room.entry(message);
-    boolean shown = entry.verdict().isAccepted() && entry.redaction() == null;
-    if (shown
-        && "urgent".equals(room.setting(key))
-        && !message.roomEvent().sender().equals(owner)) {
-      tell(message, room, Importance.URGENT);
-      return true;
-    }
-    return false;
+    if (!message.roomEvent().sender().equals(owner))
+      tell(urgent.message(), room, Importance.URGENT);
   }
 
-  private void consider(Placed placed) {
+  private void consider(Placed placed, Room room) {
     UserId sender = placed.roomEvent().sender();
     String interest = preferences.interest();
-    Room room = replica.room(placed.room());
-    if (room == null || sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room))
-      return;
+    if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
     if (IgnoreList.of(replica, owner).contains(Ids.user(sender))) return;
-    String text = ((Body.Message) placed.roomEvent().body()).text();
-    if (isAnswer(placed) || mentionsOwner(text) || RoomView.isAnnouncements(room, replica)) {
-      tell(placed, room, Importance.MENTION);
+    Entry message = room.entry(placed);
+    if (mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
+      tell(message, room, Importance.MENTION);
     } else if (interest.equals("everything")) {
-      tell(placed, room, Importance.USUAL);
+      tell(message, room, Importance.USUAL);
     }
   }
 
-  private void tell(Placed message, Room room, Importance importance) {
+  private void tell(Entry message, Room room, Importance importance) {
     notices.tell(
         new MessageNotices.Message(
-            message.id(),
+            message.placed().id(),
             Ids.room(room.id()),
             Objects.toString(room.setting(Body.Setting.NAME), ""),
-            nameOf(message.roomEvent().sender()),
-            ((Body.Message) message.roomEvent().body()).text(),
+            nameOf(message.placed().roomEvent().sender()),
+            Mentions.textOf(message),
             importance));
   }
 
@@ -121,19 +119,20 @@ public final class Mailbox implements harbor.node.Listener {
         && placed.key().compareTo(member.since().key()) > 0;
   }
 
-  private boolean isAnswer(Placed placed) {
-    Placed target = placed.target() == null ? null : replica.history().placed(placed.target());
-    // A void target may be any event, even an enrolment.
-    return target != null && target.id().author().equals(owner);
+  private boolean mentionsOwner(Entry message, Room room) {
+    return Mentions.areForUser(message.placed(), owner)
+        || (Mentions.mayBeInText(message)
+            && Mentions.areInText(
+                Mentions.textOf(message), owner, nameOf(owner), () -> othersIn(room)));
   }
 
-  private boolean mentionsOwner(String text) {
-    if (!text.contains("@")) return false;
-    String forms = Pattern.quote(Ids.user(owner)) + "|" + Pattern.quote("@" + nameOf(owner));
-    int anyCase = Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE;
-    return Pattern.compile(NO_LETTER_BEFORE + "(" + forms + ")" + NO_LETTER_AFTER, anyCase)
-        .matcher(text)
-        .find();
+  private List<String> othersIn(Room room) {
+    List<String> others = new ArrayList<>();
+    for (Member each : room.members()) {
+      if (each.membership() == Membership.JOINED && !each.user().equals(owner))
+        others.add(nameOf(each.user()));
+    }
+    return others;
   }
 
   private String nameOf(UserId user) {
