@@ -1,72 +1,35 @@
 import { useSignal } from "@preact/signals";
 import { useRef } from "preact/hooks";
 import { say, type State, turn } from "./state";
-
-interface Step {
-  text: string;
-  /** Shown in place of a text that tells of a heal, until that has really happened. */
-  meanwhile?: string;
-  button: string;
-  act(): Promise<void>;
-}
-
-const STEPS: Step[] = [
-  {
-    text: "Each phone is a real Harbor node, on an emulated radio that loses one frame in ten. Type in any of them, or press here.",
-    button: "Cut the internet and split the halls",
-    async act() {
-      await turn("internet", false);
-      await turn("foyer", false);
-    },
-  },
-  {
-    text: "No internet, and no link between the halls. An ordinary chat would stop here.",
-    button: "Talk in both halls",
-    async act() {
-      await say("ana", "East hall here. The keynote has moved upstairs.");
-      await say("zoe", "West hall here. Where has everybody gone?");
-    },
-  },
-  {
-    text: "Each hall goes on talking, and has a history of its own. Ben sees what Ana wrote, but Zoe does not.",
-    button: "Let two phones meet over Bluetooth",
-    act: () => turn("foyer", true),
-  },
-  {
-    meanwhile:
-      "Fay and Uma are comparing histories. A round trip between them takes two seconds, so give it half a minute, and watch Zoe's phone…",
-    text: "One slow link was enough. Both halls show the same messages in the same order, still with no internet. Only the home server is behind.",
-    button: "Bring the internet back",
-    act: () => turn("internet", true),
-  },
-  {
-    meanwhile: "The gateways are catching up with the home server…",
-    text: "That is Harbor: a split only delays messages, and everyone ends up with one history. Now take a phone out of range, and type in it.",
-    button: "Start again",
-    act: async () => {},
-  },
-];
+import { disturbances, STEPS, wordsFor } from "./steps";
 
 export function Tour({ state }: { state: State }) {
   const at = useSignal(0);
   const busy = useSignal(false);
   const step = STEPS[at.value]!;
-  const healedAt = useRef(-1);
-  // Once it has, later messages that are on their way do not bring the wait back.
-  if (state.settled && !busy.value) healedAt.current = at.value;
-  const meanwhile = healedAt.current === at.value ? undefined : step.meanwhile;
-  async function next() {
+  const disturbed = disturbances(step, state);
+  // Once a claim has held, small talk that is on its way does not bring the wait back. And while a
+  // step is turning the switches, it does not take that for the visitor's doing.
+  const shown = useRef({ step, text: "", done: false, disturbed });
+  const stands = shown.current.step === step && shown.current.done && disturbed.length === 0;
+  if (!busy.value && !stands) shown.current = { step, ...wordsFor(step, state), disturbed };
+  const { text, done, disturbed: toUndo } = shown.current;
+  async function press() {
     if (busy.value) return;
     busy.value = true;
-    await step.act();
-    at.value = (at.value + 1) % STEPS.length;
+    for (const [name, on] of toUndo.length > 0 ? toUndo : Object.entries(step.turns ?? {}))
+      await turn(name, on);
+    if (toUndo.length === 0) {
+      for (const [phone, words] of Object.entries(step.says ?? {})) await say(phone, words);
+      at.value = (at.value + 1) % STEPS.length;
+    }
     busy.value = false;
   }
   return (
     <section class="tour" aria-label="Tour">
-      <p aria-live="polite">{meanwhile ?? step.text}</p>
-      <button class={meanwhile ? "" : "primary"} onClick={next}>
-        {step.button}
+      <p aria-live="polite">{text}</p>
+      <button class={done ? "primary" : ""} onClick={press}>
+        {toUndo.length > 0 ? "Undo that, and go on with the tour" : step.button}
       </button>
     </section>
   );
