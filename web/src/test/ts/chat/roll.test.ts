@@ -60,3 +60,21 @@ test("an open list is loaded again after a ban, and one from before it is droppe
   roll.apply([ana], true);
   assert.equal(asked.length, 2);
 });
+
+test("a name from before a gap stays only while the node agrees with it", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  for (const [profile, shown] of [
+    ["Pills", "Pills (u2)"],
+    ["Ben", "u2"],
+  ]) {
+    const answer = (path: string) =>
+      path.startsWith("/profile") ? { displayname: profile } : { chunk: [] };
+    const roll = new Roll("!room", (async (_, path) => answer(path)) as Request);
+    roll.apply([memberAt(1, BEN, "join", "Pills (u2)")], true);
+    roll.apply([], true);
+    assert.equal(roll.nameOf(BEN), "Pills (u2)");
+    t.mock.timers.tick(1_000);
+    await settle();
+    assert.equal(roll.nameOf(BEN), shown);
+  }
+});

@@ -1,72 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import {
-  orderOf,
-  type RoomEvent,
-  type RoomSync,
-  type Sync,
-} from "../../../main/ts/chat/model/events";
 import { gistOf } from "../../../main/ts/chat/conversation/useMessage";
-import type { Request } from "../../../main/ts/chat/model/requests";
-import { Session } from "../../../main/ts/chat/model/Session";
 import { chooseInterest } from "../../../main/ts/chat/roaming/sharedSettings";
-import {
-  ANA,
-  BEN,
-  editOf,
-  eventAt,
-  idAt,
-  memberAt,
-  memoryStorage,
-  roomSync,
-  settle,
-} from "./fakes";
-
-const STATUS = {
-  neighbours: 0,
-  online: false,
-  catching_up: false,
-  storage_full: false,
-  events_held: 0,
-};
-const MEMBERS = [memberAt(1, ANA, "join", "Ana"), memberAt(2, BEN, "join", "Ben")];
-
-const whole = (events: RoomEvent[], state = MEMBERS) =>
-  roomSync([], {
-    state: { events: state, "chat.harbor.whole": true },
-    timeline: { events, limited: true, prev_batch: `t${orderOf(eventAt(8))}` },
-  });
-
-/** Ana's app, which has had its first sync. */
-async function open(
-  events: RoomEvent[],
-  storage = memoryStorage(),
-  others: Record<string, unknown> = {},
-) {
-  let answerSync: (sync: unknown) => void;
-  const paths: string[] = [];
-  const request = (async (_, path) => {
-    paths.push(path);
-    if (path.startsWith("/sync")) return new Promise<unknown>((answer) => (answerSync = answer));
-    return others[decodeURIComponent(path.split(/[/?]/)[4] ?? "")] ?? { chunk: [] };
-  }) as Request;
-  const session = new Session(ANA, request, storage);
-  const sync = async (room: RoomSync | undefined, rest: Partial<Sync> = {}) => {
-    await settle();
-    answerSync({
-      next_batch: "s",
-      "chat.harbor.status": STATUS,
-      "chat.harbor.delivery": {},
-      rooms: { join: room ? { "!room": room } : {}, leave: {}, invite: {} },
-      ...rest,
-    });
-    await settle();
-  };
-  void session.run();
-  await sync(whole(events), { "chat.harbor.afresh": true });
-  const room = session.room("!room")!;
-  return { session, sync, room, paths, readAll: () => room.reading.saw(room.messages.value) };
-}
+import { MEMBERS, open, whole } from "./app";
+import { ANA, BEN, editOf, eventAt, idAt, memberAt, memoryStorage, roomSync } from "./fakes";
 
 test("every sync declines the workarounds for stock clients", async () => {
   const { paths } = await open([]);

@@ -84,14 +84,14 @@ test("times follow the device into another time zone", () => {
 
 const styled = (text: string) => spansOf(text).map(({ style, text }) => `${style}:${text}`);
 
-test("code and bold lose their marks, italics keep them, and nothing is marked inside code", () => {
+test("marks go, but for the stars of italics, and nothing is marked inside code", () => {
   assert.deepEqual(styled("**a** _b_ (*c d*), `*d*`"), [
     "bold:a",
     "plain: ",
-    "italic:_b_",
-    "plain: (",
-    "italic:*c d*",
-    "plain:), ",
+    "italic:b",
+    "plain: (*",
+    "italic:c d",
+    "plain:*), ",
     "code:*d*",
   ]);
   assert.deepEqual(styled("```c++\nint _a_;\n  `b`\n```"), ["block:int _a_;\n  `b`"]);
@@ -110,13 +110,18 @@ test("what was pasted is left alone", () => {
   }
 });
 
-test("only the marks of code and bold are ever left out, and never from inside a command", () => {
+test("only marks are ever left out, and never from inside a command", () => {
   const random = seeded(2);
-  const marks = { plain: "", italic: "", code: "`", bold: "**", block: "```" };
+  const marks = { plain: "", italic: "_", code: "`", bold: "**", block: "```" };
   for (let i = 0; i < 20_000; i++) {
     const text = drawn(random, ["**", ..."*_`  ab/\\(.,ツ"], 16);
-    const spans = spansOf(text).map(({ style, text }) => marks[style] + text + marks[style]);
-    assert.equal(spans.join(""), text);
+    let written = "";
+    for (const span of spansOf(text)) {
+      const isStarred = span.style === "italic" && text[written.length] !== "_";
+      const mark = isStarred ? "" : marks[span.style];
+      written += mark + span.text + mark;
+    }
+    assert.equal(written, text);
     const command = `./${drawn(random, ["**", "`a`", ..."*_ab/\\(.,"], 16)}`;
     assert.deepEqual(styled(command), [`plain:${command}`]);
   }

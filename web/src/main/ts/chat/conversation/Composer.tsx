@@ -1,22 +1,24 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { TEXT_BYTES_MAX } from "../model/Draft";
+import { lettersTooMany } from "../model/Draft";
 import { isReadable } from "../model/messages";
 import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
 import { Icon, IconButton } from "../ui/Icon";
 import { Quote } from "./Quote";
 import { keepFocus, useCompletion } from "./useCompletion";
+import { useSlowMode } from "./useSlowMode";
+import { counted } from "./words";
 
-const PROBLEMS: Record<string, string> = {
-  "too long": `That is too long: a message holds about ${TEXT_BYTES_MAX.toLocaleString()} letters.`,
-};
+/** Its keyboard has no Shift+Enter, so Enter begins a line there, and the button sends. */
+const isPhone = () => matchMedia("(hover: none) and (pointer: coarse)").matches;
 
 export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
   const { draft } = room;
-  const { text, replyTo, editing } = draft.now.value;
+  const { text, replyTo, editing, isRescued } = draft.now.value;
   const field = useRef<HTMLTextAreaElement>(null);
   const [problem, setProblem] = useState<string>();
   const slow = room.state.slowModeSeconds.value;
+  const wait = useSlowMode(room);
   const mention = useCompletion(room, () => field.current!);
 
   useLayoutEffect(() => grow(field.current!), [text]);
@@ -30,7 +32,9 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     mention.close();
     field.current!.focus();
     const outcome = await draft.submit();
-    setProblem(outcome === "not stored" ? whyNotStored() : PROBLEMS[outcome]);
+    if (outcome === "too long")
+      setProblem(`That is too long by ${counted(lettersTooMany(text), "letter")}.`);
+    else setProblem(outcome === "not stored" ? whyNotStored() : undefined);
     if (outcome === "sent" && !editing) onSent();
   };
   const editLast = () => {
@@ -43,7 +47,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     if (mention.takes(event.key)) {
       event.preventDefault();
       event.stopPropagation();
-    } else if (event.key === "Enter" && !event.shiftKey) submit(event);
+    } else if (event.key === "Enter" && !event.shiftKey && !isPhone()) submit(event);
     else if (event.key === "Escape") draft.cancel();
     else if (event.key === "ArrowUp" && !text) editLast();
   };
@@ -54,6 +58,17 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
       {problem && (
         <p class="problem" role="alert">
           {problem}
+        </p>
+      )}
+      {isRescued && (
+        <p class="problem" role="alert">
+          The message that you edited has been deleted. Your text is kept here, to send as a new
+          one.
+        </p>
+      )}
+      {wait > 0 && !editing && (
+        <p class="slow-mode" role="timer">
+          <Icon name="clock" size={15} /> Slow mode: the next message can go in {wait} s
         </p>
       )}
       {(editing || replyTo) && (
@@ -74,7 +89,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
           dir="auto"
           aria-label="Message"
           placeholder={slow ? `Slow mode: one every ${slow} s` : "Message"}
-          enterkeyhint="send"
+          enterkeyhint={isPhone() ? "enter" : "send"}
           value={text}
           onKeyDown={onKeyDown}
           onBlur={mention.close}

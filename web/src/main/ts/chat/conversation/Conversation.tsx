@@ -7,6 +7,7 @@ import { History } from "./History";
 import type { Row } from "./rows";
 import type { RowWindow } from "./RowWindow";
 import { Pins } from "./Pins";
+import { removalFrom } from "./words";
 
 const UNREAD_PAGE = 250;
 
@@ -37,9 +38,11 @@ export function Conversation({ room, focus }: { room: Room; focus?: string }) {
   );
 }
 
-function obstacleIn({ membership, mayPost, state }: Room): string | undefined {
-  if (membership.value === "ban") return "You cannot post here: you were banned.";
-  if (membership.value !== "join") return "Only members can post here.";
+function obstacleIn(room: Room): string | undefined {
+  const { membership, mayPost, state, removal } = room;
+  const why = removal.value ? `: ${removalFrom(room)}` : "";
+  if (membership.value === "ban") return `You cannot post here${why}.`;
+  if (membership.value !== "join") return `Only members can post here${why}.`;
   if (state.archived.value) return "This room is archived.";
   return mayPost.value ? undefined : "Only moderators can post here.";
 }

@@ -11,15 +11,19 @@ import { DeleteDialog, MessageMenu } from "./MessageMenu";
 import { MessageRow } from "./MessageRow";
 import { Notice, Start, Withdrawn } from "./Notices";
 import { OutgoingRow } from "./OutgoingRow";
+import { PassedPointer } from "./PassedPointer";
 import { continues, rowsOf, type Row } from "./rows";
 import { RowWindow } from "./RowWindow";
 import { counted, dayOf, sameDay } from "./words";
+import { MemberCard } from "../members/MemberCard";
 import { VenueBan } from "../members/VenueBan";
 
 const LOAD_WITHIN_ROWS = 60;
 
 // The reach line tells of a lost connection, and what failed is tried again when it is back.
 const later = () => {};
+
+const messagesOf = (rows: Row[]) => rows.flatMap((row) => ("message" in row ? row.message : []));
 
 /** The scrolling part of a conversation. */
 export function History({ room, list }: { room: Room; list: RefObject<RowWindow<Row> | null> }) {
@@ -44,15 +48,15 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
   const [menu, setMenu] = useState<{ id: string; anchor: Element }>();
   const [deleting, setDeleting] = useState<string>();
   const [banning, setBanning] = useState<string>();
+  const [person, setPerson] = useState<string>();
   const onMenu = useCallback((id: string, anchor: Element) => setMenu({ id, anchor }), []);
   const live = session.connection.value === "live";
-  const late = reading.late.value;
-  for (const { id } of late) cameLate.add(id);
+  for (const { id } of reading.late.value) cameLate.add(id);
 
-  const onView = (from: number, to: number, atEnd: boolean) => {
+  const onView = (from: number, to: number, atEnd: boolean, scrolledBy: Row[][]) => {
     const shown = rows.value.slice(from, to);
-    const messages = shown.flatMap((row) => ("message" in row ? row.message : []));
-    if (!document.hidden) reading.saw(messages);
+    const messages = messagesOf(shown);
+    if (!document.hidden) reading.saw(...scrolledBy.map(messagesOf), messages);
     const first = shown[0]?.key ?? "";
     if (view.value?.from !== first || view.value.atEnd !== atEnd)
       view.value = { from: first, atEnd };
@@ -99,6 +103,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
             last={index === rows.value.length - 1}
             late={cameLate.has(row.message.id)}
             onMenu={onMenu}
+            onPerson={setPerson}
           />
         )}
       </div>
@@ -109,21 +114,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
   const fresh = reading.fresh.value.length;
   return (
     <div class="history">
-      {late.length > 0 && (
-        <div class="late-pointer">
-          <button onClick={() => room.jumpTo(late[0]!.id)}>
-            <Icon name={late[0]!.order < (view.value?.from ?? "~") ? "up" : "down"} size={18} />
-            {counted(late.length, "earlier message")} arrived
-          </button>
-          <button
-            aria-label="Mark them as read"
-            title="Mark them as read"
-            onClick={() => reading.dismissLate()}
-          >
-            <Icon name="close" size={18} />
-          </button>
-        </div>
-      )}
+      <PassedPointer room={room} viewFrom={view.value?.from ?? "~"} />
       <RowWindow
         handle={list}
         label="Messages"
@@ -147,7 +138,15 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
           anchor={menu.anchor}
           onDelete={() => setDeleting(chosen.id)}
           onBan={() => setBanning(chosen.sender)}
+          onPerson={() => setPerson(chosen.sender)}
           onClose={() => setMenu(undefined)}
+        />
+      )}
+      {person && (
+        <MemberCard
+          room={room}
+          member={room.state.roll.memberOf(person)}
+          onClose={() => setPerson(undefined)}
         />
       )}
       {banning && <VenueBan room={room} user={banning} onClose={() => setBanning(undefined)} />}

@@ -15,11 +15,12 @@ interface Props {
   anchor: Element;
   onDelete(): void;
   onBan(): void;
+  onPerson(): void;
   onClose(): void;
 }
 
 /** What can be done with a message. */
-export function MessageMenu({ room, message, anchor, onDelete, onBan, onClose }: Props) {
+export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, onClose }: Props) {
   const { user } = room.session;
   const own = message.sender === user;
   const joined = room.membership.value === "join";
@@ -42,6 +43,7 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onClose }:
         mayPost && { label: "Reply", icon: "reply", onSelect: () => room.draft.reply(message.id) },
         mayPost && own && { label: "Edit", icon: "edit", onSelect: () => room.draft.edit(message) },
         { label: "Copy text", icon: "copy", onSelect: () => copy(message.text) },
+        !own && { label: "About the sender", icon: "person", onSelect: onPerson },
         mayPin(room) && { label: pinned ? "Unpin" : "Pin", icon: "pin", onSelect: togglePin },
         joined &&
           (own || room.state.may(user, "redact")) && {

@@ -18,9 +18,10 @@ interface Props {
   last: boolean;
   late: boolean;
   onMenu(id: string, anchor: Element): void;
+  onPerson(user: string): void;
 }
 
-export function MessageRow({ room, message, continued, last, late, onMenu }: Props) {
+export function MessageRow({ room, message, continued, last, late, onMenu, onPerson }: Props) {
   const { id, sender, edit, deletion, replyTo } = message;
   const { session } = room;
   const own = sender === session.user;
@@ -32,7 +33,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
   const readable = isReadable(message);
   const openMenu = (anchor: EventTarget | null) => readable && onMenu(id, anchor as Element);
   const onTap = (event: MouseEvent) => {
-    const onControl = (event.target as Element).closest("a, button");
+    const onControl = (event.target as Element).closest("a, button, .person");
     const selecting = getSelection()?.isCollapsed === false;
     if (matchMedia("(hover: none)").matches && !onControl && !selecting)
       openMenu(event.currentTarget);
@@ -43,6 +44,14 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
     openMenu((event.target as Element).querySelector(".bubble"));
   };
   const traits = { own, continued, gone: !readable, mentioning: room.mentionsUser(message) };
+  const isNamed = !own && !continued;
+  // A keyboard or a screen reader gets there through the message's menu.
+  const opensCard = { class: "person", onClick: () => onPerson(sender) };
+  const byline = (
+    <bdi class={`sender ${tintOf(sender)}`} title={sender}>
+      {own ? "You" : name}
+    </bdi>
+  );
   return (
     <article
       class={[
@@ -55,13 +64,15 @@ export function MessageRow({ room, message, continued, last, late, onMenu }: Pro
       tabIndex={-1}
       onKeyDown={onKeyDown}
     >
-      {!own && !continued && <Avatar id={sender} name={name} size="small" />}
+      {isNamed && (
+        <span {...opensCard}>
+          <Avatar id={sender} name={name} size="small" />
+        </span>
+      )}
       <div class="message-body">
         <div class="bubble" onClick={onTap}>
-          <div class={own || continued ? "unseen" : "byline"}>
-            <bdi class={`sender ${tintOf(sender)}`} title={sender}>
-              {own ? "You" : name}
-            </bdi>
+          <div class={isNamed ? "byline" : "unseen"}>
+            {isNamed ? <span {...opensCard}>{byline}</span> : byline}
             {!own && room.state.roll.isStaff(sender) && <StaffMark />}
           </div>
           {replyTo && (

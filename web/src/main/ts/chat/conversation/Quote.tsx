@@ -1,5 +1,6 @@
 import type { Room } from "../model/Room";
 import { tintOf } from "../ui/Avatar";
+import { Gist } from "./Text";
 import { gistOf, useMessage } from "./useMessage";
 
 interface Props {
@@ -12,12 +13,15 @@ interface Props {
 /** A message in brief. Always two lines high, so nothing jumps. */
 export function Quote({ room, id, lead = "In reply to" }: Props) {
   const message = useMessage(room, id);
-  const sender = typeof message === "object" ? message.sender : undefined;
+  const known = typeof message === "object" ? message : undefined;
+  const sender = known?.sender;
   return (
     <span class={`quote ${sender ? tintOf(sender) : ""}`}>
       <span class="unseen">{lead} </span>
       <bdi>{sender ? room.state.nameOf(sender) : "An earlier message"}</bdi>
-      <span dir="auto">{gistOf(message, room)}</span>
+      <span dir="auto">
+        <Gist room={room} text={gistOf(message, room)} mentioned={known?.mentioned} />
+      </span>
     </span>
   );
 }

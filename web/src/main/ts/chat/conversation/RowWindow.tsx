@@ -15,8 +15,11 @@ interface Props<Row extends { key: string }> {
   draw(row: Row, index: number): ComponentChildren;
   /** The key of the row to open at. Without it, it opens at the end. */
   initial?: string;
-  /** Called a moment after what is on the screen may have changed. `to` is not included. */
-  onView(from: number, to: number, atEnd: boolean): void;
+  /**
+   * Called a moment after what is on the screen may have changed. `to` is not included.
+   * @param scrolledBy what was on the screen at each step of a scroll since the last call
+   */
+  onView(from: number, to: number, atEnd: boolean, scrolledBy: Row[][]): void;
   label: string;
   /** Is given the list, for `goTo` and `goToEnd`. Preact sets no `ref` to a component. */
   handle: RefObject<RowWindow<Row> | null>;
@@ -46,6 +49,7 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
   private knownScrollTop = 0;
   private scrolling: number | undefined;
   private viewing: number | undefined;
+  private readonly scrolledBy: Row[][] = [];
 
   /** Puts a row in the middle of the screen, and returns it once it is there. */
   goTo(key: string): Promise<Element | undefined> {
@@ -119,6 +123,7 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
 
   private readonly onScroll = () => {
     if (!this.follow()) return false;
+    this.scrolledBy.push(this.drawn.rows.slice(...this.onScreen()));
     const centre = this.anchor ? this.indexOf(this.anchor.key) : this.props.rows.length;
     if (Math.abs(centre - this.drawn.centre) > DRIFT_ROWS) this.forceUpdate();
     this.viewSoon();
@@ -197,13 +202,16 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
   private readonly viewSoon = () => {
     this.viewing ??= setTimeout(() => {
       this.viewing = undefined;
-      const { top, bottom, height } = this.scroller.current!.getBoundingClientRect();
-      if (height === 0) return;
-      const to = Math.min(this.drawn.to, this.firstEndingBelow(bottom - ROW_LEAST_PX) + 1);
-      const from = this.firstEndingBelow(top + ROW_LEAST_PX / 2);
-      this.props.onView(from, this.anchor ? to : this.drawn.to, !this.anchor);
+      if (this.scroller.current!.clientHeight === 0) return;
+      this.props.onView(...this.onScreen(), !this.anchor, this.scrolledBy.splice(0));
     }, REST_MILLIS);
   };
+
+  private onScreen(): [from: number, to: number] {
+    const { top, bottom } = this.scroller.current!.getBoundingClientRect();
+    const to = Math.min(this.drawn.to, this.firstEndingBelow(bottom - ROW_LEAST_PX) + 1);
+    return [this.firstEndingBelow(top + ROW_LEAST_PX / 2), this.anchor ? to : this.drawn.to];
+  }
 
   private top(): number {
     return this.scroller.current!.getBoundingClientRect().top;

@@ -25,6 +25,12 @@ export function Text({ room, ...wording }: Wording & { room: Room }) {
   );
 }
 
+/** A message's first words, unformatted, for a line that takes its direction from them. */
+export function Gist({ room, ...wording }: Wording & { room: Room }) {
+  const pieces = piecesOf(wording.text, room.mentions.namesIn(wording));
+  return <>{pieces.map(({ text, kind }) => (kind === "plain" ? text : <bdi>{text}</bdi>))}</>;
+}
+
 function draw({ text, kind, users }: Piece, reader: string) {
   if (kind === "mention") return <bdi>{users!.includes(reader) ? <mark>{text}</mark> : text}</bdi>;
   if (kind === "link") {

@@ -5,6 +5,7 @@ import {
   type Outgoing,
   TARGET_PATIENCE_MILLIS,
 } from "../model/Outbox";
+import type { Room } from "../model/Room";
 
 // A sender chooses the time, and formatting throws beyond what a Date can hold.
 const dateOf = (time: number) => new Date(Math.min(time, 8e15));
@@ -25,6 +26,15 @@ export function dayOf(time: number): string {
 
 export const counted = (count: number, thing: string) =>
   `${count.toLocaleString()} ${thing}${count === 1 ? "" : "s"}`;
+
+/** How a moderator has put the user out, if one has. */
+export function removalFrom({ removal, state }: Room): string | undefined {
+  const { sender, content } = removal.value ?? {};
+  if (!sender || !content) return undefined;
+  const deed = content.membership === "ban" ? "banned" : "removed";
+  const reason = content.reason ? `: \u2068${content.reason}\u2069` : "";
+  return `you were ${deed} by \u2068${state.nameOf(sender)}\u2069${reason}`;
+}
 
 /** For a message that has gone from the history, while the node has not said why: it may lack it. */
 export const NOT_HERE = "not available here just now";

@@ -16,6 +16,7 @@ import {
   wouldOustAnother,
 } from "./login";
 import { Onboarding } from "./Onboarding";
+import { keepPendingBadge, pendingBadge } from "./pendingBadge";
 import { advice } from "./signIn";
 
 export type { Login };
@@ -54,7 +55,10 @@ function isSignedInWith(code: string): boolean {
 
 function keptStage(problem?: string): Stage {
   const login = keptLogin();
-  return login ? { at: "app", login } : { at: "onboarding", problem };
+  if (!login) return { at: "onboarding", problem, code: pendingBadge() };
+  // Another tab may have signed in meanwhile.
+  keepPendingBadge(undefined);
+  return { at: "app", login };
 }
 
 /** The Android app enrols by itself, and brings a new token at each start. The rest is owed still. */
@@ -98,7 +102,8 @@ export function Entry({ children }: Props) {
   }, [stage]);
 
   if (stage.at === "start" || stage.at === "token") return null;
-  if (stage.at === "onboarding") return <Onboarding {...stage} onLogin={enter} />;
+  if (stage.at === "onboarding")
+    return <Onboarding {...stage} onLogin={enter} onStay={() => setStage(keptStage())} />;
 
   const identity = identityOf(stage.login);
   function signOut(why?: string) {

@@ -1,4 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
+import { isBlank } from "../text/scripts";
 
 const NAME_BYTES_MAX = 64;
 
@@ -53,7 +54,7 @@ export function NameStep({ suggested, replaced, busy, problem, onName, onBack }:
             {complaint}
           </p>
         )}
-        <button class="primary" disabled={busy || tooLong || name === ""}>
+        <button class="primary" disabled={busy || tooLong || isBlank(name)}>
           {busy ? "Joining…" : "Start chatting"}
         </button>
       </form>

@@ -4,6 +4,7 @@ import { AppOffer } from "./AppOffer";
 import { Badge } from "./Badge";
 import { keptLogin, type Login } from "./login";
 import { NameStep } from "./NameStep";
+import { keepPendingBadge } from "./pendingBadge";
 import { ScanStep } from "./ScanStep";
 import { advice, type Holder, holderOf, signIn } from "./signIn";
 
@@ -12,10 +13,12 @@ interface Props {
   code?: string;
   problem?: string;
   onLogin: (login: Login) => Promise<void>;
+  /** Goes back to the login that the browser has. */
+  onStay: () => void;
 }
 
-/** From a badge to a login. The badge lives in this component's state, and nowhere else. */
-export function Onboarding({ code, problem: earlier, onLogin }: Props) {
+/** From a badge to a login. The badge is kept only until then. */
+export function Onboarding({ code, problem: earlier, onLogin, onStay }: Props) {
   const [holder, setHolder] = useState<Holder>();
   const [busy, setBusy] = useState(false);
   const [problem, setProblem] = useState(earlier);
@@ -32,7 +35,9 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
 
   const read = (text: string | Promise<string>) =>
     attempt(async () => {
-      setHolder(await holderOf(Badge.parse(await text)));
+      const given = await text;
+      setHolder(await holderOf(Badge.parse(given)));
+      if (!kept) keepPendingBadge(given);
     });
 
   useEffect(() => {
@@ -51,16 +56,26 @@ export function Onboarding({ code, problem: earlier, onLogin }: Props) {
           onName={(name) =>
             attempt(async () => {
               const arriving = name === holder.name ? {} : { name };
-              await onLogin({ ...(await signIn(holder)), arriving });
+              const login = await signIn(holder);
+              keepPendingBadge(undefined);
+              await onLogin({ ...login, arriving });
             })
           }
           onBack={() => {
+            keepPendingBadge(undefined);
             setHolder(undefined);
             setProblem(undefined);
           }}
         />
       ) : (
         <ScanStep busy={busy} problem={problem} onCode={read} onProblem={setProblem} />
+      )}
+      {kept && (
+        <div class="entry-others">
+          <button disabled={busy} onClick={onStay}>
+            Stay signed in with badge {badgeOf(kept.user)}
+          </button>
+        </div>
       )}
       <AppOffer code={code} />
     </main>

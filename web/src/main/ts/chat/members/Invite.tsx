@@ -1,11 +1,12 @@
 import { useSignal, useSignalEffect } from "@preact/signals";
+import { Refusal } from "../../common/api";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member } from "../model/Roll";
+import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
-import { onceCaughtUp, reasonOf } from "../ui/FormDialog";
+import { Mistake, onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
 import { matching } from "./MemberList";
 import { StaffMark } from "./StaffMark";
@@ -17,9 +18,10 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   // Said here, since a toast would lie behind the dialog.
   const problem = useSignal("");
   const invite = (user: string) =>
-    onceCaughtUp(() =>
-      room.session.request("POST", roomPath(room.id, "invite"), { user_id: user }),
-    ).then(
+    onceCaughtUp(async () => {
+      await requirePerson(room, user);
+      await room.session.request("POST", roomPath(room.id, "invite"), { user_id: user });
+    }).then(
       () => (problem.value = ""),
       (failure) => (problem.value = reasonOf(failure)),
     );
@@ -66,6 +68,17 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
   );
 }
 
+/** Matrix lets any id be invited. Here one that is no person's is a mistyped number. */
+async function requirePerson({ session }: Room, user: string) {
+  const [path, badge] = [`/profile/${encodeURIComponent(user)}`, badgeOf(user)];
+  const profile = await session.request<Record<string, unknown>>("GET", path).catch((failure) => {
+    if (!(failure instanceof Refusal && failure.status === 404)) throw failure;
+    throw new Mistake(`Nobody is known to have signed in with badge ${badge}. Check the number.`);
+  });
+  if (profile["chat.harbor.server"])
+    throw new Mistake(`Badge ${badge} is one of the venue’s servers, and not a person.`);
+}
+
 /** People from the user's other rooms. Anyone else is known only by the number on their badge. */
 function candidates(room: Room, term: string): Member[] {
   const known = new Map(room.session.rooms.value.flatMap(({ state }) => [...state.members.value]));
@@ -76,5 +89,5 @@ function candidates(room: Room, term: string): Member[] {
     : matching([...known.values()], term);
   const isOut = ({ user }: Member) =>
     !["join", "ban"].includes(room.state.members.value.get(user)?.membership ?? "");
-  return found.filter(isOut).slice(0, SHOWN_MAX);
+  return found.filter((each) => isOut(each) && each.user !== VENUE_ITSELF).slice(0, SHOWN_MAX);
 }

@@ -1,7 +1,7 @@
 import { useComputed, useSignal, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member } from "../model/Roll";
+import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { MemberCard, standingOf } from "./MemberCard";
@@ -18,7 +18,12 @@ export function MemberList({ room }: { room: Room }) {
   const chosen = useSignal("");
   useSignalEffect(() => void room.state.roll.loadAll());
   const everyone = useComputed(() => inOrder(room));
-  const members = useComputed(() => matching(everyone.value, term.value)).value;
+  // Those who have left are not listed, but can be found, to be banned or blocked.
+  const members = useComputed(() =>
+    term.value.trim()
+      ? matching(everyone.value, term.value)
+      : everyone.value.filter(({ membership }) => membership !== "leave"),
+  ).value;
   const list = useRef<HTMLUListElement>(null);
   const from = Math.max(0, useRowsAbove(list) - SPARE_ROWS);
   const inView = members.slice(from, from + Math.ceil(innerHeight / ROW_PX) + 2 * SPARE_ROWS);
@@ -72,9 +77,10 @@ function useRowsAbove(list: { current: HTMLElement | null }): number {
 function inOrder({ state, session }: Room): Member[] {
   const showsBanned = state.may(session.user, "ban");
   const rankOf = ({ user, membership }: Member) =>
-    membership === "join" ? state.levelOf(user) : 0.5;
+    membership === "join" ? state.levelOf(user) : membership === "leave" ? -1 : 0.5;
   return [...state.members.value.values()]
-    .filter(({ membership }) => membership !== "leave" && (membership !== "ban" || showsBanned))
+    .filter(({ user }) => user !== VENUE_ITSELF)
+    .filter(({ membership }) => membership !== "ban" || showsBanned)
     .sort((a, b) => rankOf(b) - rankOf(a) || byName(a.name, b.name));
 }
 

@@ -1,16 +1,15 @@
 import { useSignal } from "@preact/signals";
 import { roomPath, Unconfirmed } from "../model/requests";
-import type { Room } from "../model/Room";
+import { isAnnouncements, type Room } from "../model/Room";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Bar } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
-import { FormDialog } from "../ui/FormDialog";
+import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
 import { counted } from "../ui/words";
 import { Invite } from "./Invite";
 import { MemberList } from "./MemberList";
-import { isAnnouncements } from "../rooms/order";
 
 interface DialogProps {
   room: Room;
@@ -39,7 +38,7 @@ export function RoomDetails({ room }: { room: Room }) {
             <h2 dir="auto">{state.name.value}</h2>
             {state.topic.value && <p dir="auto">{state.topic.value}</p>}
             <p class="quiet">
-              {counted(state.joinedCount.value, "member")} ·{" "}
+              {counted(state.peopleCount.value, "member")} ·{" "}
               {state.joinRule.value === "public" ? "Anyone may join" : "By invitation"}
               {room.official.value && " · Made by the organisers"}
             </p>
@@ -67,6 +66,7 @@ function Edit({ room, onClose }: DialogProps) {
     archived: room.state.setting("archived") ?? "",
   }).value;
   const save = async (fields: Record<string, string>) => {
+    mustShow(fields.name, "The name");
     const changes = Object.entries(before)
       .map(([key, old]) => ({ key, old, value: fields[key]?.trim() ?? old }))
       .filter(({ old, value }) => value !== old);
@@ -135,6 +135,7 @@ function Leave({ room, onClose }: DialogProps) {
       <p>
         Your messages stay. You can come back{" "}
         {room.state.joinRule.value === "public" ? "at any time" : "only if invited"}.
+        {isAnnouncements(room) && " Urgent announcements will still reach you, but no others."}
       </p>
     </FormDialog>
   );

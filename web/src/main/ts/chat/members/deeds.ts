@@ -56,6 +56,7 @@ export function blockingOf({ blocked }: Session, user: string, name: string): De
 /** Only what the level rule of docs/protocol.md would accept. */
 export function deedsUpon(room: Room, member: Member): Deed[] {
   const { state, session } = room;
+  if (room.membership.value !== "join") return [];
   if (state.levelOf(session.user) <= state.levelOf(member.user)) return [];
   return [...changesOfLevel(room, member), ...removals(room, member)];
 }
@@ -100,7 +101,7 @@ function removals(room: Room, { user, name, membership }: Member): Deed[] {
     perform: ask("ban"),
   };
   if (membership === "ban") return mayBan && mayKick ? [unban] : [];
-  return [...(mayKick ? [kick] : []), ...(mayBan ? [ban] : [])];
+  return [...(mayKick && membership !== "leave" ? [kick] : []), ...(mayBan ? [ban] : [])];
 }
 
 function changesOfLevel(room: Room, { user, name, membership }: Member): Deed[] {

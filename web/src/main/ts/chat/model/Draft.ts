@@ -4,7 +4,13 @@ import type { Message } from "./messages";
 import type { Deed } from "./Outbox";
 import type { Shelf } from "./Shelf";
 
-export const TEXT_BYTES_MAX = 8_000;
+const TEXT_BYTES_MAX = 8_000;
+
+/** How many letters must go from the end of a text. The limit is in bytes, and a letter has 1 to 4. */
+export function lettersTooMany(text: string): number {
+  const { read } = new TextEncoder().encodeInto(text, new Uint8Array(TEXT_BYTES_MAX));
+  return [...text.slice(read)].length;
+}
 
 interface Writing {
   text: string;
@@ -15,7 +21,18 @@ interface Writing {
   editing?: string;
   /** What was being written when the edit began. */
   aside?: Writing;
+  /** Whether the text began as an edit of a message that is gone. */
+  isRescued?: boolean;
 }
+
+/** What has become of a message, as far as it is loaded. */
+export interface Fate {
+  gone?: "by user" | "by others";
+  /** As it reads, unless an edit is on its way. */
+  text?: string;
+}
+
+const RESCUED_MAX = 20;
 
 const BLANK: Writing = { text: "" };
 
@@ -28,6 +45,7 @@ export class Draft {
   constructor(
     private readonly shelf: Shelf,
     private readonly send: (deed: Deed) => Promise<boolean>,
+    private readonly fateOf: (id: string) => Fate = () => ({}),
   ) {
     this.reload();
   }
@@ -42,7 +60,13 @@ export class Draft {
   type(text: string, anew = false) {
     if (anew) this.storing = [];
     const picked = this.now.value.picked?.filter(({ name }) => text.includes(`@${name}`));
-    this.become({ ...this.now.value, text, ...(picked && { picked }) });
+    const { isRescued, ...now } = this.now.value;
+    this.become({
+      ...now,
+      text,
+      ...(picked && { picked }),
+      ...(text && isRescued && { isRescued }),
+    });
   }
 
   /** The text now has this person's name. */
@@ -70,6 +94,14 @@ export class Draft {
     this.become({ text: since ? `${text}\n${since}` : text, replyTo, ...(picked && { picked }) });
   }
 
+  /** Gives back the text of an edit on its way, once, if others have taken its message away. */
+  rescue(entry: string, { target, text }: { target: string; text: string }) {
+    const rescued = this.shelf.get<string[]>("rescued") ?? [];
+    if (this.fateOf(target).gone !== "by others" || rescued.includes(entry)) return;
+    this.shelf.put("rescued", [...rescued, entry].slice(-RESCUED_MAX));
+    this.keepAsNew(text);
+  }
+
   /** Gives up the edit or the reply. */
   cancel() {
     const { text, picked, aside } = this.now.value;
@@ -77,14 +109,24 @@ export class Draft {
   }
 
   /** Hands it to the outbox. The text stays until it is stored, and typing may go on meanwhile. */
-  async submit(): Promise<"sent" | "empty" | "too long" | "not stored"> {
+  async submit(): Promise<"sent" | "empty" | "gone" | "too long" | "not stored"> {
     const writing = this.now.value;
     const { replyTo, picked, editing, aside } = writing;
     const part = { text: this.unsubmitted() };
     // The first line keeps its indent, as pasted code needs.
     const text = part.text.trimEnd().replace(/^\s*\n/, "");
     if (!text) return "empty";
-    if (new TextEncoder().encode(text).length > TEXT_BYTES_MAX) return "too long";
+    if (lettersTooMany(text) > 0) return "too long";
+    const fate = editing ? this.fateOf(editing) : {};
+    if (fate.gone) {
+      this.cancel();
+      this.keepAsNew(text);
+      return "gone";
+    }
+    if (fate.text === text) {
+      this.cancel();
+      return "empty";
+    }
     const deed: Deed = editing
       ? { kind: "edit", text, target: editing }
       : { kind: "post", text, replyTo, ...(picked && { picked }) };
@@ -105,6 +147,13 @@ export class Draft {
     if (aside) this.become({ ...aside, text: rest + aside.text });
     else if (isShown) this.become(rest || now.replyTo ? { ...now, text: rest } : BLANK);
     return "sent";
+  }
+
+  private keepAsNew(text: string) {
+    const { aside, ...now } = this.now.value;
+    const since = aside ?? now;
+    const kept = { ...since, text: since.text ? `${since.text}\n${text}` : text, isRescued: true };
+    this.become(aside ? { ...now, aside: kept } : kept);
   }
 
   private unsubmitted(): string {

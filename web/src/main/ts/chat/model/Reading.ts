@@ -2,37 +2,45 @@ import { batch, computed, signal, type ReadonlySignal } from "@preact/signals";
 import { firstFrom, orderOf, verdictOf, type RoomEvent } from "./events";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
 import type { Shelf } from "./Shelf";
+import { common, holds, without, type Stretch } from "./stretches";
 
 const REMEMBERED_MAX = 500;
+const STRETCHES_MAX = 200;
 
 /** What outlives a reload. Any message from `since` to `upTo` that is not `known` came after it. */
 interface Bookmark {
   upTo: string;
   since: string;
   known: string[];
+  skipped?: Stretch[];
 }
 
 interface Source {
   user: string;
   messages: ReadonlySignal<readonly Message[]>;
   event(id: string): RoomEvent | undefined;
+  /** Whether all from this key on is loaded. */
+  covers(order: string): boolean;
   mentionsUser(message: Message): boolean;
+  earlierMentions: ReadonlySignal<readonly Message[]>;
 }
 
 const brief = (id: string) => id.slice(1, 11);
+const byOrder = (a: Message, b: Message) => (a.order < b.order ? -1 : 1);
 
 /**
- * What the user has read. One marker is not enough, since a message can arrive behind it: such a
- * message is *late* until it has been on the screen.
+ * What the user has read: only what has been on the screen. One marker is not enough. A message can
+ * arrive behind it, and is then *late*; and a jump leaves a *skipped* stretch behind it.
  */
 export class Reading {
-  /** The order key of the last message that has been on the screen. */
+  /** The order key of the last message that has been on the screen, or else of where the user joined. */
   readonly upTo = signal("");
   private readonly lateOrders = signal<ReadonlyMap<string, string>>(new Map());
+  private readonly skipped = signal<readonly Stretch[]>([]);
   private readonly arrivals: [id: string, order: string][] = [];
   private readonly bookmark: Bookmark | undefined;
   private readonly known: Set<string>;
-  private saved: { messages: readonly Message[]; upTo: string } | undefined;
+  private saved: { messages: readonly Message[]; unseen: string } | undefined;
 
   /** In order. Some may lie before what is loaded. */
   readonly late = computed(() => {
@@ -44,20 +52,25 @@ export class Reading {
         return message?.id === event.event_id ? message : loneMessage(event);
       })
       .filter(isReadable)
-      .sort((a, b) => (a.order < b.order ? -1 : 1));
+      .sort(byOrder);
   });
   /** The messages of others after the marker, as far as they are loaded. */
-  readonly fresh = computed(() => {
-    const messages = this.source.messages.value;
-    return messages
-      .slice(firstFrom(messages, `${this.upTo.value}+`, (each) => each.order))
-      .filter((message) => message.sender !== this.source.user && isReadable(message));
+  readonly fresh = computed(() => this.unreadIn([this.upTo.value, "~"]));
+  /** The unread messages behind the marker, late or skipped, in order. */
+  readonly passed = computed(() => {
+    const skipped = this.skipped.value.flatMap((stretch) => this.unreadIn(stretch));
+    const late = this.lateOrders.value;
+    return [...this.late.value, ...skipped.filter(({ id }) => !late.has(id))].sort(byOrder);
   });
-  readonly unread = computed(() => this.late.value.length + this.fresh.value.length);
-  readonly mentions = computed(
-    () =>
-      [...this.late.value, ...this.fresh.value].filter((m) => this.source.mentionsUser(m)).length,
-  );
+  readonly unread = computed(() => this.passed.value.length + this.fresh.value.length);
+  /** The unread messages that mention the user, loaded or not, in order. */
+  readonly mentioning = computed(() => [
+    ...this.source.earlierMentions.value.filter(
+      ({ id, order }) => this.isUnseen(order) && !this.lateOrders.value.has(id),
+    ),
+    ...[...this.passed.value, ...this.fresh.value].filter((each) => this.source.mentionsUser(each)),
+  ]);
+  readonly mentions = computed(() => this.mentioning.value.length);
 
   constructor(
     private readonly source: Source,
@@ -66,12 +79,31 @@ export class Reading {
     this.bookmark = shelf.get<Bookmark>("read");
     this.known = new Set(this.bookmark?.known);
     this.upTo.value = this.bookmark?.upTo ?? "";
+    this.skipped.value = this.bookmark?.skipped ?? [];
     this.lateOrders.value = new Map(shelf.get<[string, string][]>("late"));
   }
 
   /** How far back to load, to have what was late, and to find what came late while the app was closed. */
   get rememberedFrom(): string | undefined {
     return [...this.lateOrders.peek().values(), this.bookmark?.since].sort()[0];
+  }
+
+  /** All up to this key has been read, but for what came late. */
+  get readThrough(): string {
+    return this.skipped.value[0]?.[0] ?? this.upTo.value;
+  }
+
+  isUnseen(order: string): boolean {
+    return holds(this.unseen, order);
+  }
+
+  /** What was said before the user first joined is history, and not unread. */
+  joinedAt(order: string) {
+    if (this.upTo.peek()) return;
+    const messages = this.source.messages.peek();
+    // What comes after the last of that history is new and not late, whatever its sender's clock.
+    this.upTo.value =
+      messages[firstFrom(messages, order, (each) => each.order) - 1]?.order ?? order;
   }
 
   given(event: RoomEvent) {
@@ -92,37 +124,67 @@ export class Reading {
       this.keepLate([...this.lateOrders.value, ...this.arrivals.splice(0)]);
   }
 
-  /** These have been on the screen. */
-  saw(messages: readonly Pick<Message, "id" | "order">[]) {
-    const seen = new Set(messages.map(({ id }) => id));
+  /** Each of these has been on the screen, with no message left out between its first and last. */
+  saw(...screens: (readonly Pick<Message, "id" | "order">[])[]) {
+    const seen = new Set(screens.flat().map(({ id }) => id));
     const late = [...this.lateOrders.value].filter(([id]) => !seen.has(id));
+    let { unseen } = this;
+    for (const screen of screens.filter((each) => each.length > 0))
+      unseen = without(unseen, screen[0]!.order, screen[screen.length - 1]!.order);
     batch(() => {
       if (late.length < this.lateOrders.value.size) this.keepLate(late);
-      for (const { order } of messages) if (order > this.upTo.value) this.upTo.value = order;
+      this.narrow(unseen);
     });
     this.saveBookmark();
   }
 
-  /** Another of the user's browsers has read this far. */
-  readElsewhere(upTo: string) {
-    if (upTo <= this.upTo.value) return;
-    this.upTo.value = upTo;
+  /** Another of the user's browsers has read all up to here. */
+  readElsewhere(through: string) {
+    if (through <= this.readThrough) return;
+    this.narrow(common(this.unseen, [[through, "~"]]));
     this.saveBookmark();
   }
 
-  /** A heal can bring thousands, which nobody should have to scroll through. */
-  dismissLate() {
-    this.keepLate([]);
+  /** Marks all behind the marker as read. Nobody should have to scroll through thousands. */
+  dismissPassed() {
+    batch(() => {
+      this.keepLate([]);
+      this.skipped.value = [];
+    });
     this.saveBookmark();
   }
 
   /** Another tab may have read on. */
   reload() {
-    const upTo = this.shelf.get<Bookmark>("read")?.upTo ?? "";
-    if (upTo > this.upTo.value) this.upTo.value = upTo;
+    const { upTo = "", skipped = [] } = this.shelf.get<Bookmark>("read") ?? {};
+    this.narrow(common(this.unseen, [...skipped, [upTo, "~"]]));
     const late = new Map(this.shelf.get<[string, string][]>("late"));
     if (late.size < Math.min(REMEMBERED_MAX, this.lateOrders.value.size))
       this.lateOrders.value = late;
+  }
+
+  private get unseen(): Stretch[] {
+    return [...this.skipped.value, [this.upTo.value, "~"]];
+  }
+
+  private unreadIn([after, before]: Stretch): Message[] {
+    const messages = this.source.messages.value;
+    const indexOf = (key: string) => firstFrom(messages, key, (each) => each.order);
+    return messages
+      .slice(indexOf(`${after}+`), indexOf(before))
+      .filter((message) => message.sender !== this.source.user && isReadable(message));
+  }
+
+  /** A stretch that is known to be empty is dropped: whatever comes there will be late. */
+  private narrow(unseen: Stretch[]) {
+    const [upTo] = unseen.pop()!;
+    const skipped = unseen
+      .filter((stretch) => !this.source.covers(stretch[0]) || this.unreadIn(stretch).length > 0)
+      .slice(-STRETCHES_MAX);
+    batch(() => {
+      this.upTo.value = upTo;
+      if (`${skipped}` !== `${this.skipped.value}`) this.skipped.value = skipped;
+    });
   }
 
   private keepLate(late: [id: string, order: string][]) {
@@ -131,12 +193,17 @@ export class Reading {
   }
 
   private saveBookmark() {
-    const [messages, upTo] = [this.source.messages.value, this.upTo.value];
-    if (this.saved?.messages === messages && this.saved.upTo === upTo) return;
-    this.saved = { messages, upTo };
+    const [messages, upTo, unseen] = [
+      this.source.messages.value,
+      this.upTo.value,
+      `${this.unseen}`,
+    ];
+    if (this.saved?.messages === messages && this.saved.unseen === unseen) return;
+    this.saved = { messages, unseen };
     const end = firstFrom(messages, `${upTo}+`, (each) => each.order);
     const read = messages.slice(Math.max(0, end - REMEMBERED_MAX), end);
     const known = read.map(({ id }) => brief(id));
-    this.shelf.put("read", { upTo, since: read[0]?.order ?? upTo, known } satisfies Bookmark);
+    const [since, skipped] = [read[0]?.order ?? upTo, [...this.skipped.value]];
+    this.shelf.put("read", { upTo, since, known, skipped } satisfies Bookmark);
   }
 }

@@ -1,6 +1,8 @@
 import { computed, signal } from "@preact/signals";
+import { BADGE_NUMBER } from "../text/names";
+import { isBlank } from "../text/scripts";
 import type { Membership, StateEvent } from "./events";
-import { isFinal, pauseAfter, roomPath, type Request } from "./requests";
+import { isFinal, pause, pauseAfter, roomPath, type Request } from "./requests";
 
 export interface Member {
   user: string;
@@ -14,7 +16,12 @@ export interface Member {
 /** `u17`, for `@u17:harbor`. */
 export const badgeOf = (user: string) => user.slice(1).split(":")[0]!;
 
+/** Badge u0 is the venue itself. It makes the official rooms, and so is in them, but is nobody. */
+export const VENUE_ITSELF = "@u0:harbor";
+
 const TRIES_MAX = 5;
+/** The pages that are read again after a gap name most of those on the screen by then. */
+const REREADING_MILLIS = 1_000;
 
 /**
  * A room's members, as far as they are loaded. Syncs and pages bring those whom they name, and
@@ -23,10 +30,11 @@ const TRIES_MAX = 5;
 export class Roll {
   private readonly current = signal<ReadonlyMap<string, StateEvent>>(new Map());
   // From before the last whole state. Their messages may still be on the screen.
-  private former: ReadonlyMap<string, StateEvent> = new Map();
+  private readonly former = signal<ReadonlyMap<string, StateEvent>>(new Map());
   private readonly named = computed(() =>
-    membersIn(new Map([...this.former, ...this.current.value])),
+    membersIn(new Map([...this.former.value, ...this.current.value])),
   );
+  /** Since the last whole state. */
   private readonly askedFor = new Set<string>();
   /** Counts whole states. Each voids the answers that are on their way. */
   private readonly edition = signal(0);
@@ -46,7 +54,8 @@ export class Roll {
   apply(events: StateEvent[], whole: boolean) {
     const held = this.current.peek();
     if (whole) {
-      this.former = new Map([...this.former, ...held]);
+      this.former.value = new Map([...this.former.peek(), ...held]);
+      this.askedFor.clear();
       this.edition.value++;
     } else if (events.every((event) => saysTheSame(event, held.get(event.state_key!)))) return;
     this.current.value = new Map([...(whole ? [] : held), ...byUser(events)]);
@@ -62,14 +71,25 @@ export class Roll {
     return [...new Set(users)].flatMap((user) => this.current.peek().get(user) ?? []);
   }
 
-  /** Asks for an unknown one, as in a search result, and gives the badge's number meanwhile. */
+  /**
+   * Asks for an unknown one, as in a search result, and gives the badge's number meanwhile. It asks
+   * too for one from before the last whole state, whose name may have changed or been withdrawn.
+   */
   nameOf(user: string): string {
     const name = this.named.value.get(user)?.name;
-    if (name === undefined && this.edition.peek() > 0 && !this.askedFor.has(user)) {
+    if (!this.current.peek().has(user) && this.edition.peek() > 0 && !this.askedFor.has(user)) {
       this.askedFor.add(user);
-      void this.load(`?chat.harbor.user=${encodeURIComponent(user)}`);
+      void (name === undefined ? this.loadOne(user) : this.recheck(user, name));
     }
     return name ?? badgeOf(user);
+  }
+
+  /** Whoever is not known to be in the room is taken to have left it. */
+  memberOf(user: string): Member {
+    const name = this.nameOf(user);
+    return (
+      this.members.value.get(user) ?? { user, name, staff: this.isStaff(user), membership: "leave" }
+    );
   }
 
   isStaff(user: string): boolean {
@@ -84,6 +104,21 @@ export class Roll {
     return (this.loadingAll = this.load("").then((loaded) => {
       if (!loaded && this.loadedEdition === edition) this.loadedEdition = -1;
     }));
+  }
+
+  private loadOne(user: string): Promise<boolean> {
+    return this.load(`?chat.harbor.user=${encodeURIComponent(user)}`);
+  }
+
+  /** A host may only lack the user's join. But a ban from the venue takes the join and the name. */
+  private async recheck(user: string, name: string) {
+    const isKnown = () => this.current.peek().has(user);
+    await pause(REREADING_MILLIS);
+    if (isKnown() || !(await this.loadOne(user)) || isKnown()) return;
+    const path = `/profile/${encodeURIComponent(user)}`;
+    const profile = await this.request<{ displayname: string }>("GET", path).catch(() => {});
+    if (!profile || [name, name.replace(BADGE_NUMBER, "")].includes(profile.displayname)) return;
+    this.former.value = new Map([...this.former.peek()].filter(([each]) => each !== user));
   }
 
   private async load(query: string): Promise<boolean> {
@@ -117,7 +152,7 @@ const saysTheSame = ({ content }: StateEvent, held: StateEvent | undefined) =>
 function membersIn(events: Map<string, StateEvent>): ReadonlyMap<string, Member> {
   const members = [...events].map(([user, { content }]) => ({
     user,
-    name: String(content.displayname || badgeOf(user)),
+    name: isBlank(String(content.displayname ?? "")) ? badgeOf(user) : String(content.displayname),
     staff: content["chat.harbor.staff"] === true,
     membership: content.membership as Membership,
   }));

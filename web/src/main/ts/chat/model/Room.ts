@@ -1,5 +1,6 @@
 import { computed, signal } from "@preact/signals";
-import { Draft } from "./Draft";
+import { Draft, type Fate } from "./Draft";
+import { EarlierMentions } from "./EarlierMentions";
 import {
   firstFrom,
   mayBeBy,
@@ -24,6 +25,10 @@ import { Timeline, UNEXPLAINED } from "./Timeline";
 
 const WATCHED_MAX = 200;
 
+/** Anyone may give their own room that setting. In an official one, only an organiser can. */
+export const isAnnouncements = (room: Room) =>
+  room.official.value && room.state.setting("announcements") === "true";
+
 /** One room, as the user knows it. */
 export class Room {
   readonly membership = signal<Membership>("join");
@@ -34,6 +39,7 @@ export class Room {
   readonly reading: Reading;
   readonly draft: Draft;
   readonly mentions: Mentions;
+  readonly earlierMentions = new EarlierMentions(this);
   /** The messages that are loaded, in the one true order. */
   readonly messages = computed<readonly Message[]>(() =>
     messagesIn(
@@ -54,11 +60,20 @@ export class Room {
   );
   /** The message that the conversation is to go to. It clears this when it has. */
   readonly wanted = signal<string | undefined>(undefined);
-  /** Whether it is an invitation from someone who is blocked. */
-  readonly unwanted = computed(
-    () => this.membership.value === "invite" && this.session.blocked.has(this.inviter.value),
+  /** Whether it is an invitation from someone who is blocked, or one that has come to nothing. */
+  readonly unwanted = computed(() =>
+    this.membership.value === "invite"
+      ? this.session.blocked.has(this.inviter.value)
+      : this.membership.value === "leave" && this.wasNeverIn.value,
   );
-  private readonly inviter = signal("");
+  // Only those who have been in a room are told its levels.
+  private readonly wasNeverIn = computed(
+    () => !this.state.levels.value && this.timeline.events.value.every((e) => !isMessage(e)),
+  );
+  /** Who has invited the user, if that is how the user stands. */
+  readonly inviter = signal("");
+  /** The kick or ban by which the user is out, if the user did not go. */
+  readonly removal = signal<RoomEvent | undefined>(undefined);
   private readonly seen: SeenEvents;
   private arrivals: RoomEvent[] = [];
 
@@ -100,13 +115,19 @@ export class Room {
       },
     });
     this.shareSeenTime();
-    this.draft = new Draft(shelf, (deed) => this.send(deed));
+    this.draft = new Draft(
+      shelf,
+      (deed) => this.send(deed),
+      (id) => this.fateOf(id),
+    );
     this.reading = new Reading(
       {
         user: session.user,
         messages: this.messages,
         event: (id) => [this.timeline.get(id)].find((event) => event && !this.hides(event)),
+        covers: (order) => this.timeline.covers(order),
         mentionsUser: (message) => this.mentionsUser(message),
+        earlierMentions: this.earlierMentions.messages,
       },
       shelf,
     );
@@ -122,9 +143,17 @@ export class Room {
     );
     if (sync.summary) this.official.value = sync.summary["chat.harbor.official"];
     this.membership.value = this.state.members.value.get(user)?.membership ?? "leave";
+    const [own] = this.state.roll.eventsOf([user]) as RoomEvent[];
+    const isPutOut = own && own.sender !== user && this.membership.value !== "join";
+    const isUnban =
+      own?.unsigned.prev_content?.membership === "ban" && this.membership.value !== "ban";
+    this.removal.value = isPutOut && !isUnban ? own : undefined;
     if (this.membership.value === "ban") this.timeline.forgetAllBut((e) => e.sender === user);
     this.arrivals = [];
+    const written = this.outgoing.peek();
     this.timeline.apply(sync);
+    if (own && this.membership.value === "join") this.reading.joinedAt(orderOf(own));
+    for (const { id, deed } of written) if (deed.kind === "edit") this.draft.rescue(id, deed);
     const withdrawn = Object.keys(sync["chat.harbor.withdrawn"]);
     this.watch([
       ...withdrawn.flatMap((id) => this.timeline.get(id) ?? []),
@@ -210,6 +239,13 @@ export class Room {
         this.watched().filter(([each]) => each !== id),
       );
     }
+  }
+
+  private fateOf(id: string): Fate {
+    const { deletion, withdrawn = UNEXPLAINED, text } = this.message(id) ?? {};
+    if (deletion) return { gone: deletion.sender === this.session.user ? "by user" : "by others" };
+    if (withdrawn !== UNEXPLAINED) return { gone: "by others" };
+    return this.outgoing.peek().some(({ deed }) => deed.kind === "edit") ? {} : { text };
   }
 
   /** A blocked moderator's deletions still count. */

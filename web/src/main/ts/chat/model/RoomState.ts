@@ -1,6 +1,7 @@
 import { computed, signal } from "@preact/signals";
+import { isBlank } from "../text/scripts";
 import type { RoomEvent, StateEvent } from "./events";
-import type { Roll } from "./Roll";
+import { type Roll, VENUE_ITSELF } from "./Roll";
 
 export type Right = "events_default" | "state_default" | "invite" | "redact" | "kick" | "ban";
 
@@ -9,12 +10,14 @@ export type Levels = Record<Right | "users_default", number> & {
   events: Record<string, number>;
 };
 
+export const roomName = (given = "") => (isBlank(given) ? "Unnamed room" : given);
+
 /** A room's present state. Whatever reads it in a component or a `computed` follows it. */
 export class RoomState {
   private readonly settings = signal(new Map<string, StateEvent>());
   private readonly toldCount = signal<number | undefined>(undefined);
 
-  readonly name = computed(() => this.text("m.room.name", "", "name") || "Unnamed room");
+  readonly name = computed(() => roomName(this.text("m.room.name", "", "name")));
   readonly topic = computed(() => this.text("m.room.topic", "", "topic"));
   readonly archived = computed(() => this.setting("archived") === "true");
   readonly slowModeSeconds = computed(() => Number(this.setting("slow_mode")) || 0);
@@ -26,6 +29,12 @@ export class RoomState {
       this.toldCount.value ??
       [...this.members.value.values()].filter((each) => each.membership === "join").length,
   );
+
+  /** The members who are people. */
+  readonly peopleCount = computed(() => {
+    const creator = this.text("m.room.create", "", "creator");
+    return this.joinedCount.value - Number(creator === VENUE_ITSELF);
+  });
 
   constructor(readonly roll: Roll) {}
 

@@ -13,6 +13,7 @@ import { Roll } from "./Roll";
 import { Room } from "./Room";
 import { Shelf } from "./Shelf";
 import { tableOf } from "./Table";
+import { UrgentNews } from "./UrgentNews";
 
 // The first sync is to be quick. Later ones are to be whole: a limited one has the history
 // read again.
@@ -42,6 +43,7 @@ export class Session {
   /** Why the login no longer holds. */
   refusal: Refusal | undefined;
   readonly outbox: Outbox;
+  readonly urgent: UrgentNews;
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
   private readonly listeners = new Set<MessageListener>();
@@ -59,6 +61,7 @@ export class Session {
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.blocked = new BlockList(user, request, this.shelf);
+    this.urgent = new UrgentNews(this);
     this.outbox = new Outbox(this.shelf.within("outbox"), request, {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
       signer: hosts?.signer,
@@ -129,6 +132,7 @@ export class Session {
   /** Another tab has changed the storage. */
   reload() {
     this.blocked.reload();
+    this.urgent.reload();
     this.outbox.reload();
     for (const room of this.rooms.value) {
       room.reading.reload();

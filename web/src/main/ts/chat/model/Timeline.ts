@@ -96,6 +96,11 @@ export class Timeline {
       .join();
   }
 
+  /** From this key on, all is held. */
+  get loadedFrom(): string {
+    return this.trueFrom.value;
+  }
+
   /** Whether the event with this key, if the node counts one, is sure to be held. */
   covers(order: string): boolean {
     return this.trueFrom.value <= order;

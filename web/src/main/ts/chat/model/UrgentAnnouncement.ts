@@ -13,7 +13,11 @@ export class UrgentAnnouncement {
   private edits = 0;
   private isSigned = false;
 
-  constructor(private readonly room: Room) {}
+  /** @param replaced the message of an announcement that this one corrects, and so ends */
+  constructor(
+    private readonly room: Room,
+    private readonly replaced?: string,
+  ) {}
 
   async send(body: string) {
     try {
@@ -35,7 +39,10 @@ export class UrgentAnnouncement {
         "m.relates_to": { rel_type: "m.replace", event_id: id },
       });
     }
-    await setPin(this.room, id, "urgent");
+    await setPin(this.room, id, "urgent").catch((failure) => {
+      throw failure instanceof Unconfirmed && this.replaced ? new Unconfirmed(true) : failure;
+    });
+    if (this.replaced) await setPin(this.room, this.replaced);
   }
 
   /** A transaction keeps the first wording that got through, and a failed try may have. */

@@ -31,6 +31,7 @@ export interface RoomEvent {
     "chat.harbor.edits"?: string;
     /** Set by the page, on a message that it has shown and that its present host lacks. */
     "chat.harbor.absent"?: boolean;
+    prev_content?: { membership?: Membership };
     transaction_id?: string;
     redacted_because?: RoomEvent;
     "m.relations"?: { "m.replace"?: RoomEvent };

@@ -12,6 +12,8 @@ export interface Pin {
   /** The id of the message. */
   message: string;
   urgent: boolean;
+  /** The setting that made it. */
+  event: RoomEvent;
 }
 
 const PREFIX = "pin.";
@@ -22,11 +24,16 @@ export function pinsIn(room: Room): Pin[] {
   return (room.state.settingsUnder(PREFIX) as RoomEvent[])
     .filter(({ content }) => content.value === "pinned" || content.value === "urgent")
     .sort((a, b) => (orderOf(a) < orderOf(b) ? 1 : -1))
-    .map(({ state_key, content }) => ({
-      message: `$${state_key!.slice(PREFIX.length)}`,
-      urgent: content.value === "urgent",
+    .map((event) => ({
+      message: `$${event.state_key!.slice(PREFIX.length)}`,
+      urgent: event.content.value === "urgent",
+      event,
     }));
 }
+
+/** The last setting that pinned or unpinned a message. */
+export const pinEventOf = (room: Room, message: string) =>
+  room.state.settingsUnder(PREFIX + message.slice(1))[0] as RoomEvent | undefined;
 
 export const mayPin = (room: Room) =>
   room.membership.value === "join" && room.state.may(room.session.user, "state_default");

@@ -5,7 +5,7 @@ import type { Session } from "../model/Session";
 const EVERY_MILLIS = 20_000;
 
 interface Shared {
-  /** For each room, the order key of the last message that was read. */
+  /** For each room, the order key up to which all was read. */
   read?: Record<string, string>;
   notify?: { interest: string; chosenAt: number };
 }
@@ -43,7 +43,7 @@ async function merge(session: Session) {
   const read = { ...theirs.read };
   for (const { id, reading } of session.rooms.value) {
     reading.readElsewhere(read[id] ?? "");
-    if (reading.upTo.value) read[id] = reading.upTo.value;
+    if (reading.readThrough) read[id] = reading.readThrough;
   }
   let { notify } = theirs;
   const chosenAt = session.shelf.get<number>("notifyChosenAt") ?? 0;

@@ -2,6 +2,7 @@ import { batch, signal } from "@preact/signals";
 import type { RoomEvent } from "../model/events";
 import { loneMessage, type Message } from "../model/messages";
 import type { Request } from "../model/requests";
+import type { Room } from "../model/Room";
 
 export interface Hit {
   room: string;
@@ -44,6 +45,15 @@ export class Finder {
         this.phase.value = "paused";
       });
     }
+  }
+
+  /** Goes on after a `stop`, without what has been deleted or edited meanwhile in an open room. */
+  resume(roomOf: (id: string) => Room | undefined) {
+    this.stopped = false;
+    this.hits.value = this.hits.value.filter(({ room, message }) => {
+      const now = roomOf(room)?.message(message.id);
+      return !now || now.text === message.text;
+    });
   }
 
   stop() {

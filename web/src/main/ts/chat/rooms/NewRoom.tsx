@@ -1,11 +1,11 @@
 import type { Session } from "../model/Session";
 import { hrefOf, replaceRoute } from "../ui/route";
-import { FormDialog } from "../ui/FormDialog";
+import { FormDialog, mustShow } from "../ui/FormDialog";
 import { NO_SECRET } from "../ui/words";
 
 export function NewRoom({ session, onClose }: { session: Session; onClose(): void }) {
-  const create = async ({ name = "", topic, preset }: Record<string, string>) => {
-    const body = { name: name.trim(), topic: topic?.trim() || undefined, preset };
+  const create = async ({ name, topic, preset }: Record<string, string>) => {
+    const body = { name: mustShow(name, "The name"), topic: topic?.trim() || undefined, preset };
     const made = await session.request<{ room_id: string }>("POST", "/createRoom", body);
     replaceRoute(hrefOf("room", made.room_id));
   };

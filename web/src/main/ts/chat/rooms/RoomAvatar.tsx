@@ -1,6 +1,5 @@
-import type { Room } from "../model/Room";
+import { isAnnouncements, type Room } from "../model/Room";
 import { Avatar } from "../ui/Avatar";
-import { isAnnouncements } from "./order";
 
 export function RoomAvatar({ room, size }: { room: Room; size?: "small" | "large" }) {
   const icon = isAnnouncements(room) ? "megaphone" : undefined;

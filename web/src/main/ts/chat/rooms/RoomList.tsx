@@ -1,3 +1,4 @@
+import { Gist } from "../conversation/Text";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { shortened } from "../text/scripts";
@@ -102,7 +103,7 @@ function Row({ room }: { room: Room }) {
 function previewOf(room: Room) {
   const standing = {
     invite: "You are invited",
-    leave: "You are no longer a member",
+    leave: room.removal.value ? "You were removed" : "You are no longer a member",
     ban: "You are banned",
     join: "",
   }[room.membership.value];
@@ -111,7 +112,10 @@ function previewOf(room: Room) {
   const who = latest.sender === room.session.user ? "You" : room.state.nameOf(latest.sender);
   return (
     <>
-      <bdi>{who}</bdi>: <bdi>{shortened(latest.text, PREVIEW_MAX)}</bdi>
+      <bdi>{who}</bdi>:{" "}
+      <bdi>
+        <Gist room={room} text={shortened(latest.text, PREVIEW_MAX)} mentioned={latest.mentioned} />
+      </bdi>
     </>
   );
 }

@@ -1,5 +1,5 @@
 import { useSignal, useSignalEffect } from "@preact/signals";
-import { useEffect, useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { Bar, Blank } from "../ui/Pane";
@@ -31,7 +31,11 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
   return (
     <section class="pane" aria-label="Search">
       <Bar up={room && hrefOf("room", room.id)}>
-        <SearchBox label={room ? "Search this room" : "Search messages"} term={term} focused />
+        <SearchBox
+          label={room ? "Search this room" : "Search messages"}
+          term={term}
+          focused={!term.peek()}
+        />
       </Bar>
       <div class="scroll">
         <div class="column">
@@ -51,18 +55,36 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
   );
 }
 
+/** The search that the user has left for one of its results, to come back to. */
+let left: { visit: number; term: string; finder: Finder; scrollTop: number } | undefined;
+
 function Results({ session, term, room }: { session: Session; term: string; room?: Room }) {
-  const finder = useMemo(() => new Finder(session.request, term, room?.id), [term]);
-  useEffect(() => {
-    void finder.findMore();
+  const list = useRef<HTMLUListElement>(null);
+  const scroller = () => list.current!.closest(".scroll")!;
+  const resumed = useMemo(
+    () => (left && left.visit === history.state?.visit && left.term === term ? left : undefined),
+    [term],
+  );
+  const finder = useMemo(
+    () => resumed?.finder ?? new Finder(session.request, term, room?.id),
+    [term],
+  );
+  useLayoutEffect(() => {
+    left = undefined;
+    if (resumed) scroller().scrollTop = resumed.scrollTop;
+    void (resumed ? finder.resume((id) => session.room(id)) : finder.findMore());
     return () => finder.stop();
   }, [finder]);
+  const leave = () => {
+    left = { visit: Math.random(), term, finder, scrollTop: scroller().scrollTop };
+    history.replaceState({ ...history.state, visit: left.visit }, "");
+  };
   const [hits, phase, failure] = [finder.hits.value, finder.phase.value, finder.failure.value];
   const tally =
     phase === "done" ? counted(hits.length, "result") : `${counted(hits.length, "result")} so far`;
   return (
     <>
-      <ul class="rows" aria-label="Results">
+      <ul class="rows" aria-label="Results" ref={list} onClick={leave}>
         {hits.map((hit) => (
           <Result key={hit.message.id} session={session} hit={hit} term={term} named={!room} />
         ))}
@@ -119,7 +141,10 @@ function Result({ session, hit: { room, message }, term, named }: ResultProps) {
 
 /** The text from a little before the first word found, with the words marked. */
 function Excerpt({ text, term }: { text: string; term: string }) {
-  const words = plain(term).trim().split(/\s+/);
+  const words = plain(term)
+    .replace(/["“”„«»]/g, " ")
+    .trim()
+    .split(/\s+/);
   const pieces = text.split(/(\s+)/);
   const isFound = (piece: string) => words.some((word) => plain(piece).includes(word));
   let from = Math.max(0, pieces.findIndex(isFound));

@@ -1,4 +1,4 @@
-import { effect, signal } from "@preact/signals";
+import { effect, signal, untracked } from "@preact/signals";
 import { pauseAfter } from "../model/requests";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
@@ -21,17 +21,19 @@ const isStuck = (room: Room, id: string) =>
 
 /**
  * A first sync brings only the end of each room. This reads on, a page at a time, until the counts
- * are what they were before the reload. Returns the way to stop.
+ * are what they were before the reload, and has the node find the mentions beyond. Returns the way
+ * to stop.
  */
 export function loadWhatCountsNeed(session: Session): () => void {
   const busy = signal(false);
   return effect(() => {
     if (busy.value || session.connection.value !== "live") return;
-    const room = session.rooms.value.find(needsMore);
+    const joined = session.rooms.value.filter((room) => room.membership.value === "join");
+    const short = joined.find(needsMore);
+    const room = short ?? joined.find((each) => each.earlierMentions.isDue);
     if (!room) return;
     busy.value = true;
-    void room.timeline
-      .loadEarlier(PAGE)
+    void untracked(() => (short ? room.timeline.loadEarlier(PAGE) : room.earlierMentions.seek()))
       .catch((failure) => pauseAfter(failure, Infinity))
       .then(() => (busy.value = false));
   });
@@ -39,10 +41,10 @@ export function loadWhatCountsNeed(session: Session): () => void {
 
 function needsMore(room: Room): boolean {
   const { timeline, reading } = room;
-  if (room.membership.value !== "join" || timeline.covers("")) return false;
+  if (timeline.covers("")) return false;
   if (timeline.events.value.length >= LOADED_MAX) return false;
   // Messages leave in order, so if the earliest own one has left, all before it have.
   if (isStuck(room, ownIn(room)[0] ?? "")) return true;
-  const readFrom = reading.rememberedFrom ?? reading.upTo.value;
-  return readFrom ? !timeline.covers(readFrom) : reading.unread.value <= UNREAD_SHOWN_MAX;
+  if (reading.rememberedFrom && !timeline.covers(reading.rememberedFrom)) return true;
+  return !timeline.covers(reading.readThrough) && reading.unread.value <= UNREAD_SHOWN_MAX;
 }

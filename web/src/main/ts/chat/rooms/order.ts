@@ -1,9 +1,5 @@
-import type { Room } from "../model/Room";
+import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
-
-/** Anyone may give their own room that setting. In an official one, only an organiser can. */
-export const isAnnouncements = (room: Room) =>
-  room.official.value && room.state.setting("announcements") === "true";
 
 /** What `venue make` has written into the announcements: the event's name, or the app's address. */
 export const venueSetting = (session: Session, key: "event" | "address") =>

@@ -3,14 +3,14 @@ import { useEffect, useState } from "preact/hooks";
 import { Conversation } from "../conversation/Conversation";
 import { RoomDetails } from "../members/RoomDetails";
 import { roomPath } from "../model/requests";
-import type { Room } from "../model/Room";
+import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
 import { counted, NO_SECRET } from "../ui/words";
 import { Welcome } from "../rooms/Directory";
-import { isAnnouncements, listedRooms } from "../rooms/order";
+import { listedRooms } from "../rooms/order";
 import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
@@ -54,7 +54,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
 }
 
 function Heading({ room }: { room: Room }) {
-  const { name, topic, joinedCount, joinRule } = room.state;
+  const { name, topic, peopleCount, joinRule } = room.state;
   const joined = room.membership.value === "join";
   return (
     <Bar>
@@ -63,7 +63,7 @@ function Heading({ room }: { room: Room }) {
         <h1 dir="auto">{name.value}</h1>
         {joined && (
           <p class="preview">
-            {[counted(joinedCount.value, "member"), topic.value].filter(Boolean).join(" · ")}
+            {[counted(peopleCount.value, "member"), topic.value].filter(Boolean).join(" · ")}
           </p>
         )}
       </div>

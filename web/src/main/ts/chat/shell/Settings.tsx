@@ -6,7 +6,7 @@ import type { Session } from "../model/Session";
 import { android } from "../../common/android";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
-import { FormDialog } from "../ui/FormDialog";
+import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon } from "../ui/Icon";
 import { counted } from "../ui/words";
 import { Blocked } from "./Blocked";
@@ -49,8 +49,8 @@ function Profile({ session }: { session: Session }) {
     name.value = (await session.request<{ displayname?: string }>("GET", path)).displayname ?? "";
   };
   useEffect(() => void load().catch(() => {}), [session.connection.value]);
-  const rename = async ({ displayname = "" }: Record<string, string>) => {
-    await session.request("PUT", path, { displayname: displayname.trim() });
+  const rename = async ({ displayname }: Record<string, string>) => {
+    await session.request("PUT", path, { displayname: mustShow(displayname, "A name") });
     await load();
   };
   return (

@@ -6,6 +6,7 @@ import { RoomList } from "../rooms/RoomList";
 import { RoomPane } from "./RoomPane";
 import { Search } from "../rooms/Search";
 import { Toasts } from "../ui/Toasts";
+import { followKeyboard } from "./keyboard";
 import { followKeys } from "./keys";
 import { notify } from "./notifications";
 import { Blank } from "../ui/Pane";
@@ -22,6 +23,8 @@ interface Props {
 /** The whole app once signed in: one pane on a phone, and the list beside it on a laptop. */
 export function Shell({ session, signOut }: Props) {
   useLayoutEffect(followRoute, []);
+  useLayoutEffect(followKeyboard, []);
+  useEffect(() => session.urgent.follow(), [session]);
   useEffect(() => followKeys(session), [session]);
   useEffect(() => notify(session), [session]);
   useEffect(() => loadWhatCountsNeed(session), [session]);

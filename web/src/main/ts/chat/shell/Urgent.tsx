@@ -1,102 +1,125 @@
-import { useSignal } from "@preact/signals";
+import { signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
-import { useMessage } from "../conversation/useMessage";
 import { clockOf, dayOf } from "../conversation/words";
-import { isReadable } from "../model/messages";
-import { mayPin, pinsIn, setPin } from "../model/pins";
-import type { Room } from "../model/Room";
+import { mayPin, setPin } from "../model/pins";
+import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { UrgentAnnouncement } from "../model/UrgentAnnouncement";
-import { isAnnouncements } from "../rooms/order";
+import type { Announcement } from "../model/UrgentNews";
 import { ActionButton } from "../ui/ActionButton";
-import { FormDialog } from "../ui/FormDialog";
+import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon, IconButton } from "../ui/Icon";
 import { notifyUrgently } from "./notifications";
 
 const TEXT_MAX = 300;
 
+/** The form is not drawn by what opened it, since a banner may end while it is being corrected. */
+const writing = signal<{ announcement: UrgentAnnouncement; corrected?: string } | undefined>(
+  undefined,
+);
+
 /** The urgent announcements, above every screen, until the user dismisses or the staff end each. */
 export function UrgentBanners({ session }: { session: Session }) {
-  const dismissed = useSignal(session.shelf.get<string[]>("dismissed") ?? []);
-  const dismiss = (id: string) => {
-    dismissed.value = [...dismissed.value, id];
-    session.shelf.put("dismissed", dismissed.value);
-  };
   return (
     <aside class="urgent" aria-label="Urgent announcements">
-      {session.rooms.value.filter(isAnnouncements).flatMap((room) =>
-        pinsIn(room)
-          .filter(({ urgent, message }) => urgent && !dismissed.value.includes(message))
-          .map(({ message }) => (
-            <Banner key={message} room={room} id={message} onDismiss={() => dismiss(message)} />
-          )),
-      )}
+      {session.ready.value &&
+        session.urgent.shown.value.map((each) => (
+          // A new wording is a new alert, to a screen reader too.
+          <Banner key={each.event_id + each.body} session={session} announcement={each} />
+        ))}
+      <UrgentForm />
     </aside>
   );
 }
 
-function Banner({ room, id, onDismiss }: { room: Room; id: string; onDismiss(): void }) {
-  const found = useMessage(room, id);
-  const message = typeof found === "object" && isReadable(found) ? found : undefined;
-  useEffect(() => message && notifyUrgently(message), [message?.text]);
-  if (!message) return null;
+function Banner({ session, announcement }: { session: Session; announcement: Announcement }) {
+  const { event_id: id, body: text, origin_server_ts: time, sender_name, edit } = announcement;
+  const room = session.room(announcement.room_id);
+  useEffect(() => notifyUrgently({ id, text }), []);
   return (
     <div class="urgent-banner" role="alert">
       <Icon name="warning" />
-      <div class="lines">
+      <div class="lines" tabIndex={0}>
         <p class="urgent-source">
-          Urgent · <bdi>{room.state.nameOf(message.sender)}</bdi> · {dayOf(message.time)},{" "}
-          {clockOf(message.time)}
+          {edit ? "Urgent, corrected" : "Urgent"} · <bdi>{sender_name}</bdi> · {dayOf(time)},{" "}
+          {clockOf(time)}
         </p>
-        <p dir="auto">{message.text}</p>
-        {mayPin(room) && (
-          <ActionButton class="pill" act={() => setPin(room, id)}>
-            End for everyone
-          </ActionButton>
-        )}
+        <p dir="auto">{text}</p>
+        {room && <UrgentActions room={room} id={id} text={text} />}
       </div>
-      <IconButton icon="close" label="Dismiss this announcement" onClick={onDismiss} />
+      <IconButton
+        icon="close"
+        label="Dismiss this announcement"
+        onClick={() => session.urgent.dismiss(id)}
+      />
+    </div>
+  );
+}
+
+const mayAnnounce = (room: Room) =>
+  room.state.roll.isStaff(room.session.user) &&
+  isAnnouncements(room) &&
+  mayPin(room) &&
+  room.mayPost.value;
+
+/** What the staff can do about one that is running, whoever sent it. */
+export function UrgentActions({ room, id, text }: { room: Room; id: string; text: string }) {
+  const correct = () =>
+    (writing.value = { announcement: new UrgentAnnouncement(room, id), corrected: text });
+  if (!mayPin(room)) return null;
+  return (
+    <div class="urgent-actions">
+      <ActionButton class="pill" act={() => setPin(room, id)}>
+        End for everyone
+      </ActionButton>
+      {mayAnnounce(room) && (
+        <button type="button" class="pill" onClick={correct}>
+          Correct
+        </button>
+      )}
     </div>
   );
 }
 
 /** For the staff, in the bar of the announcements. */
 export function UrgentButton({ room }: { room: Room }) {
-  const writing = useSignal<UrgentAnnouncement | undefined>(undefined);
-  const isStaff = room.state.members.value.get(room.session.user)?.staff;
-  if (!isStaff || !isAnnouncements(room) || !mayPin(room) || !room.mayPost.value) return null;
-  const announcement = writing.value;
+  if (!mayAnnounce(room)) return null;
   return (
-    <>
-      <IconButton
-        icon="warning"
-        label="Send an urgent announcement"
-        onClick={() => (writing.value = new UrgentAnnouncement(room))}
-      />
-      {announcement && (
-        <FormDialog
-          title="Urgent announcement"
-          verb="Send to everyone"
-          danger
-          onSubmit={({ text = "" }) => announcement.send(text.trim())}
-          onClose={() => (writing.value = undefined)}
-        >
-          <p>
-            It stays on everyone’s screen until they dismiss it, and notifies even those who have
-            turned notifications off in Harbor.
-          </p>
-          <label class="field">
-            Announcement
-            <textarea name="text" maxLength={TEXT_MAX} rows={3} required />
-          </label>
-          {announcement.isHalfSent.value && (
-            <p class="problem">
-              The text will be posted even if you cancel, but not as urgent. If you change it and
-              send again, it is corrected.
-            </p>
-          )}
-        </FormDialog>
+    <IconButton
+      icon="warning"
+      label="Send an urgent announcement"
+      onClick={() => (writing.value = { announcement: new UrgentAnnouncement(room) })}
+    />
+  );
+}
+
+function UrgentForm() {
+  if (!writing.value) return null;
+  const { announcement, corrected } = writing.value;
+  return (
+    <FormDialog
+      title="Urgent announcement"
+      verb="Send to everyone"
+      danger
+      onSubmit={({ text }) => announcement.send(mustShow(text, "The announcement"))}
+      onClose={() => (writing.value = undefined)}
+    >
+      <p>
+        {corrected !== undefined &&
+          "It takes the place of the earlier one, also for those who dismissed that. "}
+        It stays on everyone’s screen until they dismiss it, and notifies even those who have turned
+        notifications off in Harbor.
+      </p>
+      <label class="field">
+        Announcement
+        <textarea name="text" defaultValue={corrected} maxLength={TEXT_MAX} rows={3} required />
+      </label>
+      {announcement.isHalfSent.value && (
+        <p class="problem">
+          The text will be posted even if you cancel, but not as urgent. If you change it and send
+          again, it is corrected.
+        </p>
       )}
-    </>
+    </FormDialog>
   );
 }

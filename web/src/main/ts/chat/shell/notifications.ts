@@ -1,10 +1,11 @@
-import { effect } from "@preact/signals";
+import { effect, untracked } from "@preact/signals";
 import { android } from "../../common/android";
+import { removalFrom } from "../conversation/words";
+import type { Membership } from "../model/events";
 import type { Message } from "../model/messages";
-import type { Room } from "../model/Room";
+import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { chooseInterest } from "../roaming/sharedSettings";
-import { isAnnouncements } from "../rooms/order";
 import { shortened } from "../text/scripts";
 import { toast } from "../ui/Toasts";
 import { hrefOf, openRoomId } from "../ui/route";
@@ -35,11 +36,18 @@ export function notify(session: Session): () => void {
     const matter = `${room.id} ${room.mentionsUser(message)}`;
     if (performance.now() - (toldAt.get(matter) ?? -Infinity) < GAP_MILLIS) return;
     toldAt.set(matter, performance.now());
-    tell(room, message);
+    tell(
+      `${room.state.nameOf(message.sender)} in ${room.state.name.value}`,
+      message.text,
+      room,
+      hrefOf("room", room.id, "event", message.id),
+    );
   });
+  const stopWatching = tellOfStandings(session);
   const stopTitling = effect(() => void (document.title = titleOf(session)));
   return () => {
     stopTelling();
+    stopWatching();
     stopTitling();
     document.title = "Harbor";
   };
@@ -50,10 +58,34 @@ function isWanted(interest: Interest, room: Room, message: Message): boolean {
   return room.mentionsUser(message) || isAnnouncements(room);
 }
 
-function tell(room: Room, message: Message) {
-  const title = `${room.state.nameOf(message.sender)} in ${room.state.name.value}`;
-  const body = shortened(message.text, TEXT_MAX);
-  const href = hrefOf("room", room.id, "event", message.id);
+/** Tells of an invitation, a kick or a ban that comes while the page is open. */
+function tellOfStandings(session: Session): () => void {
+  let known: Map<string, Membership> | undefined;
+  return effect(() => {
+    if (session.connection.value !== "live") return;
+    const before = known;
+    known = new Map(session.rooms.value.map((room) => [room.id, room.membership.value]));
+    // A host that is behind may lack a room for a while.
+    if (before) known = new Map([...before, ...known]);
+    for (const room of before ? session.rooms.value : []) {
+      const was = before!.get(room.id);
+      if (was !== room.membership.value) untracked(() => tellOfStanding(room, was));
+    }
+  });
+}
+
+function tellOfStanding(room: Room, was: Membership | undefined) {
+  const { membership, state, session } = room;
+  if (room.unwanted.value || (!document.hidden && openRoomId() === room.id)) return;
+  const href = hrefOf("room", room.id);
+  if (membership.value === "invite" && interestOf(session) !== "nothing")
+    tell(state.name.value, `${state.nameOf(room.inviter.value)} invites you.`, room, href);
+  else if (was === "join" && room.removal.value)
+    tell(state.name.value, `${removalFrom(room)!.replace(/^y/, "Y")}.`, room, href);
+}
+
+function tell(title: string, text: string, room: Room, href: string) {
+  const body = shortened(text, TEXT_MAX);
   if (!document.hidden || systemPermission() !== "granted") return toast(body, { title, href });
   try {
     const notification = new Notification(title, { body, tag: room.id });
@@ -68,7 +100,13 @@ function tell(room: Room, message: Message) {
 }
 
 /** Whatever the user's choice of notifications. Returns the way to take it back. */
-export function notifyUrgently({ id, text }: Message): (() => void) | undefined {
+export function notifyUrgently({
+  id,
+  text,
+}: {
+  id: string;
+  text: string;
+}): (() => void) | undefined {
   if (!document.hidden || systemPermission() !== "granted") return undefined;
   try {
     const notification = new Notification("Urgent", {

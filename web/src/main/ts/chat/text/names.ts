@@ -16,7 +16,8 @@ export interface Mention {
 }
 
 const AT = /[@＠]/g;
-const BADGE_NUMBER = / \(u\d+\)$/;
+/** What a node adds to a name that could be taken for another. */
+export const BADGE_NUMBER = / \(u\d+\)$/;
 
 /** Keyboards differ in their apostrophes, widths and ways to write an accent. */
 export const folded = (text: string) =>

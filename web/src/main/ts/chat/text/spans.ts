@@ -7,11 +7,11 @@ export interface Span {
 
 export const isCode = ({ style }: Span) => style === "code" || style === "block";
 
-const STYLES = ["block", "code", "bold", "italic"] as const;
+const STYLES = ["block", "code", "bold", "italic", "italic"] as const;
 
 // One group for each of STYLES. A word after the opening fence is the code's language.
 const MARKED =
-  /```(?:[\w+#-]*\n(?!```))?([^]+?)\n?```|`([^`\n]+)`|\*\*([^*\n]+)\*\*|(\*[^*\n]+\*|_[^_\n]+_)/g;
+  /```(?:[\w+#-]*\n(?!```))?([^]+?)\n?```|`([^`\n]+)`|\*\*([^*\n]+)\*\*|\*([^*\n]+)\*|_([^_\n]+)_/g;
 
 // Marks count only where prose would have them: around whole words, at most inside a bracket or a
 // quotation, or before the end of a sentence. Anywhere else they belong to what was pasted.
@@ -22,7 +22,7 @@ const CONTEXT = 4;
 
 /**
  * Finds code, bold and italics, as in Markdown. They do not nest, and none is ever HTML. Italics keep
- * their marks, since nothing tells `ls *test*` from a stressed word.
+ * their stars, since nothing tells `ls *test*` from a stressed word.
  */
 export function spansOf(text: string): Span[] {
   const spans: Span[] = [];
@@ -35,8 +35,9 @@ export function spansOf(text: string): Span[] {
       pattern.lastIndex = match.index + 1;
       continue;
     }
-    spans.push({ text: text.slice(done, match.index), style: "plain" }, span);
-    done = pattern.lastIndex;
+    const keptMark = span.style === "italic" && match[0].startsWith("*") ? 1 : 0;
+    spans.push({ text: text.slice(done, match.index + keptMark), style: "plain" }, span);
+    done = pattern.lastIndex - keptMark;
   }
   spans.push({ text: text.slice(done), style: "plain" });
   return spans.filter((span) => span.text);
@@ -50,5 +51,5 @@ function isMeant({ text: inner, style }: Span, text: string, from: number, to: n
   const closes = CLOSES.test(text.slice(to, to + CONTEXT)) || UNSPACED.test(letterAt(text, to));
   if (!opens || !closes) return false;
   if (style === "code") return inner === inner.trim();
-  return WORDS.test(style === "italic" ? inner.slice(1, -1) : inner);
+  return WORDS.test(inner);
 }

@@ -3,6 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import { Refusal } from "../../common/api";
 import { BEHIND, pauseAfter, Unconfirmed } from "../model/requests";
+import { isBlank } from "../text/scripts";
 import { Dialog } from "./Dialog";
 import { toast } from "./Toasts";
 
@@ -12,9 +13,18 @@ const CATCH_UP_TRIES = 20;
 const isCatchingUp = (failure: unknown) =>
   failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_CATCHING_UP";
 
+/** What is wrong with what the user has typed, in words for the user. */
+export class Mistake extends Error {}
+
+/** A field's text without the space around it. Throws if nothing of it would show. */
+export function mustShow(text = "", what: string): string {
+  if (isBlank(text)) throw new Mistake(`${what} needs something that can be seen.`);
+  return text.trim();
+}
+
 /** Why a request failed, in words for the user. */
 export function reasonOf(failure: unknown): string {
-  if (failure instanceof Unconfirmed) return failure.message;
+  if (failure instanceof Unconfirmed || failure instanceof Mistake) return failure.message;
   if (!(failure instanceof Refusal)) return "Harbor cannot be reached just now. Try again.";
   if (isCatchingUp(failure)) {
     return "This device is still catching up, so nothing was done. Try again in a moment.";

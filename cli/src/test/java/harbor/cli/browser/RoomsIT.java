@@ -286,7 +286,7 @@ class RoomsIT extends BrowserTest {
     tab.find(LINK, "^Hall").click();
     tab.find(LINK, "Members").click();
     Locator rows = tab.find(LIST, "Members").locator("li");
-    assertThat(rows.first()).hasAttribute("aria-setsize", "3002");
+    assertThat(rows.first()).hasAttribute("aria-setsize", "3001");
 
     rows.first().hover();
     tab.page().mouse().wheel(0, 1_000_000);

@@ -1,0 +1,71 @@
+import { useEffect, useState } from "preact/hooks";
+import { pause } from "../model/requests";
+import type { Session } from "../model/Session";
+import { plain } from "../ui/SearchBox";
+
+export interface Listing {
+  room_id: string;
+  name?: string;
+  topic?: string;
+  num_joined_members: number;
+  "chat.harbor.official": boolean;
+  /** Whether the venue itself made it, and so counts among the members. */
+  "chat.harbor.by_venue"?: boolean;
+  "chat.harbor.archived"?: boolean;
+}
+
+interface Page {
+  chunk: Listing[];
+  next_batch?: string;
+}
+
+/** No sync tells of a room that the user is not in, and they keep coming during a catch-up. */
+const REFRESH_MILLIS = 5_000;
+/** Of the list that is kept for when there is no host. */
+const KEPT_MAX = 300;
+
+/** The open rooms in the directory, as many pages of them as the user has asked for. */
+export function useListings(session: Session, term: string, isEnough = (_: Listing[]) => false) {
+  const [found, setFound] = useState<Page>();
+  const [hasFailed, setHasFailed] = useState(false);
+  const [asked, setAsked] = useState({ term, pages: 1 });
+  const pages = asked.term === term ? asked.pages : 1;
+  useEffect(() => {
+    let wanted = true;
+    void (async () => {
+      for (; wanted; await pause(pages * REFRESH_MILLIS)) {
+        const all = await read(session, term.trim(), pages).catch(() => undefined);
+        if (!wanted) return;
+        setHasFailed(!all);
+        if (!all) continue;
+        setFound(all);
+        if (!term) session.shelf.put("directory", all.chunk.slice(0, KEPT_MAX).map(brief));
+        if (isEnough(all.chunk)) return;
+      }
+    })();
+    return () => void (wanted = false);
+  }, [term, pages]);
+  // A request may wait a long time for a host.
+  if (hasFailed || session.connection.value === "lost") {
+    const kept = session.shelf.get<Listing[]>("directory") ?? [];
+    const listings = kept.filter(({ name = "" }) => plain(name).includes(plain(term.trim())));
+    return { listings, hasFailed: true };
+  }
+  const showMore = found?.next_batch ? () => setAsked({ term, pages: pages + 1 }) : undefined;
+  return { listings: found?.chunk, hasFailed, showMore };
+}
+
+const brief = (listing: Listing): Listing => ({ ...listing, topic: undefined });
+
+async function read(session: Session, term: string, pages: number): Promise<Page> {
+  const listings = new Map<string, Listing>();
+  let since: string | undefined;
+  do {
+    const body = { filter: { generic_search_term: term }, since };
+    const page = await session.request<Page>("POST", "/publicRooms", body);
+    for (const each of page.chunk)
+      if (!each["chat.harbor.archived"]) listings.set(each.room_id, each);
+    since = page.next_batch;
+  } while (since && (--pages > 0 || listings.size === 0));
+  return { chunk: [...listings.values()], next_batch: since };
+}

@@ -1,0 +1,103 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { orderOf, type RoomEvent } from "../../../main/ts/chat/model/events";
+import { Session } from "../../../main/ts/chat/model/Session";
+import { Refusal } from "../../../main/ts/common/api";
+import { MEMBERS, open, whole } from "./app";
+import {
+  ANA,
+  editOf,
+  eventAt,
+  idAt,
+  memberAt,
+  memoryStorage,
+  redactionOf,
+  roomSync,
+  settle,
+} from "./fakes";
+
+const settingAt = (place: number, state_key: string, value: string) =>
+  eventAt(place, { type: "chat.harbor.setting", state_key, content: { value } });
+const NORTH = eventAt(10, { content: { body: "NORTH" } });
+const PIN = settingAt(11, "pin.10", "urgent");
+const SOUTH = eventAt(12, editOf(idAt(10), "SOUTH"));
+const LACKED = new Refusal(404, "M_NOT_FOUND", "");
+
+const announcements = (events: RoomEvent[], state: RoomEvent[] = []) => ({
+  ...whole(events, [...MEMBERS, settingAt(3, "announcements", "true"), ...state]),
+  summary: { "m.joined_member_count": 2, "chat.harbor.official": true },
+});
+
+const told = (body: string) => ({
+  chunk: [
+    {
+      ...{ room_id: "!room", event_id: idAt(10), sender_name: "Ben", origin_server_ts: 10, body },
+      pin: { event_id: PIN.event_id, order: orderOf(PIN) },
+    },
+  ],
+});
+
+async function reader(t: TestContext, node = {}, first = announcements([NORTH, PIN])) {
+  const storage = memoryStorage();
+  const app = await open([], storage, node, first);
+  t.after(app.session.urgent.follow());
+  await settle();
+  const banners = () => app.session.urgent.shown.value.map(({ body }) => body);
+  return { ...app, storage, banners, dismiss: () => app.session.urgent.dismiss(idAt(10)) };
+}
+
+test("a dismissal holds until the wording changes, or it is made urgent again", async (t) => {
+  const { sync, banners, dismiss } = await reader(t);
+  const steps: [RoomEvent, ...string[]][] = [
+    [eventAt(12)],
+    [eventAt(13, editOf(idAt(10), "SOUTH")), "SOUTH"],
+    [eventAt(14, editOf(idAt(10), "SOUTH"))],
+    [eventAt(15, editOf(idAt(10), "WEST")), "WEST"],
+    [eventAt(16, redactionOf(idAt(15))), "SOUTH"],
+    [settingAt(17, "pin.10", "urgent"), "SOUTH"],
+  ];
+  assert.deepEqual(banners(), ["NORTH"]);
+  for (const [event, ...expected] of steps) {
+    dismiss();
+    await sync(roomSync([event]));
+    assert.deepEqual(banners(), expected, event.event_id);
+  }
+  await sync(roomSync([eventAt(18, redactionOf(idAt(10)))]));
+  assert.deepEqual(banners(), []);
+});
+
+test("a host that is behind neither ends one nor brings its old wording back", async (t) => {
+  const node = { [SOUTH.event_id]: LACKED, [PIN.event_id]: PIN as unknown };
+  const { sync, banners } = await reader(t, node, announcements([NORTH, PIN, SOUTH]));
+  await sync(announcements([NORTH, PIN]));
+  assert.deepEqual(banners(), ["SOUTH"]);
+  node[PIN.event_id] = LACKED;
+  await sync(announcements([]));
+  assert.deepEqual(banners(), ["SOUTH"]);
+  await sync(roomSync([settingAt(20, "pin.10", "")]));
+  assert.deepEqual(banners(), []);
+});
+
+test("one that is far back is asked for, and is there at the next start with no host", async (t) => {
+  let body = "NORTH";
+  const first = announcements([eventAt(90)], [PIN]);
+  const { sync, banners, storage } = await reader(t, { urgent: () => told(body) }, first);
+  assert.deepEqual(banners(), ["NORTH"]);
+  await sync(roomSync([eventAt(91, editOf(idAt(10), (body = "SOUTH")))]));
+  assert.deepEqual(banners(), ["SOUTH"]);
+
+  const offline = new Session(ANA, () => new Promise(() => {}), storage);
+  assert.equal(offline.urgent.shown.value[0]?.body, "SOUTH");
+});
+
+test("whoever has left the announcements still gets one, and its end", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const node = { announcements: { room_id: "!room" }, urgent: { chunk: [] as object[] } };
+  const { banners } = await reader(t, node, announcements([], [memberAt(9, ANA, "leave")]));
+  for (const [answer, ...expected] of [[told("NORTH"), "NORTH"], [{ chunk: [] }]] as const) {
+    node.urgent = { chunk: [...answer.chunk] };
+    t.mock.timers.tick(5_000);
+    await settle();
+    assert.deepEqual(banners(), expected);
+  }
+});
