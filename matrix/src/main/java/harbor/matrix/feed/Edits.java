@@ -1,6 +1,7 @@
 package harbor.matrix.feed;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.RoomView;
@@ -49,7 +50,7 @@ final class Edits {
       if (synthetic instanceof SyntheticEvent.Withdrawn && synthetic.about().kind() == Kind.EDIT)
         changed.add(requireNonNull(synthetic.about().target()));
     }
-    List<EventId> owed = changed.stream().limit(SyncToken.OWED_TEXTS_MAX).toList();
+    List<EventId> owed = changed.stream().limit(SyncToken.OWED_TEXTS_MAX).collect(toList());
     changed.addAll(sync.token.owedTexts());
     changed.stream().filter(id -> !owed.contains(id)).forEach(this::giveText);
     return owed;
