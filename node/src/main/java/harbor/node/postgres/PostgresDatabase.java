@@ -47,18 +47,21 @@ class PostgresDatabase implements Database {
    */
   PostgresDatabase(DatabaseUrl url, String name, int patienceSeconds) {
     this.url = url;
-    Properties options = new Properties();
-    String password = System.getenv("PGPASSWORD");
-    if (password != null) options.setProperty("password", password);
-    if (url.user() != null) options.setProperty("user", url.user());
+    DatabaseUrl.Jdbc jdbc;
+    try {
+      jdbc = url.forJdbc(System.getenv());
+    } catch (IllegalArgumentException e) {
+      throw new StorageException(Reason.FAILED, url + ": " + e.getMessage(), e);
+    }
+    Properties options = jdbc.properties();
     options.setProperty("ApplicationName", name);
-    options.setProperty("connectTimeout", String.valueOf(CONNECT_SECONDS));
+    options.putIfAbsent("connectTimeout", String.valueOf(CONNECT_SECONDS));
     options.setProperty("socketTimeout", String.valueOf(patienceSeconds));
     // Or the server's complaints would quote rows, and so put messages in our log.
     options.setProperty("logServerErrorDetail", "false");
     options.setProperty("prepareThreshold", "-1");
     try {
-      connection = DriverManager.getConnection(url.forJdbc(), options);
+      connection = DriverManager.getConnection(jdbc.url(), options);
     } catch (SQLException e) {
       throw translate(e);
     }

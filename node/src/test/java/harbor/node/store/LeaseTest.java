@@ -5,6 +5,7 @@ import static harbor.node.store.Samples.HALL;
 import static harbor.node.store.Samples.message;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import harbor.node.postgres.DatabaseUrl;
@@ -253,6 +254,22 @@ class LeaseTest {
     store.putNote("any", "thing");
     store.commit();
     assertThat(database.run("SELECT sync FROM notes")).isEqualTo("on");
+  }
+
+  /** This server has no TLS, asks for no password, and is no standby. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sslmode=require",
+        "channel_binding=require",
+        "require_auth=scram-sha-256",
+        "target_session_attrs=standby"
+      })
+  void aServerThatFallsShortOfTheUrlIsNotUsed(String demand) {
+    try (Postgres server = new Postgres(new DatabaseUrl(database.url() + "?" + demand), KEYS)) {
+      assertThatExceptionOfType(StorageException.class).isThrownBy(server::claim);
+      assertThat(server.wasReached()).isFalse();
+    }
   }
 
   @ParameterizedTest
