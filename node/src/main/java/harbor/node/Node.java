@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node implements AutoCloseable {
   private static final int GROUP_MAX = 512;
-  private static final long SCRUB_MILLIS = 1_000;
 
   /** About what it takes to check one. */
   private static final long SIGNATURE_NANOS = 200_000;
@@ -123,14 +122,10 @@ public final class Node implements AutoCloseable {
   private void run() {
     try {
       long deadline = replica.advance();
-      long scrubAt = Clock.SYSTEM.steadyMillis() + SCRUB_MILLIS;
+      ScrubSchedule scrubbing = replica.scrubSchedule(Clock.SYSTEM.steadyMillis());
       while (running) {
         deadline = turn(deadline);
-        // It wakes no node: one that sleeps gives no answers either.
-        if (Clock.SYSTEM.steadyMillis() >= scrubAt) {
-          replica.scrub();
-          scrubAt = Clock.SYSTEM.steadyMillis() + SCRUB_MILLIS;
-        }
+        deadline = Math.min(deadline, scrubbing.run(Clock.SYSTEM.steadyMillis()));
         for (LongSupplier watcher : watchers) deadline = Math.min(deadline, dueAt(watcher));
       }
       stopped.complete(null);

@@ -300,14 +300,9 @@ public final class Replica {
     return dueAt;
   }
 
-  /** See {@link Store#scrub}. Call it straight after {@link #advance}. */
-  void scrub() {
-    try {
-      archive.store.scrub();
-    } catch (StorageException failure) {
-      if (failure.isFatal()) throw failure;
-      LOG.debug("cannot check the store: {}", failure.getMessage());
-    }
+  /** Run it straight after {@link #advance}. */
+  ScrubSchedule scrubSchedule(long nowMillis) {
+    return new ScrubSchedule(archive.store, usualPower(device) == Power.MAINS, nowMillis);
   }
 
   private List<Write> takeWrites() {

@@ -52,6 +52,17 @@ final class Scrubber {
     checkedUpTo = 0;
   }
 
+  /** At most, since deleted rows are counted too. It reads one row of each table. */
+  long stepsPerRound() {
+    if (tables.isEmpty()) tables = readTables();
+    long steps = 0;
+    for (Table table : tables) {
+      String sql = "SELECT max(rowid) FROM " + table.name();
+      steps += 1 + group.list(sql, row -> row.number(0)).get(0) / STEP_ROWS;
+    }
+    return steps;
+  }
+
   private List<Table> readTables() {
     List<Index> indexes =
         group.list(

@@ -153,6 +153,11 @@ public final class SqlStore implements Store {
   }
 
   @Override
+  public long scrubStepsPerRound() {
+    return scrubber == null ? 0 : scrubber.stepsPerRound();
+  }
+
+  @Override
   public void requireRoom() {
     group.requireRoom();
   }

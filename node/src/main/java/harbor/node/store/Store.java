@@ -34,6 +34,11 @@ public interface Store extends AutoCloseable {
   /** Looks for damage in the next small part of the store. Enough calls cover all its indexes. */
   default void scrub() {}
 
+  /** How many calls of {@link #scrub} are enough, at most. 0 if they do nothing. */
+  default long scrubStepsPerRound() {
+    return 0;
+  }
+
   /**
    * Part of the transaction. Fails unless there is room for events, where a note that fits does not
    * show that.

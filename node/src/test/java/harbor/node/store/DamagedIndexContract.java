@@ -29,9 +29,6 @@ public abstract class DamagedIndexContract {
   private static final int CELL_COUNT_AT = 3;
   private static final int CELLS_AT = 12;
 
-  /** Three each for the events and their citations, and one for each other table. */
-  private static final int STEPS_OF_A_ROUND = 9;
-
   @TempDir Path folder;
   private Path file;
 
@@ -127,7 +124,7 @@ public abstract class DamagedIndexContract {
   }
 
   private static void scrubARound(Store store) {
-    for (int i = 0; i < STEPS_OF_A_ROUND; i++) store.scrub();
+    for (long left = store.scrubStepsPerRound(); left > 0; left--) store.scrub();
   }
 
   private static List<Placed> readAll(EventStore events, int limit, boolean forwards) {
