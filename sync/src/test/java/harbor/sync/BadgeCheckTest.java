@@ -75,6 +75,16 @@ class BadgeCheckTest {
   }
 
   @Test
+  void theLinkIsToldOnlyWhileAReceiptFailsToCome() {
+    pass(60, vote -> vote);
+    assertThat(wifi.overdue).isZero();
+
+    phone.sync.seekCustody(own.id());
+    pass(60, vote -> vote);
+    assertThat(wifi.overdue).isGreaterThan(2);
+  }
+
+  @Test
   @ExpectedToFail("To a phone that only reads, a hostile gateway looks just like a silent venue")
   void aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour() {
     pass(3_600, vote -> vote);
@@ -105,6 +115,7 @@ class BadgeCheckTest {
     final List<Item> queries = new ArrayList<>();
     final List<Boolean> verdicts = new ArrayList<>();
     int challenges;
+    int overdue;
 
     @Override
     public Medium medium() {
@@ -128,6 +139,11 @@ class BadgeCheckTest {
         queries.add(item);
         challenges++;
       }
+    }
+
+    @Override
+    public void receiptIsOverdue() {
+      overdue++;
     }
 
     @Override

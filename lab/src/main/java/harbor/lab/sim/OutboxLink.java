@@ -85,6 +85,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void receiptIsOverdue() {
+    outbox.execute(link::receiptIsOverdue);
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     outbox.execute(() -> link.setProved(peer, proved));
   }

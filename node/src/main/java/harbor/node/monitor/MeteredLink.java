@@ -95,6 +95,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public void receiptIsOverdue() {
+    link.receiptIsOverdue();
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     link.setProved(peer, proved);
   }

@@ -27,6 +27,9 @@ public final class Claimant {
   /** A meeting may be short, and lose half of all exchanges; but a neighbour may also be full. */
   private static final int TRIES_IN_PAIRS_MAX = 16;
 
+  /** So many failures in a row are seldom chance. */
+  private static final int TRIES_BEFORE_DOUBT = 5;
+
   private static final int CLAIMS_PER_TRY = 16;
 
   /** Whom to ask, given how often asking has failed. */
@@ -100,6 +103,8 @@ public final class Claimant {
       if (early > 0 || each.lane.holdsBack(retry)) return;
     }
     tries++;
+    if (tries > TRIES_BEFORE_DOUBT)
+      for (Neighbour each : custodians) each.lane.link.receiptIsOverdue();
     for (int hint : hintsToClaim()) {
       for (Neighbour custodian : custodians) {
         if (tries < 3 && isClaimed(hint, custodian.lane)) continue;

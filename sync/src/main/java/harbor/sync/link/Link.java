@@ -112,6 +112,12 @@ public interface Link {
    */
   default void setProved(long peer, boolean proved) {}
 
+  /**
+   * Says that a receipt for an own event has been claimed on this link several times in vain. A
+   * link whose frames may be dropped in one direction alone should find out whether it is heard.
+   */
+  default void receiptIsOverdue() {}
+
   /** Names the partition whose broadcasts this node hears, for a link that can advertise it. */
   default void setPartition(OptionalInt name) {}
 

@@ -152,6 +152,11 @@ public final class Lan {
     }
 
     @Override
+    public void receiptIsOverdue() {
+      if (mode == Mode.BROADCAST) thread.execute(() -> neighbourhood.receiptIsOverdue(now()));
+    }
+
+    @Override
     public void setProved(long peer, boolean proved) {
       thread.execute(() -> neighbourhood.setProved(peer, proved, now()));
     }

@@ -20,6 +20,18 @@ final class MulticastCheck {
   private int sends;
   private long sentMillis;
   private long checkedMillis = Long.MIN_VALUE;
+  private long doubtUntilMillis = Long.MIN_VALUE;
+
+  /** Sync has claimed a receipt in vain. The doubt ends when it no longer claims. */
+  void doubt(long nowMillis) {
+    doubtUntilMillis = nowMillis + PAUSE_MILLIS;
+    sends = SENDS_PER_CHECK;
+    sentMillis = nowMillis;
+  }
+
+  boolean isInDoubt(long nowMillis) {
+    return nowMillis < doubtUntilMillis;
+  }
 
   /**
    * Call this in each tick in which a frame was multicast. Returns whether to ask now.

@@ -105,8 +105,9 @@ final class Neighbourhood {
   }
 
   private void checkOwnMulticast(long nowMillis) {
-    // With no configured address, nodes depend on announcements to show whose multicast is lost.
-    if (!isConfiguredElsewhere && seeker.configured().isEmpty()) return;
+    // With no configured address, a check is worth its air only while a receipt fails to come.
+    boolean hasAddresses = isConfiguredElsewhere || !seeker.configured().isEmpty();
+    if (!hasAddresses && !multicastCheck.isInDoubt(nowMillis)) return;
     // Gateways are few and matter to all, so a crowd does not make their checks rarer.
     int crowd = isConfiguredElsewhere ? 0 : talkers.size();
     if (multicastCheck.sent(crowd, nowMillis)) seeker.askWhetherHeard(nowMillis);
@@ -122,6 +123,10 @@ final class Neighbourhood {
   private void multicast(byte[] frame) {
     wire.multicast(Kind.GROUP_FRAME, frame);
     largeFrames.sent(frame.length);
+  }
+
+  void receiptIsOverdue(long nowMillis) {
+    multicastCheck.doubt(nowMillis);
   }
 
   void setWorking(long peer, boolean working) {

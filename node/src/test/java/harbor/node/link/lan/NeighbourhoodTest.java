@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NeighbourhoodTest {
   private final Hall hall = new Hall();
@@ -171,7 +170,6 @@ class NeighbourhoodTest {
   }
 
   @Test
-  @ExpectedToFail("Only nodes of a venue with configured addresses check their own multicast")
   void soItDoesWhereNobodyIsGivenAnAddress() {
     hall.broadcastWorks = false;
     hall.startCrowd(3);
@@ -179,7 +177,10 @@ class NeighbourhoodTest {
     talk(60, 0, 1, 2);
 
     hall.multicastReaches = (from, to) -> from.number != 0;
-    talk(300, 0, 1, 2);
+    for (int claim = 0; claim < 3; claim++) {
+      muted.node.receiptIsOverdue(hall.nowMillis);
+      talk(10, 0, 1, 2);
+    }
 
     assertThat(muted.peers).isNotEmpty();
   }
