@@ -95,14 +95,17 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /**
-   * A store has no keys. It is another node's only if it begins with another device's enrolment,
-   * lies outside this node's folder, and has not signed in its name. In doubt it is this node's,
-   * since an unsent message that lacks its mark may be lost unnoticed.
+   * A store has no keys. It is another node's only if it names another device as its owner, lies
+   * outside this node's folder, and has not signed in its name. An older store names none, but
+   * begins with its owner's enrolment. In doubt it is this node's, since an unsent message that
+   * lacks its mark may be lost unnoticed.
    */
   private boolean isOwnStore(Salvage.Finds finds) throws IOException {
     if (file.toRealPath().startsWith(data.toRealPath())) return true;
     DeviceId self = DataFolder.deviceOf(data).id();
-    if (finds.owners().isEmpty() || finds.owners().contains(self)) return true;
+    String owner = DataFolder.ownerOf(file);
+    if (self.toString().equals(owner)) return true;
+    if (owner == null && (finds.owners().isEmpty() || finds.owners().contains(self))) return true;
     Set<EventId> madeThere = new HashSet<>();
     for (OwnEvent own : finds.own()) if (!own.isCarried()) madeThere.add(own.id());
     return finds.events().stream()

@@ -133,8 +133,26 @@ class BackupIT {
 
   /** The gateway's own device has signed nothing. */
   @ParameterizedTest
-  @ValueSource(strings = {"its own", "its own, with its enrolment hit", "another's"})
+  @ValueSource(
+      strings = {
+        "its own",
+        "its own, begun as a copy of another's",
+        "its own, older, with its enrolment hit",
+        "another's",
+        "another's, with its enrolment hit",
+        "another's, older"
+      })
   void aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn(String whose) throws Exception {
+    if (whose.contains("copy")) {
+      RunningNode ben = venue.start(SmallVenue.BEN + " --import v/venue.events");
+      ben.url();
+      ben.stop();
+      RunningNode first = venue.start(SmallVenue.GATEWAY);
+      first.url();
+      first.stop();
+      Files.move(folder.resolve("gateway/store"), folder.resolve("first"));
+      Files.move(folder.resolve("ben/store"), folder.resolve("gateway/store"));
+    }
     RunningNode gateway = venue.start(SmallVenue.GATEWAY + " --import v/venue.events");
     PrintedBadge badge = PrintedBadge.parse(Files.readString(folder.resolve(ANAS_BADGE)).strip());
     String token = Guest.tokenOn(gateway, badge);
@@ -146,6 +164,7 @@ class BackupIT {
     gateway.stop();
     byte[] enrolment = DataFolder.deviceOf(folder.resolve("gateway")).enrolment().bytes();
     Path damaged = Files.move(folder.resolve("gateway/store"), folder.resolve("damaged"));
+    if (whose.contains("older")) Files.delete(damaged.resolve("owner"));
     if (whose.endsWith("hit")) {
       String bytes = Files.readString(damaged.resolve("harbor.db"), ISO_8859_1);
       String hit = bytes.replace(new String(enrolment, ISO_8859_1), "x".repeat(enrolment.length));

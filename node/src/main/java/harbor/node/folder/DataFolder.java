@@ -18,6 +18,8 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that a node keeps, locked for as long as this is open. Keys and history lie apart, so that
@@ -31,12 +33,15 @@ import org.jspecify.annotations.Nullable;
  * keys/metrics    what Prometheus reads a gateway or the home server with
  * keys/database   if present, the URL of the PostgreSQL database that stands in for store/
  * store/          the database
+ * store/owner     the id of the device that last ran on it
  * quota           if present, a number of bytes: nothing more is stored while the store is as large
  * behind          1 while the node is catching up; else 0, or 2 if it is alone, or 3 once stopped
  * restored.events if present, a backup's events that the node has yet to take in
  * </pre>
  */
 public final class DataFolder implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
+
   public static final String STORE = "store";
   public static final String QUOTA = "quota";
   public static final String PASSWORD = "keys/password";
@@ -52,6 +57,7 @@ public final class DataFolder implements Closeable {
   public static final String DATABASE = STORE + "/harbor.db";
   public static final String LOG = DATABASE + "-wal";
   static final String WITNESS = DATABASE + "-witness";
+  private static final String OWNER = "owner";
   private static final String DEVICE = "keys/device";
   private static final String UNUSED = "keys/unused";
   private static final String ORDER = "keys/order";
@@ -172,6 +178,7 @@ public final class DataFolder implements Closeable {
   /** The caller closes it, before this. */
   public Tenure occupy(long quotaBytes) throws IOException {
     Store store = openStore(quotaBytes);
+    noteOwner();
     return new Tenure() {
       @Override
       public Store store() {
@@ -188,6 +195,30 @@ public final class DataFolder implements Closeable {
         store.close();
       }
     };
+  }
+
+  /** A node must start on a full disk too, and no file is better than a stale one. */
+  private void noteOwner() {
+    try {
+      Device device = device();
+      if (device == null || device.id().toString().equals(ownerOf(path.resolve(STORE)))) return;
+      Path file = path.resolve(STORE).resolve(OWNER);
+      Files.deleteIfExists(file);
+      PrivateFiles.write(file, (device.id() + "\n").getBytes(UTF_8));
+    } catch (IOException e) {
+      LOGGER.warn("Cannot note whose store this is: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * The id of the device that last ran on a store, wherever its folder is now. Null if an older
+   * Harbor left it, or the note is damaged.
+   */
+  public static @Nullable String ownerOf(Path store) throws IOException {
+    Path file = store.resolve(OWNER);
+    if (!Files.exists(file)) return null;
+    String text = new String(Files.readAllBytes(file), UTF_8);
+    return text.matches("u[0-9]+\\.[0-9a-f]+\n") ? text.trim() : null;
   }
 
   /**
