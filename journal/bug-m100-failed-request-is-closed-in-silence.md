@@ -14,4 +14,6 @@ Also, a response was sent by a second stage of a future. In a narrow race the th
 **Fix.** The first two get a 500, and the connection goes on. A pipelined request still closes it, since the one before has no answer yet. All three are logged, and so is any other failure on the connection that is not one of input, output or decoding.
 The log has the failure's class and 20 frames of its stack, but not its message, which could quote a request. Each reason and class is logged once a minute at most (`FailureLog`). A response is now built and sent in one task on the event loop.
 
-**What is left.** A connection is still closed without a line in the log where that is meant: when it is idle or too slow, when the server needs its place or its memory, and when a home server has lost its turn.
+**Every deliberate close is counted.** A connection is still closed without a line in the log where that is meant: when it is idle or too slow, when the server needs its place or its memory, and when a home server has lost its turn.
+A line for each would let a stranger fill the log, so each is counted by its `CloseReason`, in `harbor_client_connections_closed_total`. The count is taken when the connection ends, so none is counted twice.
+If the unanswered join comes again, those counters will say whether the node meant it. `idle` is the likeliest: a request can cross the close of a connection that was kept alive.

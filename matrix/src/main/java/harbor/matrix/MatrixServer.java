@@ -66,7 +66,8 @@ public final class MatrixServer implements AutoCloseable {
   }
 
   public Reading.Clients clients() {
-    return new Reading.Clients(sessions.guestCount(), http.connectionCount(), limits.connections());
+    return new Reading.Clients(
+        sessions.guestCount(), http.connectionCount(), limits.connections(), http.closesByReason());
   }
 
   /** Closes every connection. Not to be called on an event loop. */

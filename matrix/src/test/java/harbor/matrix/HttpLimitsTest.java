@@ -26,6 +26,7 @@ import java.net.URL;
 import java.net.URLConnection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -143,6 +144,15 @@ class HttpLimitsTest {
     first.write("GET /echo HTTP/1.0\r\n\r\n");
     first.drain();
     assertThat(connect(address).exchange(request("PUT", "/echo", "")).status()).isEqualTo(200);
+    assertThat(closes()).isEqualTo(Map.of("turned_away", 1L, "last_request", 1L));
+  }
+
+  /** The counts that are not zero. They are taken on the server's thread, after its last close. */
+  private Map<String, Long> closes() {
+    HttpServer server = (HttpServer) opened.get(0);
+    Map<String, Long> counts = loops.submit(server::closesByReason).syncUninterruptibly().getNow();
+    counts.values().removeIf(count -> count == 0);
+    return counts;
   }
 
   @Test
@@ -159,6 +169,7 @@ class HttpLimitsTest {
     assertThat(idle.drain()).isZero();
     late.complete(Json.object());
     assertThat(polling.exchange("").status()).isEqualTo(200);
+    assertThat(closes()).isEqualTo(Map.of("evicted", 1L));
   }
 
   @Test
@@ -180,6 +191,7 @@ class HttpLimitsTest {
 
     for (RawHttp each : silent) assertThat(each.drain()).isZero();
     assertThat(connect(address).exchange(request("PUT", "/echo", "")).status()).isEqualTo(503);
+    assertThat(closes()).containsOnlyKeys("refused", "turned_away");
   }
 
   @Test
@@ -195,6 +207,7 @@ class HttpLimitsTest {
               }
             })
         .isInstanceOf(SocketException.class);
+    assertThat(closes()).isEqualTo(Map.of("idle", 1L));
   }
 
   @Test
@@ -204,6 +217,7 @@ class HttpLimitsTest {
     waiting.join();
 
     assertThat(connect(address).exchange(request("PUT", "/echo", "")).status()).isEqualTo(200);
+    assertThat(closes()).isEmpty();
   }
 
   @Test
@@ -213,6 +227,7 @@ class HttpLimitsTest {
 
     waiting.get(1, TimeUnit.MINUTES).hungUp().get(1, TimeUnit.MINUTES);
     assertThat(deaf.drain()).isLessThan(HUGE_BYTES);
+    assertThat(closes()).isEqualTo(Map.of("slow_reader", 1L));
   }
 
   /** It takes at least twice as long as the server would wait for one that reads nothing. */
@@ -261,6 +276,7 @@ class HttpLimitsTest {
     assertThat(connect(address).exchange(request("GET", "/huge", "")).status()).isEqualTo(200);
     first.hungUp().get(1, TimeUnit.MINUTES);
     assertThat(deaf.drain()).isLessThan(HUGE_BYTES);
+    assertThat(closes()).isEqualTo(Map.of("backlog", 1L));
   }
 
   @Test

@@ -140,6 +140,13 @@ final class Exposition {
     gauge("hosted_users", "People with a hosted device who called lately.", clients.guests());
     gauge("client_connections", "Open connections to the client API.", clients.connections());
     gauge("client_connections_max", "The most that it takes.", clients.connectionsMax());
+    counters(
+        "client_connections_closed",
+        "Connections to the client API that the node has closed.",
+        series(
+            List.copyOf(clients.closesByReason().entrySet()),
+            each -> Labels.of("reason", each.getKey()),
+            each -> each.getValue().doubleValue()));
     Runtime jvm = Runtime.getRuntime();
     gauge("heap_used_bytes", "Garbage included.", (double) (jvm.totalMemory() - jvm.freeMemory()));
     gauge("heap_max_bytes", "The heap's limit.", (double) jvm.maxMemory());

@@ -14,7 +14,7 @@ import java.util.Map;
  * Bounds what all connections together hold of unanswered requests and of responses not yet taken.
  * When that is too much, those who have been at it longest are cut off. Any thread may call it.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if a close fails.
+@SuppressWarnings("FutureReturnValueIgnored") // A listener has no result.
 final class Backlog {
   /** A long poll is among the oldest, and holds next to nothing. */
   private static final int FREE_BYTES = 4_096;
@@ -39,7 +39,7 @@ final class Backlog {
     while (totalBytes > bytesMax && oldestFirst.size() > 1) {
       Channel oldest = oldestFirst.keySet().iterator().next();
       release(oldest);
-      oldest.eventLoop().execute(oldest::close);
+      oldest.eventLoop().execute(() -> CloseReason.BACKLOG.close(oldest));
     }
   }
 

@@ -74,7 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (hungUp != null) {
       // No Matrix client pipelines, and one that does must be ready to send again (RFC 9112).
       failures.note("Closed a connection on which a request came before the last was answered");
-      channel.close();
+      CloseReason.PIPELINED.close(channel);
       return;
     }
     hungUp = new CompletableFuture<>();
@@ -162,7 +162,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void send(FullHttpResponse response, boolean keepAlive) {
     if (!routes.mayAnswer()) {
       response.release();
-      channel.close();
+      CloseReason.NOT_ACTIVE.close(channel);
       return;
     }
     if (!keepAlive) response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
@@ -181,7 +181,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
             return;
           }
           if (!keepAlive || !written.isSuccess()) {
-            channel.close();
+            (written.isSuccess() ? CloseReason.LAST_REQUEST : CloseReason.BROKEN).close(channel);
             return;
           }
           hungUp = null;
@@ -201,8 +201,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     Runnable check =
         () -> {
           long unsent = unsentBytes();
-          if (unsentBefore - unsent < HttpLimits.PROGRESS_BYTES_MIN) channel.close();
-          else closeUnlessProgressFrom(unsent);
+          if (unsentBefore - unsent >= HttpLimits.PROGRESS_BYTES_MIN)
+            closeUnlessProgressFrom(unsent);
+          else (hungUp == null ? CloseReason.IDLE : CloseReason.SLOW_READER).close(channel);
         };
     deadline = channel.eventLoop().schedule(check, maxWaitMillis, TimeUnit.MILLISECONDS);
   }
@@ -227,6 +228,6 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     boolean isOrdinary = cause instanceof IOException || cause instanceof DecoderException;
     if (!isOrdinary) failures.note("Closed a client's connection", cause);
-    channel.close();
+    (isOrdinary ? CloseReason.BROKEN : CloseReason.FAULT).close(channel);
   }
 }

@@ -23,6 +23,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
 
   private final ChannelGroup connections;
+  private final CloseCounter closes = new CloseCounter();
   private final Channel listening;
 
   /**
@@ -54,7 +56,7 @@ public final class HttpServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(64, 2_048, HttpLimits.READ_BYTES_MAX)
                     .maxMessagesPerRead(1))
-            .childHandler(new Greeter(https, routes, limits, connections))
+            .childHandler(new Greeter(https, routes, limits, connections, closes))
             .bind(address)
             .awaitUninterruptibly();
     if (bound.cause() instanceof IOException e) throw e;
@@ -68,6 +70,11 @@ public final class HttpServer implements AutoCloseable {
 
   public int connectionCount() {
     return connections.size();
+  }
+
+  /** How many connections this server has closed, by the word for each reason. */
+  public Map<String, Long> closesByReason() {
+    return closes.byReason();
   }
 
   @Override
@@ -84,6 +91,7 @@ public final class HttpServer implements AutoCloseable {
     private final Routes routes;
     private final HttpLimits limits;
     private final ChannelGroup connections;
+    private final CloseCounter closes;
     private final ConnectionCounter served;
     private final ConnectionCounter turnedAway =
         new ConnectionCounter(TURNED_AWAY_MAX, TURNED_AWAY_MAX / 2);
@@ -94,7 +102,12 @@ public final class HttpServer implements AutoCloseable {
     private final RateLimit requests;
 
     Greeter(
-        @Nullable SslContext https, Routes routes, HttpLimits limits, ChannelGroup connections) {
+        @Nullable SslContext https,
+        Routes routes,
+        HttpLimits limits,
+        ChannelGroup connections,
+        CloseCounter closes) {
+      this.closes = closes;
       this.https = https;
       this.routes = routes;
       this.limits = limits;
@@ -108,10 +121,11 @@ public final class HttpServer implements AutoCloseable {
     @Override
     protected void initChannel(SocketChannel channel) {
       InetAddress peer = channel.remoteAddress().getAddress();
+      closes.watch(channel);
       boolean welcome =
           served.admit(peer) || (limits.evictsIdle() && makeRoomFor(peer) && served.admit(peer));
       if (!welcome && !turnedAway.admit(peer)) {
-        channel.close();
+        CloseReason.REFUSED.close(channel);
         return;
       }
       connections.add(channel);
@@ -138,6 +152,7 @@ public final class HttpServer implements AutoCloseable {
       handler.engine().setEnabledProtocols(new String[] {"TLSv1.2"});
       channel.pipeline().addLast(handler);
       TlsRecordLimit.imposeOn(handler, channel.pipeline());
+      CloseCounter.watchTls(channel);
     }
 
     private static HttpDecoderConfig decoding() {

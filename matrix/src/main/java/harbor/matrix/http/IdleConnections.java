@@ -42,6 +42,7 @@ final class IdleConnections {
     if (channels.isEmpty()) return false;
     Channel oldest = channels.iterator().next();
     remove(oldest);
+    CloseReason.EVICTED.note(oldest);
     // From the head of the pipeline, since a TLS goodbye would keep the place taken meanwhile.
     var unused = oldest.pipeline().firstContext().close();
     return true;

@@ -18,6 +18,7 @@ final class OverloadResponder extends SimpleChannelInboundHandler<FullHttpReques
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    CloseReason.TURNED_AWAY.note(context.channel());
     Future<?> deadline =
         context.executor().schedule(() -> context.close(), PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     context.channel().closeFuture().addListener(closed -> deadline.cancel(false));

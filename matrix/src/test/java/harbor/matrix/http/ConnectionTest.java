@@ -67,6 +67,7 @@ class ConnectionTest {
     ask(channel, "/fine");
 
     assertThat(channel.isOpen()).isFalse();
+    assertThat(CloseReason.of(channel)).isEqualTo(CloseReason.PIPELINED);
     assertThat(logged).hasSize(1);
   }
 

@@ -17,6 +17,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public final class Monitor {
   private final MeteredInbox inbox;
   private final Trail trail = new Trail();
   private final long startedAt;
-  private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0);
+  private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0, Map.of());
 
   private volatile boolean starting = true;
 

@@ -7,6 +7,7 @@ import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * All of a node's meters at one moment. Counts run from its start, so a rate is the difference of
@@ -72,7 +73,8 @@ public record Reading(
    * @param guests people whose device this node hosts, and who have called lately
    * @param connections open to the client API, from anyone
    */
-  public record Clients(int guests, int connections, int connectionsMax) {}
+  public record Clients(
+      int guests, int connections, int connectionsMax, Map<String, Long> closesByReason) {}
 
   /** An idle node is not refused a write, so it learns of a full disk only by looking. */
   public boolean canStore() {

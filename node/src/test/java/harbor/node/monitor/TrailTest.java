@@ -7,6 +7,7 @@ import harbor.node.Underway;
 import harbor.node.store.Space;
 import harbor.room.identity.Role;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TrailTest {
@@ -40,7 +41,7 @@ class TrailTest {
         0,
         Waits.NONE,
         new Space(0, 0),
-        new Reading.Clients(0, 0, 0),
+        new Reading.Clients(0, 0, 0, Map.of()),
         new Reading.People(0, 0),
         true,
         false);

@@ -12,6 +12,7 @@ import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DiagnosisTest {
@@ -131,7 +132,7 @@ class DiagnosisTest {
         0,
         waits,
         new Space(1_000, freeBytes),
-        new Reading.Clients(0, connections, 100),
+        new Reading.Clients(0, connections, 100, Map.of()),
         new Reading.People(0, 0),
         timeConfirmed,
         receiptsSpent);
