@@ -66,6 +66,7 @@ public final class Api {
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
+    AlertsApi.addTo(api);
     return api.routes;
   }
 

@@ -19,6 +19,7 @@ import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,7 +45,7 @@ public final class Monitor {
   private final MeteredInbox inbox;
   private final Trail trail = new Trail();
   private final long startedAt;
-  private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0);
+  private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0, Map.of());
 
   private volatile boolean starting = true;
 
