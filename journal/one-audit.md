@@ -1,38 +1,33 @@
-# An outside check of Harbor's promises
+# One audit on real processes
 
-    audit/outside/check ./harbor                    # everything: over an hour on 8 cores
-    audit/outside/check ./harbor faults --seed 7    # one run, about 10 minutes; see --help
-    audit/outside/judge.py OUT/history.jsonl.gz     # judge a run again; --no-forgeries is quicker
+**The problem.** There were two programs, written apart. `audit/run` (18 files, 2,969 lines) ran 17 nodes on emulated radios. `audit/outside/check` ran 32 on real links in network namespaces.
+Each had its own model of the browser, the guest and the stock client, so every change to the client API had to be made twice, and version 3 of the events changed how both enrol.
 
-[PROMISES.md](PROMISES.md) is the frozen list of 88 promises, with the check that holds each. [The verdicts](../verdicts.md) have the runs so far.
+**The options.**
 
-It needs root, Python 3.11 and Debian's `iproute2 nftables tcpdump e2fsprogs util-linux libfaketime`, and a Harbor that is built. It shares no code with Harbor, and uses only
-the command line and the client API. It runs in network, mount and PID namespaces of its own, so no packet leaves and nothing outlives it.
-A seed fixes the dice, not the timing, so no two runs are alike. **Run each seed once, and never again to get a pass.**
+| | For | Against |
+| --- | --- | --- |
+| Keep `audit/run` | It needs no root | It has no real links, power cuts, backups, edits, threads, demotions or venue bans, and its results are not held against the frozen list |
+| Put its faults and checks into `faults` | One run covers everything | It changes the workload of a check whose seeds and verdicts are on record, and Bluetooth breaks the checks of waits |
+| **A new part, `rough`, on the same rig, clients and judge** | `faults` stays as it was, and every check of `faults` now runs on radios too | A whole audit takes two more runs |
 
-| Part | |
-| --- | --- |
-| `faults` | 28 phones in two halls, three gateways and a home server, each a process on its real links, with 10% loss. Eight hosted guests, six browsers with their own keys, and 16 plain syncs. They post, reply, thread, edit, react and redact while the faults below happen. `judge.py` then reads what each client sent and was told |
-| `wire` | 100 phones on one bridge. nftables counts every frame. It passes at 3× the message bytes (text + 110; for each receiver if multicast is blocked), with 90% within 1 s. `--channel-kbit` queues all frames for one channel |
-| `air` | Captures the UDP between a `--mode processes` lab and its nodes. Holds the record's `air` lines, and the loss, delay and rates, against the capture |
+About half of the old program's 30 checks asked something that `faults` did not. They are now in `rough_judge.py` and `doors.py`, each with a forgery, and the whole part takes 600 lines. The rest had a counterpart in `judge.py` that is at least as strict at the end of a run.
 
-**The faults** (`faults.py`): SIGKILL, SIGTERM, power cuts (ext4 shut down unflushed), pauses of up to 200 s, real ENOSPC, wipes, old disks with and without company, `harbor backup` and
-`harbor restore`, internet cuts, walks, clocks that are wrong and that jump (to 1970 too), guests and browsers that change hosts, and bans, kicks from public rooms and from a closed one, demotions, revocations and venue bans across splits.
-`--lan` chooses the Wi-Fi: `open`, `no-multicast`, `guest` (no broadcast either; phones are given the gateways) or `isolated` (client isolation too).
-A wipe or an old disk replaces `store/` and leaves the rest of the data folder. Only `harbor restore` replaces all of it.
+**What did not carry over.**
 
-**"A demotion drops nothing" and "a closed-room kick drops nothing" fail in every run that has a case for them,** so read the list of checks, and not just the last line. The brief promises both,
-and [no rule can keep those promises and also make the acts bind](../../journal/bug-p2-kick-drops-earlier-messages.md). `--without demote kick_from_closed_room` leaves the faults out.
+- The old program held every reading against the next sync, and the next plain sync. Now a client's screen is compared at the end, and a stock client must have each message within 45 s.
+- It checked at every sync that a stock client's mark stays until the message has left. Now that is checked only while the host is alone.
+- It filled disks with `RLIMIT_FSIZE` too. The quota and a real ENOSPC remain.
+- Its halls were joined by Bluetooth, so it could check that all agree with the home server gone. Now each hall is checked by itself.
+- Its guests could sign in by password throughout. Now passwords are tried only at the end.
 
-**The judge can fail.** After each run `forgeries.py` spoils the history in 68 ways, at least one for every check, and each must be caught. With `--sabotage`, disks are wiped behind the judge's back,
-and the run passes only if it notices.
+**A moderator's hand.** No server can restore what met none before a demotion did, so "a demotion drops nothing" needs someone to tap. With `--restore` the moderators do. It is off in `faults`, since it would also hide a server that failed to restore what it had.
+Each broken case there names the servers that had shown the message before the act.
 
-**What it excuses**, and counts in brackets: a message whose only copy was lost before it left; and what a banned or revoked user said that the moderator had not seen. It also excuses
-a reaction to what a venue ban withdrew. The brief sets no time for a path to be used, so the judge allows 120 s, and 45 s for a stock client's reading.
-The two checks of waits need a quiet machine.
+**The first whole run** (seed 12, 50 s of faults, without the long pause, backups and revocations) had 827 confirmed events, and caught all 21 forgeries that had a case. It broke two checks, for one cause:
+a gateway that had been restored alone said that it was catching up again, 45 s into a silence in which all 18 nodes held the same events. Its history and state were right.
 
-**The browsers and the stock clients are models** (`clients.py`), written from the documents and from `Signer.ts` and `Outbox.ts`. If the app's protocol changes, change the model with it.
-The model does not read a draft before it signs, and does not choose its host by fitness, so it stays longer than the app at one that is cut off. Bluetooth, attackers and PostgreSQL are not in these runs.
+**What failed.** The first run was started in the background of a shell that then ended. The kernel hangs up on an orphaned process group that has stopped members, so the two nodes that were paused just then exited with status 0 when they were resumed. Start a run in the foreground, or with `setsid`.
 
 ## Changes since the list was frozen
 
@@ -55,3 +50,4 @@ No limit, timing or rate has changed, and no fault was taken out.
 | "Replies follow" accepts a reply with neither its target nor the flag only in a reading of several pages, not on its last page, after a removal of the target's author has begun, and if the very next sync withdraws the target or asks for a new reading, which at the same host must lack the target too. Four forgeries go with it | Each page is true of its own moment, and in seed 4103 a ban took effect between two | Weaker for that one case, which no node can avoid |
 | The forgery that takes away a stock client's marks has no case if no such client spoke while its host was alone | In seed 4403 none did, so it told no lie, and was reported as missed | The judge is the same |
 | A browser asks its host for a time after all that it has shown | The app now does (W70) | Its posts no longer test whether a host orders them by itself |
+| Badges enrol in version 3, with their labels, and a browser brings a new host both its last act and its last talk in each room | The app does | The same. Nothing more is excused |
