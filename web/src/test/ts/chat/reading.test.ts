@@ -97,3 +97,16 @@ test("a mention before all that is loaded counts, and is sought only once", asyn
     stop();
   }
 });
+
+test("a restored message notifies nobody, even if it is a mention", async () => {
+  const { session, sync, room } = await open([eventAt(10)]);
+  const told: string[] = [];
+  session.onMessage((_, { id }) => told.push(id));
+  const restored = mentionAt(11);
+  restored.unsigned["chat.harbor.restored"] = true;
+
+  await sync(roomSync([restored, mentionAt(12)]));
+
+  assert.deepEqual(told, [idAt(12)]);
+  assert.deepEqual([room.reading.unread.value, room.reading.mentions.value], [2, 1]);
+});

@@ -62,7 +62,10 @@ export class Reading {
     const late = this.lateOrders.value;
     return [...this.late.value, ...skipped.filter(({ id }) => !late.has(id))].sort(byOrder);
   });
-  readonly unread = computed(() => this.passed.value.length + this.fresh.value.length);
+  /** It is also the count in the page's title, and what was restored is to notify nobody. */
+  readonly unread = computed(
+    () => [...this.passed.value, ...this.fresh.value].filter((each) => !each.isRestored).length,
+  );
   /** The unread messages that mention the user, loaded or not, in order. */
   readonly mentioning = computed(() => [
     ...this.source.earlierMentions.value.filter(
