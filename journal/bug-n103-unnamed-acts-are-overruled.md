@@ -16,3 +16,5 @@ Whoever has more than four concurrent acts of her own has used five devices at o
 That is on purpose: otherwise a hostile moderator could put off her own demotion for ever, by forking her chain.
 
 **Review.** A tester found that one of her unnamed forks could hide an honest ban that it followed, and that with just 16 forks at a time she could have a change refused again and again. Her acts now stand for no other, and the threshold is four and not 16: `norIfOneOfHerForksFollowsThatBan`, `norIfSheHasJustAsManyForksAsFit`.
+
+**The node now signs the linking events itself** (`Signing`): changes of levels that alter nothing, each naming 16 of the acts. `KeepTest.aDemotionAfterManyConcurrentBansIsSignedAndUndoesNone` has 40 concurrent bans. A browser's draft is still refused with advice, since its host cannot sign for it.

@@ -1,10 +1,9 @@
 # N119. In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others
 
-- **Status:** no fix exists
+- **Status:** fixed
 - **Found by:** a tester of the operator's tools
-- **Test:** `ConcurrentLevelsTest.aBuildThatDoesNotMergeCanReadANewChange` (expected to fail)
+- **Test:** `RulesVersionTest`
 - **Cost:** None
-- **Known issue:** All nodes of a venue, phones too, must be upgraded together. Once a room's levels are changed with this build, a node of a build that did not merge such changes shows nothing more that is said in that room on upgraded nodes, and it refuses a `venue.events` that holds such a change, with its revocations. All of that comes once it is upgraded.
 
 **How it showed.** The home server was upgraded from `6803a93`, and a gateway was not. An organiser promoted someone at the home server. Nothing that was said there in that room afterwards showed at the gateway, which stayed "catching up".
 When `venue make` had made the change, the gateway refused the whole of `venue.events`. Everything came once the gateway was upgraded.
@@ -18,3 +17,7 @@ When `venue make` had made the change, the gateway refused the whole of `venue.e
 - *Raise the version, so that the builds refuse each other.* That stops all talk between them, and no longer only that of one room.
 
 [Operations](../docs/operations.md#a-release) and the protocol now say that all nodes must be upgraded together.
+
+**Since version 3 of the rules** no node falls silent without a word. The old builds cannot be changed, so the frame's version was raised, and the upgraded node names whoever it refuses. For later changes there is the `RULES` act (`RulesVersion`). A node that holds a higher one from a staff badge asks for an upgrade, and a revocation of that badge takes it back.
+
+A server announces only what is news: its version must be above the highest announced, and in version 3 the venue must have a room of version 2. One announcement from each server at each start would have put 41 needless events into every new venue.

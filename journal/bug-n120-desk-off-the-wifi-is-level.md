@@ -14,3 +14,5 @@
 **What is left.** The 30 s are no proof. A node that is just back can miss every digest in that time, or have a busy neighbour that sends none. And as before, a node that hears only its own side of a split knows nothing of the other.
 
 **Since version 3** a revocation by a history says `LOST` unless it is told otherwise, and a server on the other side of the split restores the messages that it had with a `KEEP`. Acts are still withdrawn, since state may not depend on a `KEEP`. So before it waits, the command names the gateways that its node does not hear itself (`GatewaysFile`). For a home server those are the ones that are cut off. A gateway cannot tell which of them the home server hears, so it names those too.
+
+**Since version 3 of the rules** neither loses a lost badge's talk: [the hall's gateway restores](restoring-talk.md) what it had before the revocation was made (`KeepTest`, with `LOST_BADGE`).

@@ -1,10 +1,9 @@
 # P2. A kick or a demotion dropped what its target had said earlier across a split
 
-- **Status:** no fix exists
+- **Status:** fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText`
+- **Test:** `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest`
 - **Cost:** a change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user
-- **Known issue:** a kick from a public room no longer withdraws any talk, but a kick from a closed room, or a demotion that takes the right to post (as in the announcements), withdraws what its target wrote earlier and the moderator had not received. No rule can tell that from a backdated message. The author's app says why, and keeps the text, so it can be said again.
 
 The part about public rooms is fixed. For a closed room and for a demotion, [no fix exists](#why-the-rest-has-no-fix).
 
@@ -42,3 +41,5 @@ What was considered, and not built:
 To say it again, the author needs the text. The app kept it only until the page was reloaded. Now the node gives a withdrawn message's text to its author, and to nobody else, and the app shows it with the reason.
 
 **Review.** The proof was read, and holds. No way back into a room that is closed after a kick was found by reading. With public kicks treated as before, three cases of `KicksTest` fail.
+
+**Since version 3 of the rules** the proof no longer applies, since it assumed that nobody signs anything more. [A server that had the message in time says so](restoring-talk.md), and a moderator can restore one that met no server.

@@ -1,10 +1,10 @@
 # R20. An overdraft still undoes those of its own badge's deletions and bans that nobody retains
 
-- **Status:** no fix exists
+- **Status:** partly fixed
 - **Found by:** a developer, while working on other bugs
-- **Test:** `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion`, `RetentionTest.threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail)
+- **Test:** `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail)
 - **Cost:** none measured
-- **Known issue:** a hostile moderator who has not been removed can undo her own deletions and bans by signing more than her badge may, and so can one whom an attendee banned along with two more flooders; revoke her badge with a history, which brings them back.
+- **Known issue:** a hostile moderator can undo those of her own deletions and bans that had not reached the home server, by signing more than her badge may; revoke her badge with a history, which brings them back.
 
 **How it showed.** These are the two cases that [retention](bug-k1-r5-r6-overdraft-erases-what-others-rely-on.md) leaves. Neither is open to a badge that is revoked, or banned from the venue.
 
@@ -19,3 +19,7 @@
 
 **Fix.** None exists for either in general. The budget's size is a choice: at two allowances it takes more than one hostile badge, or one that floods several of the moderator's devices while they are apart. A guest who relies on that many floods loses her invitations in the same way,
 unless someone else retains them. A finer rule could drop only a retainer's heaviest authors, for a cost that grows as *k* log *k*. That would spare a light fourth badge, but not the flooders' own deletions, and was not built.
+
+**The home server now retains them** (`ModerationRetainer`). The proof allows one trusted retainer, since it holds only one allowance of each badge. When a badge overdraws, the home server resolves each of its rooms as if it had not, and signs a `KEEP` that names the last accepted ban and deletion of each chain.
+
+Retaining each act as it comes was the other choice. It would leave no moment in which a deletion is undone, but costs 2.5 kB of the home server's allowance and an event on every phone for each honest deletion. This way honest use costs nothing. The price is that a node which learns of the overdraft first shows the deleted message until the `KEEP` comes, and that her earlier talk in that room is retained too.

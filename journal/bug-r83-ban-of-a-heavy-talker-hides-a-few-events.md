@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** a developer, while fixing R81; a tester of the core showed that it can last for good
-- **Test:** `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail)
+- **Test:** `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd`
 - **Cost:** a change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below
-- **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up, or for good if that user's later ones are lost. This now takes a subject with over 14,400 events in the room (a modified client or an organiser's bot), a fifth ban of one person, a moderator or a host whose allowance is nearly spent, a moderator in a browser whose host has signed over 320 kB of lists for her since it started (about 32,000 events), or a ban that an older build signed.
+- **Known issue:** a node that is far behind can hide a few of a banned user's older messages until it catches up. If that user's later ones are lost for good, a moderator must restore them.
 
 **How it showed.** It was what was left of [P25](bug-p25-ban-before-its-tip.md) and of the deletions in [R81](bug-r81-ban-is-inexact-until-its-tips-come.md). Then a ban overtook 600 messages on a slow uplink, and was called "reached home".
 The gateway lost its disk, and up to 14 messages that the home server held were withdrawn on every node, for good.
@@ -50,3 +50,5 @@ Each case that is left is a limit that keeps something worse away. Raising one m
 - *A Merkle root in the ban.* Each node would need a proof for its own prefix from someone who has the whole chain, and could not take the ban in while it is cut off from those.
 
 The reference model does not have the lists, so no random history of `ConvergenceTest` holds one.
+
+**Since version 3 of the rules** no lists are written. A cut is no longer final, so the lasting case has a remedy: [a server mends](restoring-talk.md) a kick's or a demotion's cut by itself, and a moderator a ban's. The passing case is back for every ban of a heavy talker: of 3,000 messages, under 100 are hidden at any moment of a catch-up. In return three bans of heavy talkers cross a thin uplink in 12 kB, and not 150.

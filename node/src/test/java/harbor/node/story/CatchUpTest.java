@@ -71,8 +71,8 @@ class CatchUpTest {
   @ValueSource(ints = {0, 1, 2})
   void twoEventsWithOneHintBothReachEveryone(int holder) {
     // Found by signing one clock after another.
-    Event first = profile(64_005);
-    Event second = profile(73_121);
+    Event first = profile(9_907);
+    Event second = profile(16_862);
     assertThat(second.id().hint()).isEqualTo(first.id().hint());
     Peer[] all = {ana, ben, venue.member("cy")};
     ana.publish(first);

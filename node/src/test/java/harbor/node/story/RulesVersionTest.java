@@ -3,9 +3,11 @@ package harbor.node.story;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.Action;
+import harbor.room.event.Body;
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.sync.frame.Frame;
 import harbor.sync.link.Link;
@@ -48,6 +50,35 @@ class RulesVersionTest {
     venue.meet(gateway, ana);
 
     assertThat(gateway.replica().status().needsUpgrade()).isFalse();
+  }
+
+  @Test
+  void aServerAnnouncesItsRulesOnceAndOnlyInAVenueThatHasHadOthers() {
+    venue.pass(30_000);
+    assertThat(announcements()).isEmpty();
+
+    gateway.publish(creationOfVersion2());
+    venue.pass(30_000);
+    gateway.restart();
+    venue.pass(30_000);
+
+    assertThat(announcements()).containsExactly(new Body.Rules(Event.VERSION));
+  }
+
+  private List<Body> announcements() {
+    return gateway.disk.events().pageAfter(EventId.VENUE, null, 99).stream()
+        .filter(each -> each.kind() == Kind.RULES)
+        .map(each -> each.roomEvent().body())
+        .toList();
+  }
+
+  /** It differs from one of today only in its header. */
+  private Event creationOfVersion2() {
+    byte[] bytes = venue.creation.bytes().clone();
+    bytes[0] -= 0x20;
+    Event old = Event.decode(bytes);
+    byte[] statement = venue.organiser.venue().statement("event", old.signedContent());
+    return old.withSignature(venue.organiser.key().sign(statement));
   }
 
   @Test

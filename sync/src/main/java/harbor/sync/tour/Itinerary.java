@@ -138,8 +138,9 @@ final class Itinerary {
     List<EventId> needs = new ArrayList<>(placed.event().namedNeeds());
     // The lists tell what the ban keeps. Its tips would put all of its subject's talk before it.
     if (hasKeptLists(placed)) needs.retainAll(placed.event().blockingNeeds());
-    // A cut that came before its subject's talk would hide some of that for a while.
-    needs.addAll(placed.event().cut().talkTips());
+    // A cut that came before its subject's talk would hide some of that for a while. But a ban
+    // must not wait for the flood that it ends, and names many of its subject's events instead.
+    if (placed.kind() != Kind.BAN) needs.addAll(placed.event().cut().talkTips());
     if (placed.target() != null) needs.add(placed.target());
     if (placed.threadRoot() != null) needs.add(placed.threadRoot());
     if (!(placed.event() instanceof RoomEvent event)) return needs;
