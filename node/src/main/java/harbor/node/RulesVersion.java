@@ -127,10 +127,11 @@ final class RulesVersion implements Duty {
   /** It is no news in a venue that began with these rules, when they were the first. */
   private void announceIfNews() {
     mayOweAnnouncement = false;
+    if (announced() >= Event.VERSION) return;
     int oldest = FIRST_ANNOUNCED;
     for (Placed room : archive.store.events().creations())
       oldest = Math.min(oldest, room.event().version());
-    if (Math.max(oldest, announced()) >= Event.VERSION) return;
+    if (oldest >= Event.VERSION) return;
     Action action = new Action.AnnounceRules(Event.VERSION);
     try {
       new Signing(archive, readiness, clock).sign(new Request(device, EventId.VENUE, action, null));

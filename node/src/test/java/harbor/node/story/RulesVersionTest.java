@@ -75,7 +75,7 @@ class RulesVersionTest {
   /** It differs from one of today only in its header. */
   private Event creationOfVersion2() {
     byte[] bytes = venue.creation.bytes().clone();
-    bytes[0] -= 0x20;
+    bytes[0] = (byte) (bytes[0] - 0x20);
     Event old = Event.decode(bytes);
     byte[] statement = venue.organiser.venue().statement("event", old.signedContent());
     return old.withSignature(venue.organiser.key().sign(statement));
