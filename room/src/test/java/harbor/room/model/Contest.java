@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Contest {
   private final Terms room;
   private final Map<Placed, Set<Placed>> pasts = new HashMap<>();
+  private final Map<Placed, Boolean> entitled = new HashMap<>();
 
   Contest(Terms room) {
     this.room = room;
@@ -41,6 +42,11 @@ final class Contest {
   }
 
   boolean isEntitled(Placed event) {
+    if (!entitled.containsKey(event)) entitled.put(event, isEntitledAnew(event));
+    return requireNonNull(entitled.get(event));
+  }
+
+  private boolean isEntitledAnew(Placed event) {
     if (event.kind() == CREATE) return true;
     Placed power = room.power(event);
     if (!is(room.membership(event), JOIN, CREATE)) return false;

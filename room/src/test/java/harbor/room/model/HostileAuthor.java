@@ -53,11 +53,10 @@ import org.jspecify.annotations.Nullable;
  * stale, since nonsense alone would be rejected too early to test much; the rest are anything.
  */
 final class HostileAuthor {
-  private static final int NONSENSE_PERCENT = 4;
-
   private final Story story;
   private final Dice dice;
   private final Habits habits;
+  private final int nonsensePercent;
 
   /** Whether the event that is being made has the old form. */
   private boolean isOld;
@@ -66,6 +65,7 @@ final class HostileAuthor {
     this.story = story;
     this.dice = dice;
     this.habits = habits;
+    nonsensePercent = dice.pick(List.of(3, 3, 4, 15));
   }
 
   void act(Kind kind, Device device, EventId intendedRoom, boolean inOldForm) {
@@ -108,7 +108,7 @@ final class HostileAuthor {
     Set<EventId> acts = new TreeSet<>();
     Set<EventId> talk = new TreeSet<>();
     for (Event tip : dice.some(candidates, 40))
-      (Needs.isTalk(tip) != dice.percent(NONSENSE_PERCENT) ? talk : acts).add(tip.id());
+      (Needs.isTalk(tip) != dice.percent(nonsensePercent) ? talk : acts).add(tip.id());
     return new Cut(List.copyOf(acts), isOld ? List.of() : List.copyOf(talk));
   }
 
@@ -118,7 +118,7 @@ final class HostileAuthor {
   }
 
   private EventId roomFor(Kind kind, EventId intended) {
-    if (dice.percent(NONSENSE_PERCENT)) return dice.percent(50) ? EventId.VENUE : anything();
+    if (dice.percent(nonsensePercent)) return dice.percent(50) ? EventId.VENUE : anything();
     boolean isVenues = Set.of(PROFILE, HOME_RECEIPT, RETIRE, RULES).contains(kind);
     return dice.percent(isVenues ? 70 : kind == BAN ? 3 : 0) ? EventId.VENUE : intended;
   }
@@ -177,7 +177,7 @@ final class HostileAuthor {
     Event link = dice.percent(15) ? null : cite(intended, e -> isOf(device, e) && Needs.isTalk(e));
     if (dice.percent(3)) link = cite(intended, e -> isBy(user, e));
     EventId linkId = id(link);
-    if (dice.percent(8)) linkId = neverSigned();
+    if (dice.percent(12)) linkId = neverSigned();
     Event target = target(kind, intended);
     Event power = cite(intended, e -> e.kind() == SET_POWER || e.kind() == CREATE);
     long clock = habits.nextClock();
@@ -290,8 +290,8 @@ final class HostileAuthor {
   }
 
   private @Nullable Event cite(EventId room, Predicate<Event> rightSort) {
-    if (dice.percent(NONSENSE_PERCENT)) return dice.pickRecent(dice.shuffled(story.events));
-    boolean anyRoom = dice.percent(NONSENSE_PERCENT);
+    if (dice.percent(nonsensePercent)) return dice.pickRecent(dice.shuffled(story.events));
+    boolean anyRoom = dice.percent(nonsensePercent);
     return dice.pickRecent(
         story.events.stream()
             .filter(e -> (anyRoom || isIn(room, e)) && rightSort.test(e))

@@ -57,6 +57,8 @@ final class Promises {
   private Promises() {}
 
   static void hold(Outcome outcome) {
+    for (Placed act : outcome.reference.verdicts.keySet())
+      if (is(act, KICK, RETIRE, REVOCATION) && outcome.isHonest(act)) keepsAllItSaw(outcome, act);
     for (Placed event : outcome.events) {
       followsWhatItAnswers(outcome, event);
       if (outcome.story.sights.containsKey(event.event())) isWelcomeAtHome(outcome, event);
@@ -86,6 +88,15 @@ final class Promises {
       } else {
         outcome.require(isByAMember(outcome, event), event, "is not a member's");
       }
+    }
+  }
+
+  /** Whatever its subject had signed, in either form, and however its links run. */
+  private static void keepsAllItSaw(Outcome outcome, Placed act) {
+    for (Placed event : outcome.events) {
+      if (!outcome.hadSeen(act, event) || !sender(event).equals(act.subject())) continue;
+      if (is(act, KICK) && !event.room().equals(act.room())) continue;
+      outcome.require(outcome.reference.placement.keeps(Terms.cut(act), event), event, "is cut");
     }
   }
 
