@@ -5,8 +5,10 @@ import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The power events that were allowed where they were made, and are not revoked. */
@@ -15,6 +17,9 @@ final class Contenders {
   private final Revocations revocations;
   private final Set<EventId> entitled = new HashSet<>();
   private final Set<EventId> contenders = new HashSet<>();
+
+  /** For each change of levels that is not entitled, the nearest behind it that is. */
+  private final Map<EventId, Placed> entitledBehind = new HashMap<>();
 
   Contenders(StateGraph graph, Revocations revocations) {
     this.graph = graph;
@@ -25,7 +30,11 @@ final class Contenders {
 
   /** For a state event whose needs were added. */
   void add(Placed event) {
-    if (!mayContend(event) || !entitlement(event).isAccepted()) return;
+    if (!mayContend(event)) return;
+    if (!entitlement(event).isAccepted()) {
+      if (event.kind() == Kind.SET_POWER) entitledBehind.put(event.id(), entitledPowerOf(event));
+      return;
+    }
     entitled.add(event.id());
     if (!revocations.revokes(event)) contenders.add(event.id());
   }
@@ -55,10 +64,19 @@ final class Contenders {
     if (membership == null || membership.kind() != Kind.JOIN && membership.kind() != Kind.CREATE) {
       return Verdict.NOT_JOINED;
     }
-    Placed power = graph.powerOf(event);
+    Placed power = event.kind().governs() ? graph.powerOf(event) : entitledPowerOf(event);
     return entitled.contains(power.id()) && meetsLevelRule(event, graph.levelsGrantedBy(power))
         ? Verdict.ACCEPTED
         : Verdict.LEVEL_TOO_LOW;
+  }
+
+  /**
+   * Other events are accepted under the levels before made-up ones. So they must be entitled under
+   * those too, or an inviter could put her guests' talk beyond restoring.
+   */
+  private Placed entitledPowerOf(Placed event) {
+    Placed power = graph.powerOf(event);
+    return entitledBehind.getOrDefault(power.id(), power);
   }
 
   private boolean meetsLevelRule(Placed event, Levels cited) {

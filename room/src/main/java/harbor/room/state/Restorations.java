@@ -73,9 +73,7 @@ final class Restorations {
             && target.kind().isPost()
             && target.roomEvent().sender().equals(talk.roomEvent().sender());
     boolean hasLevel =
-        deletesOwnPost
-            ? contenders.isEntitled(graph.powerOf(talk))
-            : talk.kind().isPost() && contenders.entitlement(talk).isAccepted();
+        deletesOwnPost || (talk.kind().isPost() && contenders.entitlement(talk).isAccepted());
     Placed membership = graph.membershipOf(talk);
     return hasLevel
         && membership != null

@@ -6,6 +6,7 @@ import static harbor.room.model.Terms.POWER_KINDS;
 import static harbor.room.model.Terms.is;
 import static harbor.room.model.Terms.isState;
 import static harbor.room.model.Terms.levels;
+import static java.util.Objects.requireNonNull;
 
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
@@ -50,7 +51,8 @@ final class Contest {
     if (event.kind() == CREATE) return true;
     Placed power = room.power(event);
     if (!is(room.membership(event), JOIN, CREATE)) return false;
-    if (power.kind() != CREATE && !isEntitled(power)) return false;
+    while (!POWER_KINDS.contains(event.kind()) && !isEntitled(power)) power = room.power(power);
+    if (!isEntitled(power)) return false;
     PowerLevels cited = room.granted(power);
     int own = room.ownLevel(event, cited);
     if (room.unlistings(event).anyMatch(this::isEntitled))

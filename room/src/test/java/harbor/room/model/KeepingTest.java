@@ -2,6 +2,7 @@ package harbor.room.model;
 
 import static harbor.room.event.Kind.CREATE;
 import static harbor.room.event.Kind.EDIT;
+import static harbor.room.event.Kind.INVITE;
 import static harbor.room.event.Kind.JOIN;
 import static harbor.room.event.Kind.MESSAGE;
 import static harbor.room.event.Kind.REACTION;
@@ -20,6 +21,8 @@ import harbor.room.event.Device;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
@@ -31,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -146,6 +150,53 @@ class KeepingTest {
 
     for (Event reply : replies)
       assertThat(server.verdicts()).containsEntry(reply.id(), Verdict.ACCEPTED);
+  }
+
+  /** The invitation was accepted under the levels before those that it cites. */
+  @Example
+  void anInviterCannotPutAGuestsTalkBeyondRestoring() throws Refused {
+    Story story = new Story();
+    for (Device device : Cast.DEVICES) story.add(device.enrolment(), EventId.VENUE, device.key());
+    Replica node = Replica.of(story);
+    add(NEW_GATEWAY.enrolment(), NEW_GATEWAY.key(), story, node);
+    Device creator = Cast.devicesOf(Cast.USERS.get(2)).get(0);
+    Device inviter = Cast.devicesOf(Cast.USERS.get(3)).get(0);
+    Device guest = Cast.devicesOf(Cast.USERS.get(4)).get(0);
+    Action founding = new Action.Create(JoinRule.INVITE, PowerLevels.USUAL);
+    EventId room = act(creator, EventId.VENUE, founding, story, node);
+    act(creator, room, new Action.Invite(inviter.user()), story, node);
+    EventId join = act(inviter, room, new Action.Join(), story, node);
+    Event ban = node.history().compose(creator, room, new Action.Ban(inviter.user()), 0);
+    Body grab =
+        new Body.SetPower(
+            PowerLevels.USUAL.with(inviter.user(), 100), Cut.KEEPS_NOTHING, PowerLevels.USUAL);
+    Event levels =
+        inviter.sign(new Draft(room, 1, join, 0, null, Citations.INHERITED, List.of(), grab));
+    Body invite = new Body.SetMembership(INVITE, guest.user(), null, Cut.KEEPS_NOTHING);
+    add(levels, inviter.key(), story, node);
+    add(
+        inviter.sign(
+            new Draft(room, 2, levels.id(), 0, null, Citations.INHERITED, List.of(), invite)),
+        inviter.key(),
+        story,
+        node);
+    act(guest, room, new Action.Join(), story, node);
+    EventId said = act(guest, room, new Action.Post("Hello", null), story, node);
+    Placed talk = requireNonNull(node.placed.get(said));
+    add(ban, creator.key(), story, node);
+    assertThat(node.history().verdict(talk)).isEqualTo(Verdict.NOT_JOINED);
+
+    add(keeping(talk, node), NEW_GATEWAY.key(), story, node);
+
+    assertThat(node.history().isRestored(talk)).isTrue();
+    ConvergenceTest.assertShows(node, new Reference(story.events, story.witness), story);
+  }
+
+  private static EventId act(Device author, EventId room, Action action, Story story, Replica node)
+      throws Refused {
+    Event event = node.history().compose(author, room, action, 0);
+    add(event, author.key(), story, node);
+    return event.id();
   }
 
   private static Event keeping(Placed talk, Replica node) throws Refused {

@@ -1,27 +1,29 @@
 package harbor.room.model;
 
-import harbor.room.identity.UserId;
-import net.jqwik.api.Arbitrary;
+import static harbor.room.event.Kind.BAN;
+import static harbor.room.event.Kind.CREATE;
+import static harbor.room.event.Kind.SET_POWER;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import harbor.room.Action;
+import harbor.room.Refused;
+import harbor.room.event.Body;
+import harbor.room.event.Cut;
+import harbor.room.event.Device;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.UserId;
+import java.util.List;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
-import harbor.room.Refused;
-import harbor.room.event.Draft;
-import harbor.room.event.Device;
-import harbor.room.event.JoinRule;
-import java.util.List;
-import harbor.room.event.Event;
-import harbor.room.event.Cut;
-import harbor.room.event.Body;
-import harbor.room.event.RoomEvent;
-import harbor.room.event.PowerLevels;
-import harbor.room.event.EventId;
-import harbor.room.event.Right;
-import static org.assertj.core.api.Assertions.assertThat;
-import static harbor.room.event.Kind.CREATE;
-import static harbor.room.event.Kind.BAN;
-import static harbor.room.event.Kind.SET_POWER;
+
 /** No story is long enough to reach the limit of 32 removals or demotions of one user. These do. */
 class ManyCutsTest {
   private static final Device CREATOR = Cast.devicesOf(Cast.USERS.get(3)).get(0);
@@ -55,12 +57,18 @@ class ManyCutsTest {
       // The subject goes on from its first join, unaware. The hall hears of that now and then.
       if (round < 3 || round > 29) {
         honest.perform(away, dice.pick(SUBJECT), room, new Action.Post("Hello " + round, null));
-        if (dice.percent(50)) honest.perform(away, dice.pick(SUBJECT), room, new Action.Configure("topic", "" + round));
+        if (dice.percent(50))
+          honest.perform(away, dice.pick(SUBJECT), room, new Action.Configure("topic", "" + round));
       }
       if (round == 0 || dice.percent(50)) List.copyOf(away.held()).forEach(hall::offer);
-      if (round > 30 && dice.percent(40)) forgetfulCut(hall, story, room, demotes ? new Action.SetPower(low) : new Action.Ban(user), dice);
-      else honest.perform(hall, CREATOR, room, demotes ? new Action.SetPower(low) : new Action.Ban(user));
-      honest.perform(hall, CREATOR, room, demotes ? new Action.SetPower(high) : new Action.Unban(user));
+      if (round > 30 && dice.percent(40))
+        forgetfulCut(
+            hall, story, room, demotes ? new Action.SetPower(low) : new Action.Ban(user), dice);
+      else
+        honest.perform(
+            hall, CREATOR, room, demotes ? new Action.SetPower(low) : new Action.Ban(user));
+      honest.perform(
+          hall, CREATOR, room, demotes ? new Action.SetPower(high) : new Action.Unban(user));
     }
 
     Reference whole = new Reference(story.events, story.witness);
@@ -71,7 +79,8 @@ class ManyCutsTest {
   }
 
   /** As composed, but with only some of its tips, so that the cuts are not nested. */
-  private static void forgetfulCut(Replica hall, Story story, EventId room, Action action, Dice dice) {
+  private static void forgetfulCut(
+      Replica hall, Story story, EventId room, Action action, Dice dice) {
     RoomEvent whole;
     try {
       whole = hall.history().compose(CREATOR, room, action, 0);
@@ -83,9 +92,20 @@ class ManyCutsTest {
     Body body =
         whole.body() instanceof Body.SetPower set
             ? new Body.SetPower(set.levels(), cut, set.replaced())
-            : new Body.SetMembership(BAN, SUBJECT.get(0).user(), ((Body.SetMembership) whole.body()).prior(), cut);
+            : new Body.SetMembership(
+                BAN, SUBJECT.get(0).user(), ((Body.SetMembership) whole.body()).prior(), cut);
     Event event =
-        CREATOR.sign(new Draft(room, whole.sequence(), whole.previous(), whole.clock(), whole.advance(), null, whole.citations(), List.of(), body));
+        CREATOR.sign(
+            new Draft(
+                room,
+                whole.sequence(),
+                whole.previous(),
+                whole.clock(),
+                whole.advance(),
+                null,
+                whole.citations(),
+                List.of(),
+                body));
     story.add(event, room, CREATOR.key());
     hall.offer(event);
   }

@@ -36,8 +36,9 @@ final class OldAuthor {
     Room state = replica.history().room(room);
     Member member = state == null ? null : state.member(device.user());
     EventId membership = member == null ? null : member.since().id();
-    EventId power = state == null ? room : at.power();
-    boolean hasPower = power.equals(previous == null ? room : previous.powerHandedOn());
+    EventId power = at.power();
+    boolean hasPower =
+        state == null || power.equals(previous == null ? room : previous.powerHandedOn());
     boolean hasMembership =
         previous != null && Objects.equals(membership, previous.membershipHandedOn());
     return Version2.sign(

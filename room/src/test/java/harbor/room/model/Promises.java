@@ -130,7 +130,9 @@ final class Promises {
         outcome
             .revocationsOf(event)
             .allMatch(
-                act -> isOnlyLost(act) || (!is(act, BAN) && outcome.signedBefore(event, act))),
+                act ->
+                    isOnlyLost(act)
+                        || ((isOwnRedaction || !is(act, BAN)) && outcome.signedBefore(event, act))),
         event,
         "is restored for a barred badge");
     Placed ban = outcome.reference.banInForce(user, event.room());

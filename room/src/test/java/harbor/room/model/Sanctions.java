@@ -76,20 +76,19 @@ final class Sanctions {
   }
 
   boolean revokes(Placed event) {
+    return bars(event)
+        || (is(event, PROFILE) && placement.overdrawn.isOverdrawn(event.id()))
+        || revoking(event).findAny().isPresent()
+        || retiring(event).findAny().isPresent();
+  }
+
+  /** Whether it is revoked so that no {@code KEEP} can restore it. */
+  boolean bars(Placed event) {
     boolean affectsOthers =
         (Terms.isState(event) && !is(event, SETTING)) || is(event, REDACTION, KEEP);
     return placement.isVoid(event)
-        || (is(event, PROFILE) && placement.overdrawn.isOverdrawn(event.id()))
-        || revoking(event).findAny().isPresent()
-        || retiring(event).findAny().isPresent()
         || against(sender(event), BAN)
-            .anyMatch(ban -> !affectsOthers || !placement.keeps(Terms.cut(ban), event));
-  }
-
-  /** Whether no {@code KEEP} can restore it. */
-  boolean bars(Placed event) {
-    return placement.isVoid(event)
-        || isBanned(sender(event))
+            .anyMatch(ban -> !affectsOthers || !placement.keeps(Terms.cut(ban), event))
         || revoking(event).anyMatch(each -> each.reason() != Revocation.Reason.LOST)
         || retiring(event)
             .anyMatch(each -> ((Body.Retire) body(each)).why() != Revocation.Reason.LOST);
