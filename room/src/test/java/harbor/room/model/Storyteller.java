@@ -77,7 +77,7 @@ final class Storyteller {
       Replica island = requireNonNull(homes.get(device));
       if (dice.percent(upgradePercent)) island.upgrade();
       if (dice.percent(hostilePercent)) {
-        Kind kind = habits.nextKind();
+        Kind kind = nextHostileKind();
         Device signer = kind == KEEP && dice.percent(50) ? Cast.GATEWAY : device;
         hostile.act(kind, signer, room, !island.isUpgraded() || dice.percent(15));
         dice.pick(islands).offer(story.events.get(story.events.size() - 1));
@@ -119,6 +119,12 @@ final class Storyteller {
     carryNews(sides.get(1), sides.get(0));
     if (dice.percent(30)) honest.act(UNBAN, sides.get(0), Cast.DEVICES, room);
     honest.act(KEEP, sides.get(0), Cast.DEVICES, room);
+  }
+
+  /** Invitations of the banned, and KEEPs that end a wait, would be too rare by chance. */
+  private Kind nextHostileKind() {
+    if (dice.percent(6) && !story.subjects(BAN).isEmpty()) return INVITE;
+    return dice.percent(4) ? KEEP : habits.nextKind();
   }
 
   /** Often one who was just thrown out, and is unaware of it or looking for a way back. */
