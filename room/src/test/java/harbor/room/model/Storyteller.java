@@ -123,7 +123,7 @@ final class Storyteller {
 
   /** Invitations of the banned, and KEEPs that end a wait, would be too rare by chance. */
   private Kind nextHostileKind() {
-    if (dice.percent(6) && !story.subjects(BAN).isEmpty()) return INVITE;
+    if (dice.percent(6) && !story.subjects(BAN).isEmpty()) return Kind.INVITE;
     return dice.percent(4) ? KEEP : habits.nextKind();
   }
 
