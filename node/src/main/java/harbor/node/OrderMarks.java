@@ -28,6 +28,9 @@ public class OrderMarks {
 
   private final Map<EventId, Long> marks = new HashMap<>();
 
+  /** The marks under those keys once more, by number, since every turn of the node reads them. */
+  private final long[] numbered = new long[16];
+
   private static EventId key(int number) {
     return new EventId(0, 0, number);
   }
@@ -39,7 +42,11 @@ public class OrderMarks {
 
   /** Zero if nothing was ever put there. */
   public final long get(EventId key) {
-    return marks.getOrDefault(key, 0L);
+    return isNumbered(key) ? numbered[key.low()] : marks.getOrDefault(key, 0L);
+  }
+
+  private boolean isNumbered(EventId key) {
+    return key.high() == 0 && key.middle() == 0 && key.low() >= 0 && key.low() < numbered.length;
   }
 
   protected final boolean has(EventId key) {
@@ -52,6 +59,7 @@ public class OrderMarks {
 
   public void put(EventId key, long value) {
     marks.put(key, value);
+    if (isNumbered(key)) numbered[key.low()] = value;
   }
 
   /**

@@ -31,7 +31,8 @@ final class Census {
   }
 
   void heard(DeviceId device) {
-    near.add(device);
+    // Otherwise the next count is made anew.
+    if (timers.since(takenAt) < FRESH_MILLIS) near.add(device);
     heardAt = timers.now();
   }
 

@@ -53,6 +53,7 @@ final class QueueLimit {
   }
 
   private void record(Station station, long bytes) {
+    if (bytes == 0 && totalBytes == 0) return;
     Long before = bytes == 0 ? bytesByStation.remove(station) : bytesByStation.put(station, bytes);
     totalBytes += before == null ? bytes : bytes - before;
   }

@@ -33,6 +33,7 @@ final class Floor extends Cell {
   /** A radio on the floor. */
   private static final class Occupant {
     final Seat seat;
+    final Station station;
     final long phaseMicros;
     final Lane backlog = new Lane();
     Point place;
@@ -42,12 +43,9 @@ final class Floor extends Cell {
 
     Occupant(Seat seat, long phaseMicros, Point place) {
       this.seat = seat;
+      this.station = seat.radio.station;
       this.phaseMicros = phaseMicros;
       this.place = place;
-    }
-
-    Station station() {
-      return seat.radio.station;
     }
   }
 
@@ -84,7 +82,7 @@ final class Floor extends Cell {
   private void move() {
     for (Occupant each : occupants.values()) each.place = placeOf(each.seat);
     forgetWhoIsNearby();
-    for (Occupant each : occupants.values()) each.station().superviseConnections();
+    for (Occupant each : occupants.values()) each.station.superviseConnections();
   }
 
   @Override
@@ -120,7 +118,7 @@ final class Floor extends Cell {
   void advertise(Seat sender, PhoneRadio advertiser, byte[] bytes) {
     for (Nearby each : nearby(occupant(sender))) {
       if (each.metres > shape.rangeMetres() || !isListening(each.occupant, sender)) continue;
-      Station hearer = each.occupant.station();
+      Station hearer = each.occupant.station;
       PhoneRadio radio = hearer.bluetooth();
       if (radio == null || random.nextDouble() < conditions().loss()) continue;
       radio.sighted(advertiser, bytes, signalDbm(sender.radio.station, hearer, each.metres));
@@ -154,9 +152,9 @@ final class Floor extends Cell {
   }
 
   private boolean isListening(Occupant hearer, Seat sender) {
-    return hearer.seat.isTaken()
-        && hearer.station().listensAt(agenda.nowMicros() + hearer.phaseMicros)
-        && hearer.station().canHear(sender.radio.station);
+    return hearer.station.listensAt(agenda.nowMicros() + hearer.phaseMicros)
+        && hearer.seat.isTaken()
+        && hearer.station.canHear(sender.radio.station);
   }
 
   private int signalDbm(Station one, Station other, double metres) {

@@ -40,7 +40,6 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
 
   private @Nullable Listener listener;
   private Executor reports = Runnable::run;
-  private Duty duty = Duty.OFF;
   private byte @Nullable [] presence;
   private long advertiseMillis;
   private boolean extendedAdvertising = true;
@@ -93,6 +92,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
   public void start(Listener told) {
     require(listener == null && station.isOn(), "a second start, or one without power");
     listener = told;
+    station.setDuty(Duty.OFF);
     tellAt(agenda.nowMicros(), it -> it.switchedOn(extendedAdvertising));
   }
 
@@ -135,7 +135,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
 
   @Override
   public void scan(Duty wanted) {
-    if (listener != null) duty = wanted;
+    if (listener != null) station.setDuty(wanted);
   }
 
   @Override
@@ -241,10 +241,6 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     return listener != null;
   }
 
-  Duty duty() {
-    return duty;
-  }
-
   void sighted(PhoneRadio advertiser, byte[] bytes, int signalDbm) {
     station.activity.heardAdvertisement();
     if (listener != null && !station.isPaused())
@@ -281,7 +277,7 @@ public final class PhoneRadio implements harbor.node.link.bluetooth.Radio {
     powerCuts++;
     listener = null;
     reports = Runnable::run;
-    duty = Duty.OFF;
+    station.setDuty(Duty.FULL);
     presence = null;
     broadcasting = false;
     for (ConnectionEnd end : ends) end.losePower();

@@ -49,6 +49,7 @@ public final class Station {
   private boolean standsIn;
   private boolean paused;
   private boolean screenOn = true;
+  private Duty duty = Duty.FULL;
   private @Nullable PhoneRadio bluetooth;
 
   Station(String id, long address, Agenda agenda) {
@@ -84,6 +85,11 @@ public final class Station {
     screenOn = on;
   }
 
+  /** A radio that is not a started {@link PhoneRadio} listens all the time. */
+  void setDuty(Duty chosen) {
+    duty = chosen;
+  }
+
   /** Whether its radio on a floor is listening, at this time on the radio's own clock. */
   boolean listensAt(long micros) {
     int windows = windowsPerPeriod();
@@ -99,7 +105,6 @@ public final class Station {
 
   /** It listens in one window of so many; 0 stands for never. */
   private int windowsPerPeriod() {
-    Duty duty = bluetooth != null && bluetooth.isStarted() ? bluetooth.duty() : Duty.FULL;
     return switch (screenOn || duty == Duty.OFF ? duty : Duty.LOW) {
       case OFF -> 0;
       case LOW -> 10;

@@ -34,6 +34,7 @@ final class Uptime implements Receiver {
   private final VirtualClock clock;
   private final Agenda agenda;
   private final Audit audit;
+  private final boolean audited;
   private final Runnable afterAdvance;
   private final Map<Link, Link> links = new LinkedHashMap<>();
   private final Queue<Runnable> inputs = new ArrayDeque<>();
@@ -54,6 +55,7 @@ final class Uptime implements Receiver {
       Audit audit,
       Runnable afterAdvance) {
     this.audit = audit;
+    this.audited = !audit.equals(Audit.NONE);
     this.node = node;
     this.replica = replica;
     this.disk = disk;
@@ -91,7 +93,8 @@ final class Uptime implements Receiver {
     if (inputs.size() >= FRAMES_QUEUED_MAX && link.medium() != Link.Medium.INTERNET) return;
     tell(
         () -> {
-          if (peer == Link.EVERYONE || peers.contains(new Peer(link, peer))) audit.hears(frame);
+          if (audited && (peer == Link.EVERYONE || peers.contains(new Peer(link, peer))))
+            audit.hears(frame);
           replica.heard(attached(link), peer, frame);
         });
   }

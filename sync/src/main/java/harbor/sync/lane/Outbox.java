@@ -71,7 +71,7 @@ final class Outbox {
   long memoryBytes() {
     long bytes = riderBytes + 24L * riders.size();
     for (int i = 0; i < queuedBytes.length; i++)
-      bytes += queuedBytes[i] + 24L * queues.get(i).size();
+      if (queuedBytes[i] > 0) bytes += queuedBytes[i] + 24L * queues.get(i).size();
     for (Set<Integer> hints : mentions.values()) bytes += 64L * hints.size();
     return bytes;
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -46,6 +47,13 @@ final class Arrears {
   private record Line(int room, Sort sort) {}
 
   private final Map<Line, Set<Integer>> lines = new LinkedHashMap<>();
+
+  /**
+   * The keys of the lines. They are ranked far more often than they change, and a map is slow to
+   * walk.
+   */
+  private final List<Line> keys = new ArrayList<>();
+
   private final IntPredicate isWanted;
   private int count;
 
@@ -93,15 +101,21 @@ final class Arrears {
       if (last == null || rankOf(last) <= rankOf(line)) return;
       takeFrom(last);
     }
-    if (lines.computeIfAbsent(line, each -> new LinkedHashSet<>()).add(hint)) count++;
+    if (lines.computeIfAbsent(line, this::open).add(hint)) count++;
     if (line.sort() == Sort.TALK && isBacklog(line)) demote(line);
   }
 
   /** Talk that has piled up becomes catch-up, so that what is said next need not wait behind it. */
   private void demote(Line talk) {
     Set<Integer> hints = Objects.requireNonNull(lines.remove(talk));
+    keys.remove(talk);
     Line catchUp = new Line(talk.room(), Sort.CATCH_UP);
-    lines.computeIfAbsent(catchUp, each -> new LinkedHashSet<>()).addAll(hints);
+    lines.computeIfAbsent(catchUp, this::open).addAll(hints);
+  }
+
+  private Set<Integer> open(Line line) {
+    keys.add(line);
+    return new LinkedHashSet<>();
   }
 
   /** Returns whether it was among the room's catch-up. */
@@ -117,14 +131,18 @@ final class Arrears {
     Set<Integer> hints = lines.get(line);
     if (hints == null || !hints.remove(hint)) return false;
     count--;
-    if (hints.isEmpty()) lines.remove(line);
+    if (hints.isEmpty()) {
+      lines.remove(line);
+      keys.remove(line);
+    }
     return true;
   }
 
   /** The rank of what is next: the lower, the more urgent. */
   int nextRank() {
     int rank = Integer.MAX_VALUE;
-    for (Line line : lines.keySet()) rank = Math.min(rank, rankOf(line));
+    for (int i = 0; i < keys.size() && rank != TALK; i++)
+      rank = Math.min(rank, rankOf(keys.get(i)));
     return rank;
   }
 
@@ -147,7 +165,8 @@ final class Arrears {
     int hint = oldest.next();
     oldest.remove();
     count--;
-    if (!hints.isEmpty()) lines.put(line, hints);
+    if (hints.isEmpty()) keys.remove(line);
+    else lines.put(line, hints);
     return new Debt(hint, line.sort() != Sort.TALK);
   }
 

@@ -105,12 +105,14 @@ final class Shortfall {
 
   /** Whether a neighbour has just counted more events in some range than this node now holds. */
   boolean isFresh() {
+    if (counts.isEmpty()) return false;
     counts.values().removeIf(count -> isOld(count.upheldAt) || isMet(count.summary));
     return counts.values().stream()
         .anyMatch(count -> local.timers.since(count.atMillis) <= FRESH_MILLIS);
   }
 
   boolean exists() {
+    if (counts.isEmpty() && namings.isEmpty()) return false;
     counts.values().removeIf(count -> isOld(count.upheldAt) || isMet(count.summary));
     namings
         .entrySet()

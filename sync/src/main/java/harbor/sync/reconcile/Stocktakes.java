@@ -4,7 +4,7 @@ import harbor.sync.frame.Range;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
-import java.util.LinkedHashMap;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -18,7 +18,7 @@ final class Stocktakes {
 
   private final Local local;
   private final BiConsumer<Neighbour, Range> ask;
-  private final Map<Link.Medium, Stocktake> byMedium = new LinkedHashMap<>();
+  private final Map<Link.Medium, Stocktake> byMedium = new EnumMap<>(Link.Medium.class);
 
   Stocktakes(Local local, BiConsumer<Neighbour, Range> ask) {
     this.local = local;

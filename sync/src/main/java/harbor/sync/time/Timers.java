@@ -22,6 +22,9 @@ public final class Timers {
   private long nowMillis;
   private long serial;
 
+  /** When the next alarm is, or long ago if one was set or cancelled since that was worked out. */
+  private long nextMillis = LONG_AGO;
+
   public Timers(long nowMillis) {
     this.nowMillis = nowMillis;
   }
@@ -41,6 +44,11 @@ public final class Timers {
 
   /** Rings every alarm that is due, and returns when the next one is. */
   public long ring() {
+    if (nextMillis <= nowMillis) nextMillis = ringDue();
+    return nextMillis;
+  }
+
+  private long ringDue() {
     for (Entry next = entries.peek(); next != null; next = entries.peek()) {
       boolean current = next.alarm.atMillis == next.atMillis;
       if (current && next.atMillis > nowMillis) return next.atMillis;
@@ -69,6 +77,7 @@ public final class Timers {
     public void after(long delayMillis) {
       atMillis = nowMillis + delayMillis;
       entries.add(new Entry(atMillis, serial++, this));
+      nextMillis = LONG_AGO;
     }
 
     /** Like {@link #after}, but never postpones. */
@@ -81,6 +90,7 @@ public final class Timers {
     }
 
     public void cancel() {
+      if (isSet()) nextMillis = LONG_AGO;
       atMillis = NEVER;
     }
   }

@@ -1,6 +1,5 @@
 package harbor.node.link.bluetooth;
 
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,9 +28,5 @@ final class Latest<V> {
   void removeOldestWhile(Predicate<V> isOld) {
     Iterator<V> oldestFirst = notes.values().iterator();
     while (oldestFirst.hasNext() && isOld.test(oldestFirst.next())) oldestFirst.remove();
-  }
-
-  Collection<V> values() {
-    return notes.values();
   }
 }

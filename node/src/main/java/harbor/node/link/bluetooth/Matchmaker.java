@@ -34,11 +34,6 @@ final class Matchmaker {
   /** A mesh that sights another dials it about once in this time, however many phones it has. */
   private static final long MERGE_MEAN_MILLIS = 1_000;
 
-  private static final long SIGHTING_LASTS_MILLIS = 12_000;
-
-  /** Long enough to span the pauses of a phone that scans only now and then. */
-  private static final long CROWD_MEMORY_MILLIS = 180_000;
-
   private static final long SHUN_MILLIS = 30_000;
   private static final long PAUSE_MAX_MILLIS = 16_000;
   private static final int WEAK_DBM = -88;
@@ -54,35 +49,16 @@ final class Matchmaker {
   private static final int DIALLED_WHEN_WARY_MAX = 2;
 
   private final Random random;
-  private final Latest<Sighting> sightings = new Latest<>(128);
+  private final Sightings sightings;
   private final Latest<Long> shunnedUntil = new Latest<>(32);
-  private final Latest<Long> sightedAt = new Latest<>(256);
   private final Latest<Long> exposedUntil = new Latest<>(256);
   private long waryUntilMillis = Long.MIN_VALUE;
   private long pauseMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
-  Matchmaker(Random random) {
+  Matchmaker(Sightings sightings, Random random) {
+    this.sightings = sightings;
     this.random = random;
-  }
-
-  void sighted(Sighting sighting) {
-    sightings.put(sighting.presence().phone(), sighting);
-    sightedAt.put(sighting.presence().phone(), sighting.atMillis());
-  }
-
-  void forgetOld(long nowMillis) {
-    sightings.removeOldestWhile(each -> nowMillis - each.atMillis() >= SIGHTING_LASTS_MILLIS);
-    sightedAt.removeOldestWhile(at -> nowMillis - at >= CROWD_MEMORY_MILLIS);
-  }
-
-  /** The size of the crowd, even if few of it are {@link #inSight} of a phone in a pocket. */
-  int sightedLately() {
-    return sightedAt.values().size();
-  }
-
-  int inSight() {
-    return sightings.values().size();
   }
 
   boolean isShort(Presence self, int wanted, List<Channel> neighbours, long nowMillis) {
@@ -140,12 +116,12 @@ final class Matchmaker {
   /** Of all in its mesh who sight another, about one should dial. */
   private boolean isOurTurnToMerge(Presence self) {
     int foreign = 0;
-    for (Sighting each : sightings.values()) if (isForeign(each.presence(), self)) foreign++;
-    return foreign > 0 && random.nextInt(1 + inSight() - foreign) == 0;
+    for (Sighting each : sightings.inSight()) if (isForeign(each.presence(), self)) foreign++;
+    return foreign > 0 && random.nextInt(1 + sightings.countInSight() - foreign) == 0;
   }
 
   private List<Sighting> others(List<Channel> neighbours) {
-    List<Sighting> others = new ArrayList<>(sightings.values());
+    List<Sighting> others = new ArrayList<>(sightings.inSight());
     for (Channel each : neighbours) others.removeIf(it -> it.presence().phone() == each.phone());
     return others;
   }

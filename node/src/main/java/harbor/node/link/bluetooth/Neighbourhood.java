@@ -40,6 +40,7 @@ final class Neighbourhood {
   private final LongSupplier peerNumbers;
   private final int self;
   private final MeshName name;
+  private final Sightings sightings = new Sightings();
   private final Matchmaker matchmaker;
   private final PartitionWatch partitions = new PartitionWatch();
   private final Map<Radio.Connection, Channel> channels = new LinkedHashMap<>();
@@ -69,7 +70,7 @@ final class Neighbourhood {
     this.changedAtMillis = nowMillis;
     this.self = random.nextInt();
     this.name = new MeshName(self, nowMillis);
-    this.matchmaker = new Matchmaker(random);
+    this.matchmaker = new Matchmaker(sightings, random);
   }
 
   int size() {
@@ -81,11 +82,11 @@ final class Neighbourhood {
   }
 
   int inSight() {
-    return matchmaker.inSight();
+    return sightings.countInSight();
   }
 
   int sightedLately() {
-    return matchmaker.sightedLately();
+    return sightings.countLately();
   }
 
   /** Whether it has no way to hear anyone. */
@@ -113,7 +114,7 @@ final class Neighbourhood {
           || isUnwanted(each, nowMillis)) close(each, nowMillis);
     cutShortALoneDial(nowMillis);
     name.tick(nowMillis);
-    matchmaker.forgetOld(nowMillis);
+    sightings.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
     advertise(presence.asAdvertised(partitions.markAt(presence.beat())));
     for (Channel each : channels.values()) greet(each, nowMillis);
@@ -148,7 +149,7 @@ final class Neighbourhood {
   void sighted(Radio.Address address, byte[] bytes, int signalDbm, long nowMillis) {
     Presence presence = Presence.decode(tag, bytes);
     if (presence == null || presence.phone() == self) return;
-    matchmaker.sighted(new Sighting(address, presence, signalDbm, nowMillis));
+    sightings.add(new Sighting(address, presence, signalDbm, nowMillis));
     if (!listener) return;
     if (partitions.sighted(presence, nowMillis)) observer.sightedOtherPartition();
     if (presence.isListener())
