@@ -29,9 +29,10 @@ record Cost(int seconds, double cores, double gibibytes, int shards, List<String
     return costs;
   }
 
-  /** Each step gets about an eighth of the share of the one before, when the cores are full. */
+  /** Who gets a core first when all are full. */
   int niceness() {
     if (marks.contains("deadlines")) return 0;
+    if (marks.contains("critical")) return 3;
     return marks.contains("patient") ? 19 : 10;
   }
 

@@ -24,7 +24,7 @@ class SummitRadiosIT {
   private static final List<String> SCENARIOS = List.of("summit-floor", "summit-links");
 
   private static final Path OUT = Path.of("target/summit-radios");
-  private static final int CORES_EACH = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final String LATE = "BROKEN: caught_up ";
   private static final Map<String, Process> RUNS = new HashMap<>();
 
@@ -37,7 +37,7 @@ class SummitRadiosIT {
       String out = "--out=" + OUT.resolve(name);
       ProcessBuilder run =
           command(name, "../harbor", "lab", "run", scenario, "--mode=simulated", out);
-      run.environment().put("HARBOR_JAVA_OPTS", "-Xmx12g -XX:ActiveProcessorCount=" + CORES_EACH);
+      run.environment().put("HARBOR_JAVA_OPTS", "-Xmx12g -XX:ActiveProcessorCount=" + CORES);
       RUNS.put(name, run.start());
     }
   }
