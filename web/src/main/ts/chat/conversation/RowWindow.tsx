@@ -50,6 +50,8 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
   private scrolling: number | undefined;
   private viewing: number | undefined;
   private readonly scrolledBy: Row[][] = [];
+  /** What was on the screen before a scroll. It is gone by the time that its first event comes. */
+  private lastHeld: Row[] = [];
 
   /** Puts a row in the middle of the screen, and returns it once it is there. */
   goTo(key: string): Promise<Element | undefined> {
@@ -123,7 +125,6 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
 
   private readonly onScroll = () => {
     if (!this.follow()) return false;
-    this.scrolledBy.push(this.drawn.rows.slice(...this.onScreen()));
     const centre = this.anchor ? this.indexOf(this.anchor.key) : this.props.rows.length;
     if (Math.abs(centre - this.drawn.centre) > DRIFT_ROWS) this.forceUpdate();
     this.viewSoon();
@@ -149,6 +150,7 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
     const scroller = this.scroller.current;
     if (!scroller || scroller.scrollTop === this.knownScrollTop) return false;
     this.takeAnchor();
+    this.scrolledBy.push(this.lastHeld.splice(0), this.rowsOnScreen());
     clearTimeout(this.scrolling);
     this.scrolling = setTimeout(this.onRest, REST_MILLIS);
     return true;
@@ -191,6 +193,7 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
     this.knownScrollTop = scroller.scrollTop;
     // An end of the list is in the way.
     if (Math.abs(this.drift()) > 1) this.takeAnchor();
+    this.lastHeld = this.rowsOnScreen();
     this.viewSoon();
   }
 
@@ -206,6 +209,10 @@ export class RowWindow<Row extends { key: string }> extends Component<Props<Row>
       this.props.onView(...this.onScreen(), !this.anchor, this.scrolledBy.splice(0));
     }, REST_MILLIS);
   };
+
+  private rowsOnScreen(): Row[] {
+    return this.drawn.rows.slice(...this.onScreen());
+  }
 
   private onScreen(): [from: number, to: number] {
     const { top, bottom } = this.scroller.current!.getBoundingClientRect();

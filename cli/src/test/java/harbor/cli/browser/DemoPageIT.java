@@ -36,6 +36,11 @@ class DemoPageIT extends BrowserTest {
       assertThat(zoe).not().containsText("East hall here");
 
       tab.button("Let two phones meet").click();
+      tab.button("Bring the internet back").waitFor();
+      tab.find(SWITCH, "^Bluetooth").click();
+      assertThat(tab.page().getByLabel("Tour")).containsText("Bluetooth between the halls is off");
+      tab.photograph("demo-disturbed");
+      tab.button("Undo that").click();
       tab.page().getByText("One slow link was enough").waitFor();
       assertThat(verdict.textContent()).as("when the tour says so").contains("2 different");
       assertThat(zoe).containsText("East hall here");

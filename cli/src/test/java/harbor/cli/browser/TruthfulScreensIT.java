@@ -124,6 +124,54 @@ class TruthfulScreensIT extends BrowserTest {
   }
 
   @Test
+  void aFastScrollLeavesNothingUnreadAndADeletionLosesNoEdit() throws Exception {
+    Host gateway = start(GATEWAY);
+    String room = gateway.createRoom("Workshop");
+    Tab tab = browsers.open(linkOf(gateway, "u3"));
+    tab.button("Start chatting").click();
+    tab.find(LINK, "Browse rooms").click();
+    tab.button("Join Workshop").click();
+    Chat ana = new Chat(tab);
+    ana.composer().waitFor();
+    tab.button("Back").click();
+    gateway.sayMany(room, "Chatter", 90);
+    assertThat(tab.page().getByLabel("90 unread")).isVisible();
+
+    tab.find(LINK, "^Workshop").click();
+    assertThat(ana.message("Chatter 1.")).isInViewport();
+    ana.timeline()
+        .evaluate(
+            """
+            async (log) => {
+              for (let i = 0; i < 30; i++) {
+                await new Promise((next) => requestAnimationFrame(() => setTimeout(next)));
+                log.scrollTop += 300;
+              }
+            }""");
+    assertThat(tab.page()).hasTitle("Workshop · Harbor");
+
+    ana.send("Typo");
+    String id = ana.message("Typo").getAttribute("data-event-id");
+    String path = "rooms/" + RunningNode.id(room);
+    String pin = path + "/state/chat.harbor.setting/pin." + id.substring(1);
+    gateway.call("PUT", pin, Map.of("value", "pinned"));
+    assertThat(tab.page().locator(".pin-bar")).containsText("Typo");
+    ana.choose(ana.message("Typo"), "Edit");
+    ana.composer().fill("A long and careful rewording");
+    gateway.toBrowsers().cut();
+    tab.button("^Save$").click();
+    assertThat(ana.composer()).hasValue("");
+    gateway.call("PUT", path + "/redact/" + id + "/1", Map.of());
+    gateway.toBrowsers().mend();
+
+    assertThat(ana.composer()).hasValue("A long and careful rewording");
+    assertThat(tab.page().getByText("Your text is kept here")).isVisible();
+    assertThat(ana.row("Your edit")).hasCount(0);
+    assertThat(tab.page().locator(".pin-bar")).hasCount(0);
+    tab.audit("edit-rescued");
+  }
+
+  @Test
   void aSpammerCanBeBannedAfterHeHasLeftAndNothingOfHimStays() throws Exception {
     venue.addOrganiser("Olga");
     Host gateway = start(GATEWAY);
