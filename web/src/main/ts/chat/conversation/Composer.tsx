@@ -62,8 +62,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
       )}
       {isRescued && (
         <p class="problem" role="alert">
-          The message that you edited has been deleted. Your text is kept here, to send as a new
-          one.
+          The message that you edited is gone. Your text is kept here, to send as a new one.
         </p>
       )}
       {wait > 0 && !editing && (

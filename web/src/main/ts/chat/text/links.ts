@@ -3,16 +3,20 @@ import { UNSPACED } from "./scripts";
 // Only the web's two schemes; and no invisible character, which could make one address look like
 // another. Punctuation and symbols beyond ASCII are the sentence's, but for those that join names.
 const CANDIDATE = /\bhttps?:\/\/(?:[!#-;=?-_a-~\p{L}\p{M}\p{N}]|[–·・](?=\p{L}))+/giu;
+const SCHEME = /\bhttps?:\/\//i;
 const OPENER_OF: Record<string, string> = { ")": "(", "]": "[", "}": "{" };
 const ENDS_SENTENCE = ".,;:!?'*";
 
 /** Where the addresses in a text begin and end. */
 export function addressesIn(text: string): { from: number; to: number }[] {
   const found = [];
-  const pattern = new RegExp(CANDIDATE);
-  for (let match; (match = pattern.exec(text));) {
-    pattern.lastIndex = match.index + lengthOfAddress(match[0]);
-    found.push({ from: match.index, to: pattern.lastIndex });
+  for (const { 0: candidate, index } of text.matchAll(CANDIDATE)) {
+    // Another may follow it with no space between.
+    for (let at = 0, gap = 0; gap >= 0; gap = candidate.slice(at).search(SCHEME)) {
+      const from = at + gap;
+      at = from + lengthOfAddress(candidate.slice(from));
+      found.push({ from: index + from, to: index + at });
+    }
   }
   return found;
 }

@@ -16,6 +16,8 @@ export interface Mention {
 }
 
 const AT = /[@＠]/g;
+/** So that a name of nothing else cannot have a text of nothing else read 64 times. */
+const ATS_IN_NAME_MAX = 2;
 /** What a node adds to a name that could be taken for another. */
 export const BADGE_NUMBER = / \(u\d+\)$/;
 
@@ -64,8 +66,12 @@ export class NameIndex {
 
   private longestAt(text: string, from: number): Mention | undefined {
     let longest: Mention | undefined;
-    for (let [to, form] = [from + 1, ""]; to < text.length && this.hasFormBeginning(form);) {
+    for (
+      let [to, form, ats] = [from + 1, "", 0];
+      to < text.length && this.hasFormBeginning(form);
+    ) {
       const letter = letterAt(text, to);
+      if ("@＠".includes(letter) && ++ats > ATS_IN_NAME_MAX) break;
       to += letter.length;
       form += folded(letter);
       const users = this.users.get(form);

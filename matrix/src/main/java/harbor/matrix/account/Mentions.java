@@ -44,6 +44,9 @@ public final class Mentions {
   /** The JDK normalises a run of marks in quadratic time, and no language needs a longer one. */
   private static final Pattern EXCESS_MARKS = Pattern.compile("(\\p{M}{8})\\p{M}+");
 
+  /** Each costs a look at every member's name, and the sender chooses how many there are. */
+  private static final int OUTDONE_MAX = 64;
+
   private Mentions() {}
 
   /** Whether the message lists the user or answers the user. */
@@ -73,12 +76,14 @@ public final class Mentions {
       Ids.user(user).substring(1), folded(name), folded(BADGE_NUMBER.matcher(name).replaceAll(""))
     };
     Collection<String> rivals = null;
+    int outdone = 0;
     for (int at = prose.indexOf('@'); at >= 0; at = prose.indexOf('@', at + 1)) {
       for (String form : forms) {
         if (!isAt(form, prose, at)) continue;
         if (rivals == null)
           rivals = others.get().stream().map(Mentions::folded).collect(Collectors.toList());
         if (!isOutdone(form, rivals, prose, at)) return true;
+        if (++outdone == OUTDONE_MAX) return false;
       }
     }
     return false;
