@@ -124,21 +124,22 @@ class OldReleasesIT {
     assertThat(person("Ana", phone).lastDelivery()).isEqualTo("only_on_this_device");
     phone.kill();
 
-    List<String> badges = Files.readAllLines(folder.resolve("fest/badges.csv"));
+    Map<String, String> before = codesByHolder();
     Files.writeString(folder.resolve("attendees.csv"), "Gus,\n", StandardOpenOption.APPEND);
     Files.writeString(folder.resolve("venue.conf"), "[room Lunch]\n", StandardOpenOption.APPEND);
     shell.runHarbor("venue make fest venue.conf attendees.csv");
-    List<String> added = new ArrayList<>(Files.readAllLines(folder.resolve("fest/badges.csv")));
-    assertThat(added).containsAll(badges);
-    added.removeAll(badges);
+    Map<String, String> added = codesByHolder();
+    assertThat(added.keySet()).containsAll(before.keySet());
+    added.keySet().removeAll(before.keySet());
     assertThat(added).hasSize(1);
-    Files.writeString(folder.resolve("Gus.badge"), added.get(0).split(",", 5)[4]);
+    Files.writeString(folder.resolve("Gus.badge"), added.values().iterator().next());
 
     String toHome = " --home 127.0.0.1:" + SmallVenue.portOf(home);
     start("phone --data new-phone" + toHome);
     Person gus = newcomer("Gus", toHome);
     gus.says("New here", Map.of());
-    olga.awaitTexts("Unsent on the phone", "New here");
+    newcomer("Fay", toHome).says("With the old print", Map.of());
+    olga.awaitTexts("Unsent on the phone", "New here", "With the old print");
     Shell.await(
         "the new room is listed",
         () -> gus.node.call("GET", "v3/publicRooms", "").toString().contains("Lunch"));
@@ -146,6 +147,16 @@ class OldReleasesIT {
         .isEqualTo("Lost and found");
     assertThat(olga.get("lobby", "state/m.room.power_levels").at("/users/" + user("Ben")).asInt())
         .isZero();
+  }
+
+  /** By the badge's number and its holder's name. */
+  private Map<String, String> codesByHolder() throws Exception {
+    Map<String, String> codes = new HashMap<>();
+    for (String row : Files.readAllLines(folder.resolve("fest/badges.csv"))) {
+      String[] cells = row.split(",", 5);
+      codes.put(cells[0] + " " + cells[1], cells[4]);
+    }
+    return codes;
   }
 
   private void unpack(String release) throws Exception {
