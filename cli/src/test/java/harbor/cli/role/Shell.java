@@ -16,6 +16,9 @@ public record Shell(Path folder, List<String> prefix) {
       Path.of(System.getProperty("harbor.jar"), "../../../harbor").normalize().toString();
   private static final long PATIENCE_SECONDS = 90;
 
+  /** No promise: it only ends a command that hangs. A whole benchmark is one command. */
+  private static final long COMMAND_MINUTES_MAX = 10;
+
   record Outcome(int exitCode, String output) {}
 
   Shell(Path folder) {
@@ -34,7 +37,7 @@ public record Shell(Path folder, List<String> prefix) {
     var unused =
         process
             .onExit()
-            .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+            .orTimeout(COMMAND_MINUTES_MAX, TimeUnit.MINUTES)
             .exceptionally(late -> process.destroyForcibly());
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Outcome(process.waitFor(), output.strip());

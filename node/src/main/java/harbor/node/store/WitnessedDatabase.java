@@ -39,7 +39,18 @@ final class WitnessedDatabase extends ForwardingDatabase {
 
   /** Fails if confirmed commits are gone. Call this before SQLite sees the log. */
   static void inspect(SqliteDriver driver, Path file) {
-    OptionalInt confirmed = new Witness(Sqlite.witnessOf(file)).read();
+    Witness witness = new Witness(Sqlite.witnessOf(file));
+    OptionalInt confirmed = witness.read();
+    try {
+      inspect(driver, file, confirmed);
+    } catch (StorageException damage) {
+      // We hold no lock yet, and a log that is being written looks torn to whoever reads it slowly.
+      if (witness.read().equals(confirmed)) throw damage;
+      throw new StorageException(Reason.IN_USE, "another node is using " + file, damage);
+    }
+  }
+
+  private static void inspect(SqliteDriver driver, Path file, OptionalInt confirmed) {
     ByteBuffer firstPage = WriteAheadLog.inspect(Sqlite.logOf(file), Sqlite.PAGE_BYTES);
     if (!confirmed.isPresent()) return;
     int held =
