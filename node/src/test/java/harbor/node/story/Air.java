@@ -7,6 +7,7 @@ import harbor.sync.link.Link;
 import harbor.sync.parcel.Parcels;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,26 @@ final class Air {
   /** From now on such items, and no others, vanish from the frames that carry them. */
   void jam(Predicate<Item> items) {
     jammed = items;
+  }
+
+  /**
+   * From now on nothing gets through that shows the event, nor the end of a deflated parcel of it.
+   */
+  void withhold(Event event) {
+    Map<Integer, List<Item.Share>> parcels = new HashMap<>();
+    jam(
+        item -> {
+          if (reveals(item, event)) return true;
+          if (!(item instanceof Item.Share share)) return false;
+          List<Item.Share> passed =
+              parcels.computeIfAbsent(share.parcel(), id -> new ArrayList<>());
+          passed.add(share);
+          boolean shows =
+              Parcels.contentsOf(passed).stream()
+                  .anyMatch(bytes -> Arrays.equals(bytes, event.bytes()));
+          if (shows) passed.remove(passed.size() - 1);
+          return shows;
+        });
   }
 
   /** Who in a hall has sent this short event whole, once for each time. */

@@ -227,7 +227,7 @@ class HostedTest {
     MemoryStore backup = gateway.disk.copy();
     RoomEvent last = askAs(guest, new Action.Post("Last", null)).event();
     venue.meet(gateway, ben);
-    venue.air.jam(item -> Air.reveals(item, last));
+    venue.air.withhold(last);
     gateway.restartWith(backup);
     return last;
   }
