@@ -120,12 +120,8 @@ function Content({ room, message }: { room: Room; message: Message }) {
     return (
       <p class="text">
         {words && <s dir="auto">{words}</s>}
-        {withdrawn === UNEXPLAINED
-          ? `It is ${NOT_HERE}`
-          : awaitsRestoring(id)
-            ? "Waiting for a moderator to restore it"
-            : `Withdrawn: ${whyWithdrawn(withdrawn)}`}
-        .
+        {withdrawn === UNEXPLAINED ? `It is ${NOT_HERE}` : `Withdrawn: ${whyWithdrawn(withdrawn)}`}.
+        {awaitsRestoring(id) && " Waiting for a moderator to restore it."}
       </p>
     );
   }
