@@ -6,8 +6,11 @@ import harbor.room.wire.WireWriter;
 
 /**
  * Notices a network that passes small multicast and drops large, as a tunnel between access points
- * may. A node that has multicast large frames names the largest in a beacon. One that keeps hearing
- * such beacons, and never the frames, takes multicast to be blocked.
+ * may. Now and then a node follows a large frame with a beacon that names its size. One that keeps
+ * hearing such beacons, and never the frames, takes multicast to be blocked.
+ *
+ * <p>The beacon goes straight behind its frame, so that a full queue drops both or neither. Sent
+ * apart, they would make a full channel look like a limit on size.
  */
 final class LargeFrames {
   private static final int SMALL_BYTES_MAX = PathMtu.DATAGRAM_BYTES_MIN - Packet.FRAME_HEADER_BYTES;
@@ -30,7 +33,8 @@ final class LargeFrames {
   private final Wire wire;
   private int largestSent;
   private int bytesSent;
-  private long firstSentMillis;
+  private long nowMillis;
+  private long reportedMillis = Long.MIN_VALUE / 2;
   private int largestHeard;
   private long largestHeardMillis;
   private int smallestMissed = Integer.MAX_VALUE;
@@ -41,22 +45,25 @@ final class LargeFrames {
     this.wire = wire;
   }
 
+  /** Call this straight after a frame has been multicast. */
   void sent(int bytes) {
     if (bytes <= SMALL_BYTES_MAX) return;
     largestSent = Math.max(largestSent, bytes);
     bytesSent += bytes;
+    // The largest frames tell most, so a report waits as long again for one of them.
+    int patience = bytes == largestSent ? 1 : 2;
+    if (bytesSent < patience * REPORT_AFTER_BYTES
+        && nowMillis - reportedMillis < patience * REPORT_AFTER_MILLIS) return;
+    wire.multicast(Kind.BEACON, new WireWriter().fixed(2, bytes).toBytes());
+    largestSent = 0;
+    bytesSent = 0;
+    reportedMillis = nowMillis;
   }
 
   void tick(long nowMillis) {
+    this.nowMillis = nowMillis;
     if (areDropped() && nowMillis - missedMillis >= RETRY_MILLIS) misses--;
     if (misses > 0 && nowMillis - missedMillis >= FORGET_MILLIS) forgetMisses();
-    if (bytesSent >= REPORT_AFTER_BYTES
-        || (bytesSent > 0 && nowMillis - firstSentMillis >= REPORT_AFTER_MILLIS)) {
-      wire.multicast(Kind.BEACON, new WireWriter().fixed(2, largestSent).toBytes());
-      largestSent = 0;
-      bytesSent = 0;
-    }
-    if (bytesSent == 0) firstSentMillis = nowMillis;
   }
 
   /** Takes a frame or a beacon that came by multicast. */

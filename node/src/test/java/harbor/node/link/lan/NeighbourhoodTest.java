@@ -423,6 +423,22 @@ class NeighbourhoodTest {
     assertThat(hall.floodByUnicast()).isEqualTo(reachedByUnicast);
   }
 
+  @Test
+  void largeFramesThatAFullQueueDropsAreNotTakenForALimit() {
+    hall.startCrowd(10);
+    hall.pass(60);
+    hall.peersEverMade = 0;
+
+    for (int second = 0; second < 60; second++) {
+      hall.reaches = (from, to) -> false;
+      for (Phone each : hall.phones.values()) each.node.send(Link.EVERYONE, new byte[1_399]);
+      hall.reaches = (from, to) -> true;
+      talk(1, 1, 2);
+    }
+
+    assertThat(hall.peersEverMade).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"548, 0", "700, 0", "972, 0", "1258, 0", "1399, 0", "1258, 1000"})
   void largeFramesReachAPeerOverAPathThatDropsLargeDatagrams(int bytesMax, int oneWayMillis) {
