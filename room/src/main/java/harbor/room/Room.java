@@ -36,6 +36,9 @@ public interface Room {
   /** Null also if a redaction of version 2 has annulled the winning event. */
   @Nullable String setting(String key);
 
+  /** For people to read: null after any redaction, whose author may lack the right to set one. */
+  @Nullable String shownSetting(String key);
+
   Membership membership(UserId user);
 
   @Nullable Member member(UserId user);

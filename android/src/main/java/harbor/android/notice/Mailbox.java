@@ -106,7 +106,7 @@ public final class Mailbox implements harbor.node.Listener {
         new MessageNotices.Message(
             message.placed().id(),
             Ids.room(room.id()),
-            Objects.toString(room.setting(Body.Setting.NAME), ""),
+            Objects.toString(room.shownSetting(Body.Setting.NAME), ""),
             nameOf(message.placed().roomEvent().sender()),
             Mentions.textOf(message),
             importance));

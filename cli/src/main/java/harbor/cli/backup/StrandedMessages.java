@@ -57,20 +57,22 @@ final class StrandedMessages {
     }
   }
 
-  /** Those that need, directly or not, an event that is not among them. */
+  /** Those that need or link to, directly or not, an event that is not among them. */
   private static Set<EventId> waitingAmong(List<Event> found) {
     Map<EventId, List<EventId>> neededBy = new HashMap<>();
     for (Event event : found) {
-      for (EventId need : event.needs())
-        neededBy.computeIfAbsent(need, unused -> new ArrayList<>()).add(event.id());
+      List<EventId> needs = new ArrayList<>(event.needs());
+      if (event instanceof RoomEvent talk && talk.link() != null) needs.add(talk.link());
+      for (EventId need : needs)
+        neededBy.computeIfAbsent(need.asLink(), unused -> new ArrayList<>()).add(event.id());
     }
     Set<EventId> missing = new HashSet<>(neededBy.keySet());
     missing.remove(EventId.VENUE);
-    for (Event event : found) missing.remove(event.id());
+    for (Event event : found) missing.remove(event.id().asLink());
     Set<EventId> waiting = new HashSet<>();
     for (Deque<EventId> open = new ArrayDeque<>(missing); !open.isEmpty(); ) {
       for (EventId next : neededBy.getOrDefault(open.remove(), List.of()))
-        if (waiting.add(next)) open.add(next);
+        if (waiting.add(next)) open.add(next.asLink());
     }
     return waiting;
   }

@@ -12,7 +12,8 @@ final class JsonLines implements Format {
   @Override
   public String heading(Room room, List<String> warnings) {
     ObjectNode json = Json.object().put("type", "room").put("id", Ids.room(room.id()));
-    json.put("name", room.setting(Setting.NAME)).put("topic", room.setting(Setting.TOPIC));
+    json.put("name", room.shownSetting(Setting.NAME))
+        .put("topic", room.shownSetting(Setting.TOPIC));
     warnings.forEach(json.putArray("warnings")::add);
     return json.toString();
   }

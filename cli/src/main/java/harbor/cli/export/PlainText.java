@@ -21,7 +21,7 @@ final class PlainText implements Format {
   private final Map<EventId, Integer> numbers = new HashMap<>();
 
   static String nameOf(Room room) {
-    return oneLine(Objects.requireNonNullElse(room.setting(Setting.NAME), "Unnamed room"));
+    return oneLine(Objects.requireNonNullElse(room.shownSetting(Setting.NAME), "Unnamed room"));
   }
 
   @Override

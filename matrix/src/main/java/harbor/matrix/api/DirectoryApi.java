@@ -99,8 +99,8 @@ final class DirectoryApi {
   private static List<Listing> listings(Replica replica) {
     List<Listing> listings = new ArrayList<>();
     for (Room room : replica.history().directory()) {
-      String name = room.setting(Body.Setting.NAME);
-      String topic = room.setting(Body.Setting.TOPIC);
+      String name = room.shownSetting(Body.Setting.NAME);
+      String topic = room.shownSetting(Body.Setting.TOPIC);
       listings.add(
           new Listing(
               room.id(),

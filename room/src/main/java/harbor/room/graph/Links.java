@@ -3,14 +3,16 @@ package harbor.room.graph;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the link from talk to its device's previous talk: section 4 of the protocol. */
 final class Links {
   private Links() {}
 
-  /** The placed talk that the link of this talk leads to, given its room and its time. */
-  static @Nullable Placed follow(EventStore store, RoomEvent talk, EventId room, long time) {
+  /** The placed talk that the link of this talk leads to, given its time and its room. */
+  static @Nullable Placed follow(
+      EventStore store, RoomEvent talk, long time, Predicate<EventId> isItsRoom) {
     EventId link = talk.link();
     if (link == null) return null;
     Placed found = null;
@@ -19,7 +21,7 @@ final class Links {
           each.id().asLink().equals(link)
               && each.event() instanceof RoomEvent before
               && before.sharesChainWith(talk)
-              && each.room().equals(room)
+              && isItsRoom.test(each.room())
               && each.time() < time;
       // An author can afford to find two ids that begin alike.
       if (fits && (found == null || each.id().compareTo(found.id()) < 0)) found = each;

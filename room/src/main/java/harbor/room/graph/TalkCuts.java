@@ -125,7 +125,7 @@ final class TalkCuts {
     EventId link = talk.roomEvent().link();
     if (link == null) return IdNumbers.NONE;
     followedAuthors.add(id.author());
-    reached = Links.follow(store, talk.roomEvent(), talk.room(), talk.time());
+    reached = Links.follow(store, talk.roomEvent(), talk.time(), talk.room()::equals);
     if (reached != null) return numbers.add(reached.id());
     danglingLinks.add(link);
     return IdNumbers.NONE;

@@ -13,6 +13,7 @@ import java.util.Map;
 final class GapWatch {
   private static final int GAPS_MAX = 32;
   private static final int COPIES_MAX = 6;
+  private static final int SHORT_REPORT_MAX = 8;
   private static final int UNKNOWN = -1;
   private static final long REST_MIN_MILLIS = 1_500;
   private static final long BACK_OFF_MILLIS = 100;
@@ -116,17 +117,18 @@ final class GapWatch {
     if (due.isEmpty()) return;
     Item request = new Item.Gaps(due);
     lane.send(Priority.CONTROL, request);
-    sendAgain(request, 2);
+    // A long list is of an outage, or a lie, and is not worth more than two.
+    sendAgain(request, 2, due.size() > SHORT_REPORT_MAX ? 2 : COPIES_MAX);
   }
 
   /** Where losses come in runs, a second copy is mostly lost with the first. */
-  private void sendAgain(Item request, int copy) {
+  private void sendAgain(Item request, int copy, int copiesMax) {
     if (lane.channel.isFull() || lane.channel.isCongested()) return;
     lane.doAgain(
         () -> {
           lane.send(Priority.CONTROL, request);
-          if (copy < COPIES_MAX && losses.comeInRuns() && losses.isRisky(copy))
-            sendAgain(request, copy + 1);
+          if (copy < copiesMax && losses.comeInRuns() && losses.isRisky(copy))
+            sendAgain(request, copy + 1, copiesMax);
         });
   }
 }
