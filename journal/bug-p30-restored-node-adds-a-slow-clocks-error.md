@@ -19,3 +19,5 @@ For the other events the guess remains. The node goes by its own last event, unl
 **Where no fix can exist.** In one run, two phones whose clocks are ten minutes slow speak at 10:10. In another, their clocks are right, the room is ten minutes ahead, and they speak at 10:00. The events have the same bytes. If nobody within reach had them before 10:11, then all that the node can hold or hear is the same in both runs, and it signs the same event. In the second run it must go ten minutes ahead, or it can come before a message of its own that has not come back. In the first run that puts the room ahead. To wait for somebody who knows is to refuse without a bound. Harbor keeps the sender's order. Fast clocks are the mirror case: their events are those of right clocks that spoke later.
 
 **Could the bound be given up?** To keep the host read-only until it meets the home server would silence its hall for as long as the internet is down. [P31](bug-p31-restored-alone-after-a-jump.md) shows why no finite wait helps, and why the messages are worth more than their order. The status page now warns of a time that nobody has confirmed.
+
+**A hole that version 3 showed.** If the slow speakers' talk came back before the node's own first event, the node asked only about that event, and the answer cleared no later doubt. It now asks about the room's last doubtful event (`LostRoomClockTest.itsFirstMessageWaitsForTheAnswer`).

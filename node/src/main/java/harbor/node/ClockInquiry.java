@@ -62,7 +62,8 @@ final class ClockInquiry implements RoomTimePoll.Source {
     for (Placed placed : group.placed) {
       if (lostAt.containsKey(placed.room()) || !showsLoss(placed)) continue;
       lostAt.put(placed.room(), clock.steadyMillis());
-      toAsk.put(placed.room(), placed);
+      // Others' talk may have come first, and an answer clears no doubt about a later event.
+      toAsk.put(placed.room(), archive.orderClock.lastInDoubtFrom(placed));
     }
     for (Placed placed : group.doubtful)
       if (archive.isHost || isLost(placed.room())) toAsk.put(placed.room(), placed);

@@ -224,6 +224,16 @@ final class OrderClock implements RoomTimeExchange.Source {
     return !justSigned.contains(placed.id()) && lateEvents.note(placed, roomTime, venueMillis());
   }
 
+  /** The room's last doubtful event, if that comes after this one; else this one. */
+  Placed lastInDoubtFrom(Placed placed) {
+    long doubted = lateEvents.doubtedUpTo(placed.room());
+    if (doubted <= placed.time()) return placed;
+    OrderKey after = new OrderKey(doubted + 1, EventId.VENUE);
+    for (Placed each : store.events().pageBefore(placed.room(), after, RECENT_EVENTS))
+      if (each.time() == doubted) return each;
+    return placed;
+  }
+
   /** Null if the clock is only this node's own unconfirmed time, which may be fast. */
   RoomTimePoll.@Nullable Reading read(EventId room) {
     long millis = nowMillis(room);
