@@ -135,7 +135,8 @@ await obey({
       .getThreads()
       .flatMap((thread) => thread.events.filter((each) => each.getType() === "m.room.message"))
       .map((each) => each.getContent().body),
-  topic: () => [room().currentState.getStateEvents("m.room.topic", "")?.getContent().topic ?? "(none)"],
+  // Matrix takes an empty topic for none.
+  topic: () => [room().currentState.getStateEvents("m.room.topic", "")?.getContent().topic || "(none)"],
   removeTopic: () => client.redactEvent(roomId, room().currentState.getStateEvents("m.room.topic", "").getId()),
 });
 process.exit(0);

@@ -45,8 +45,18 @@ final class WitnessedDatabase extends ForwardingDatabase {
       inspect(driver, file, confirmed);
     } catch (StorageException damage) {
       // We hold no lock yet, and a log that is being written looks torn to whoever reads it slowly.
-      if (witness.read().equals(confirmed)) throw damage;
+      // Damage is still there at a second look, and no commit has been made meanwhile.
+      if (looksDamaged(driver, file, confirmed) && witness.read().equals(confirmed)) throw damage;
       throw new StorageException(Reason.IN_USE, "another node is using " + file, damage);
+    }
+  }
+
+  private static boolean looksDamaged(SqliteDriver driver, Path file, OptionalInt confirmed) {
+    try {
+      inspect(driver, file, confirmed);
+      return false;
+    } catch (StorageException again) {
+      return true;
     }
   }
 
