@@ -45,7 +45,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [K22](bug-k22-unread-streams-fill-the-heap.md) | Streams that were not read could fill the home server's heap | fixed | `HomeListenerTest.shortFramesThatAPeerDoesNotReadTakeNoMoreMemoryThanLongOnes`, `HomeListenerTest.peersThatDoNotReadAreBoundedInSumAndOneThatReadsIsKept` | One more copy of each TLS record that is sent; while the bound is reached, an honest stream that has most unsent is closed too, and is dialled again |
 | [K23](bug-k23-marks-beyond-256-events.md) | A stock client's marks were wrong beyond its user's last 256 events | fixed | `StockGapTest.everyMarkComesOffInAGapHoweverMuchItsAuthorHasSaidSince`, `StockGapTest.aNewLoginIsGivenTheMarkOfEveryMessageThatHasNotLeft` | After a gap, a client that may hold a mark in a room where its user has over 256 events takes one more sync for each 1,000 events there, and gets a redaction for each of the user's messages |
 | [K24](bug-k24-gateway-that-passes-nothing-on.md) | Phones on guest Wi-Fi do not route around a gateway that sends frames and passes nothing on | **partly fixed** | `FailingNeighbourTest.phonesOnGuestWifiTalkPastAGatewayThatSendsFramesAndNoEvents`, `BadgeCheckTest`, `NeighbourhoodTest.aGatewayThatHasFailedAChallengeIsNotReliedOnAfterARestartUntilItPassesOne`; expected to fail: `BadgeCheckTest.aPhoneThatOnlyReadsLooksBeyondAPeerThatPassesAndBringsNothingForAnHour` | In a silent venue, a question and an answer between each phone and each of its Wi-Fi peers every three minutes; on a channel that loses six tries in a row, a true gateway is taken for false for a minute; no change of format |
-| [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | **no fix exists** | expected to fail: `VenueBanTest.soDoesTheTalkOfOneWhomHeInvitedEarlierAcrossASplit` | None |
+| [K25](bug-k25-unseen-invitation-falls-with-a-venue-ban.md) | A ban from the venue withdraws the talk of a guest whose invitation the organiser had not seen | fixed | `KeepTest.aGuestsTalkOutlastsTheBanOfWhoeverInvitedHer` | None |
 | [K26](bug-k26-chain-comes-back-too-late.md) | A restored host forks a guest's chain that takes over 150 s to come back | **no fix exists** | expected to fail: `HostedTest.aChainThatTakesLongerThanTheBoundToComeBackIsNotForked` | None |
 | [K27](bug-k27-new-phone-posts-late.md) | Now and then a new phone takes over 20 s to post | **partly fixed** | `NewcomerTest.ninetyNineOfAHundredHaveThreeSecondsToSpare`, `everyNewcomerHasPostedWithinTwentySeconds`; expected to fail: `everyNewcomerHasPostedInTimeThoughFramesAreLostInRunsOfEight` | For its first 20 s, a new phone that is thousands of events behind sends every frame twice, on a lossy Bluetooth link with up to four neighbours |
 | [K28](bug-k28-access-point-races-with-the-radios.md) | `GuestWifiIT` failed now and then, because its access point did not start | fixed | `GuestWifiIT`; no test forces the race | None |
@@ -91,14 +91,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [M75](bug-m75-thiefs-script-with-the-true-tag.md) | A thief's script that bore the true ETag outlived its server | fixed | `worker.test.ts`, `SiteTest.soIsOneThatBearsTheTrueOnesTag` | Under HTTPS each opening of the app fetches it once in the background, about 85 KB; other pages and the QR reader are fetched whole each time |
 | [M76](bug-m76-thiefs-page-is-never-renewed.md) | A thief's page that the browser was told to keep is never renewed | **no fix exists** | expected to fail: `BrowserStorageIT.aPageThatAThiefToldTheBrowserToKeepGivesWayToTheTrueOne` | None |
 | [M80](bug-m80-reading-empties-threads.md) | One late message emptied every thread in matrix-js-sdk, and a restart made it throw | fixed | `StockSyncTest.aReadingsTokensCanBeConvertedForThreads` | A forward reading from a token takes one more request, for an empty last page; a backward page from an expired sync token starts at the room's end, where it was refused |
-| [M82](bug-m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
+| [M82](bug-m82-sdk-keeps-old-timelines.md) | With `timelineSupport`, matrix-js-sdk misplaces a late message, or never shows it | **partly fixed; the rest is the SDK's own fault** | `StockSyncTest.whatCameLateInAGapIsNotHiddenInTheEndOfTheRoom`; expected to fail: `SdkLimitsIT.withTimelinesALateMessageMovesToItsPlace` | After a gap that held a late message, or over 64 events of a room, any stock client shows those at the bottom for one sync, and is then told to read again |
 | [M83](bug-m83-withdrawn-state-stays.md) | A topic that a ban had withdrawn stayed in stock clients | fixed | `StockSyncTest.withdrawnStateThatNothingReplacesIsEmptied` | None measured |
 | [M84](bug-m84-gap-hides-talk-before-a-leave.md) | After a restart, a bot missed the messages of a room that its user had since left | fixed | `StockSyncTest.aGapHidesNothingThatCameBeforeTheUserLeft`, `soIsWhoeverDeclines`, `FormerMemberTest.anInvitationThatComesToNothingTakesNothingAwayAndShowsNothingNew`, `SdkGapsIT.whoeverDeclinesToComeBackIsShownWhatCameBeforeTheKick` | After a lost disk, a stock client is also given the rooms that its user has left, whole |
 | [M85](bug-m85-search-misses-other-alphabets.md) | Search missed words by their case or accents in several languages | fixed | `SearchTest.doesSoInOtherLanguages` | None measured |
 | [M86](bug-m86-sdk-ranks-edits-by-their-clocks.md) | matrix-js-sdk showed an older edit if that came from a device with a fast clock | fixed | `StockSyncTest.theLastEditHasTheLatestTimeWhateverItsClockSaid`, `inTheHistoryTheBundledEditOutranksTheOthers`, `editsThatComeTogetherRankAmongThemselves` | An edit's time can differ from its sender's clock in a stock client's sync, and in the copy that is bundled with its message; an edited message takes one more look-up |
 | [M87](bug-m87-bot-misses-messages-across-an-upgrade.md) | A bot missed late messages for good across an upgrade from schema 5 | fixed | `StockSyncTest.aTokenFromBeforeArrivalNumbersIsGivenAllThatItMayLack`, `OldHistoryContract.itsPlacedEventsGetArrivalNumbers` | The upgrade from schema 5 rewrites every event's row, and so needs free space for a copy of them; each stock client is then given its rooms whole once, so a bot hears old messages again |
-| [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) | After a late message, a deleted reaction stays in matrix-js-sdk | **no fix exists** | expected to fail: `SdkLimitsIT.aReactionCanBeDeletedAfterAReading` | None, since nothing was changed |
-| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aSecondEditIsFollowedByAReadingOnlyIfThereWasOneBefore`, `aSecondEditIsFollowedByAReadingAfterAnyLimitedTimeline`, `aDeletedSecondEditIsFollowedByAReading`, and with the SDK `SdkGapsIT` | A stock client reads a room again when an edit there is deleted or withdrawn, and, once it has had a reading or a gap in any room, when a message is edited twice; the new text shows up to 30 s late |
+| [M88](bug-m88-sdk-keeps-a-deleted-reaction.md) | After a late message, a deleted reaction stays in matrix-js-sdk | **the SDK's own fault; edits no longer cause it** | expected to fail: `SdkLimitsIT.aReactionCanBeDeletedAfterAReading` | None, since nothing was changed |
+| [M89](bug-m89-sdk-ignores-a-second-edit.md) | After a reading, matrix-js-sdk did not show a further edit of an edited message | fixed | `StockSyncTest.aFurtherEditIsBundledOnceMoreAndNeedsNoReading`, and with the SDK `SdkGapsIT` and `SdkRacesIT` | One more sync after a further edit, or the deletion of one |
 | [M90](bug-m90-gzip-against-a-clients-wish.md) | A client that ruled gzip out was sent gzip | fixed | `HttpLimitsTest.butNotForOneThatRulesItOut` | None measured |
 | [M91](bug-m91-mark-stays-in-a-former-room.md) | A stock client kept "only on this device" on a message in a room that its user had left | fixed | `StockSyncTest.aMarkIsTakenOffInARoomThatItsAuthorHasLeft`, `StockGapTest.aMarkComesOffInAGapAfterItsAuthorHasLeftTheRoom`, `soItDoesAfterABan`, `SdkGapsIT.aMarkComesOffAfterABanAndARestart` | A sync lists such a room under `leave` once more |
 | [M92](bug-m92-sdk-misses-the-state-of-a-gap.md) | After a restart of its node, matrix-js-sdk missed the bans and topics of the gap | fixed | `StockSyncTest.stateThatAClientMayHaveJustReadIsGivenAsStateToo` | Just after a reading or a gap, a stock client is given each change of state twice in one sync, in `state` and in `timeline` |
@@ -142,23 +142,23 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N83](bug-n83-export-from-a-standby-gives-no-warning.md) | An export from a standby's folder did not say that the home server was behind | fixed | `ExportTest.soDoesAStoreThatHasYetToGetItsHistoryBack` | An export from PostgreSQL always has a warning unless that folder's server is running and in charge |
 | [N90](bug-n90-large-datagrams-are-dropped.md) | On Wi-Fi that drops large packets, a long message and its sender's later ones never arrive | fixed | `NeighbourhoodTest.largeFramesReachAPeerOverAPathThatDropsLargeDatagrams`, `lossIsNotTakenForALimitAndALimitThatHasGoneIsForgotten` | Protocol: two new kinds of packet, which older nodes ignore, so both ends need the fix. 40 bytes in 10 s for each peer that is sent large frames, and one padded datagram if the largest was lost. The lab does not count these, since its MTU is known. Behind a limit, a frame is lost with any of its two or three fragments |
 | [N91](bug-n91-own-multicast-stops.md) | When one node's multicast stops being forwarded, its messages wait for minutes although unicast works | fixed | `NeighbourhoodTest.aNodeWhoseMulticastStopsBeingForwardedGetsAPeerOnceItTalks`, `whereMulticastWorksTalkersCheckItCheaplyAndMakeNoPeers` | An ask and its answer, 124 bytes, every 10 s for each gateway that keeps multicasting, and about every 5 s for all such phones together, in a venue whose gateways' addresses are configured |
-| [N92](bug-n92-venue-make-loses-to-the-app.md) | `venue make` fails to change a topic that was set in the app after a promotion | **partly fixed** | `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `aTopicThatWasOverruledPrevailsOnceANodeIsNamed`; `soItDoesWithNoNodeAtHand`, expected to fail | `venue make` copies each store that it reads. A repeated setting takes an enrolment too, and the room's history lists that change twice |
-| [N93](bug-n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | **open** | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, expected to fail | None |
+| [N92](bug-n92-venue-make-loses-to-the-app.md) | `venue make` fails to change a topic that was set in the app after a promotion | fixed | `VenueMakeTest.aTopicFromTheFileReplacesOneFromTheAppButARerunDoesNot`, `soItDoesWithNoNodeAtHand`; `SettingsTest` | None: the repeated settings are gone |
+| [N93](bug-n93-own-multicast-stops-without-addresses.md) | Where no address is configured, a node is slow to learn that its own multicast has stopped being forwarded | fixed | `NeighbourhoodTest.soItDoesWhereNobodyIsGivenAnAddress`, `BadgeCheckTest.theLinkIsToldOnlyWhileAReceiptFailsToCome` | An ask and its answer, 124 bytes, every 10 s at most, and only while a receipt is overdue |
 | [N100](bug-n100-no-receipt-for-uploads.md) | A message that reached the home server by an upload or an import was never said to be there | fixed | `CustodyTest.theHomeServerSignsForAMessageHoweverItCameThere` | The home server's receipts, which are rationed as before, also cover its imports and its own guests' events |
 | [N101](bug-n101-salvage-strands-later-messages.md) | A salvage said nothing of the intact messages behind a damaged one, and their texts were lost | fixed | `RestoreCommandTest` | None measured |
 | [N102](bug-n102-salvage-takes-a-refused-commit.md) | A salvage brought back messages that had been refused when a sync of the disk failed | fixed | `SalvageTest.theEndOfARefusedCommitStaysOut`, `noFlippedBitInAnyHeaderOfTheLogLosesAMessage`, `norDoesAHeaderThatIsOverwritten` | A salvage reads each frame once more, for its checksum |
 | [N103](bug-n103-unnamed-acts-are-overruled.md) | After more than 16 concurrent acts of moderators, a change of levels undid some that its author had seen | fixed | `SeniorityTest.aDemotionUndoesNoneOfManyConcurrentBansThatItsAuthorHadSeen`, `oneThatCannotIsRefusedUntilItCan`, `soIsADemotionOfAllTheirAuthors`, `aModeratorWhoForksHerChainStopsNoChangeAndCrowdsOutNobodysBan` | A change of levels that bears on more than 16 concurrent acts is refused, until a smaller change has been made for about every 16 too many |
 | [N104](bug-n104-misnumbered-frame-loses-a-long-message.md) | A salvage lost an intact long message if a frame of the log had a damaged page number | fixed | `SalvageTest.aLongMessageOutlivesAWrongNumberOnAnyOfItsFrames` | A salvage reads each frame once more |
 | [N113](bug-n113-desk-is-level-before-it-compares.md) | `venue revoke --history` trusted a server that had only just come back in touch | fixed | `RecoveryTest.aServerThatIsBackInTouchIsNotLevelBeforeItHasCompared` | The command refuses a server for up to a minute after it has been alone or asleep |
-| [N114](bug-n114-gateway-without-its-keys-forgets-the-count.md) | A gateway that had lost its keys with its disk said that it had caught up, and a ban there withdrew the rest | fixed | `RecoveryTest.aGatewayThatLostItsKeysTooGoesOnSayingThatItIsBehind`, `aNewGatewayIsBehindEvenIfItsCatchUpBeganBeforeAnyCount`, `aBanOnANewDeviceWaitsAQuarterOfAnHourForWhatTheHomeServerCounted` | Any new gateway whose internet fails amid its first catch-up may say that it is catching up until the internet returns; bans, kicks and demotions wait for up to 15 minutes there, and on a new phone that is cut off in the same way |
+| [N114](bug-n114-gateway-without-its-keys-forgets-the-count.md) | A gateway that had lost its keys with its disk said that it had caught up, and a ban there withdrew the rest | fixed | `RecoveryTest.aGatewayThatLostItsKeysTooGoesOnSayingThatItIsBehind`, `aNewGatewayIsBehindEvenIfItsCatchUpBeganBeforeAnyCount`, `aBanOnANewPhoneWaitsAQuarterOfAnHourForWhatTheHomeServerCounted` | Any new gateway whose internet fails amid its first catch-up may say that it is catching up until the internet returns; bans, kicks and demotions wait for up to 15 minutes there, and on a new phone that is cut off in the same way |
 | [N115](bug-n115-wrong-clock-ends-a-bans-wait.md) | With a wrong clock, a restored moderator's ban did not wait for her catch-up | fixed | `RecoveryTest.aBanFromAnOldStoreKeepsWhatSheHadSeenWhateverTheClocksSay` | On a new or old store, a cut waits for any catch-up, and not only for events that are dated before the start |
-| [N116](bug-n116-named-history-with-a-fast-clock.md) | `venue make --history` silently left the app's topic where a gateway's clock was ahead | fixed | `VenueMakeTest.soItDoesIfThatNodesClockIsAhead` | With `--history`, the file's topic also replaces a later one from the app, if that reached the named node before the file's did |
-| [N117](bug-n117-gateway-name-beyond-ascii.md) | A gateway with a letter beyond ASCII in its name could not run under systemd, or without a locale | fixed | `VenueMakeTest.aServersFolderHasAnAsciiNameThatIsItsOwn` | Such a gateway's folder has a checksum in its name |
-| [N118](bug-n118-venue-make-spends-the-allowance.md) | `venue make` spent the founder's allowance on levels, and then refused to run | **partly fixed** | `VenueMakeTest.aRunThatCannotAffordNewLevelsStillMakesBadgesRoomsAndTopics`; `anyNumberOfRunsCanAddAnOrganiser`, expected to fail | The folder stops changing levels about a tenth sooner |
-| [N119](bug-n119-half-upgraded-venue.md) | In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others | **no fix exists** | `ConcurrentLevelsTest.aBuildThatDoesNotMergeCanReadANewChange` (expected to fail) | None |
-| [N120](bug-n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `HeardFileTest` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
+| [N116](bug-n116-named-history-with-a-fast-clock.md) | `venue make --history` silently left the app's topic where a gateway's clock was ahead | fixed | `VenueMakeTest.soItDoesIfANamedNodesClockIsAhead`, `anUnchangedFileRevertsNothingAtANodeThatGotTheAppsTopicFirst` | The history must be at hand in the run that changes the topic |
+| [N117](bug-n117-gateway-name-beyond-ascii.md) | A gateway with a letter beyond ASCII in its name could not run under systemd, or without a locale | fixed | `VenueMakeTest.aServersFolderHasAnAsciiNameThatIsItsOwn`, `aServersFolderThatAnEarlierBuildNamedIsKeptUpInAnyLocale` | Such a gateway's folder has a checksum in its name |
+| [N118](bug-n118-venue-make-spends-the-allowance.md) | `venue make` spent the founder's allowance on levels, and then refused to run | fixed | `VenueMakeTest.anyNumberOfRunsCanAddAnOrganiser`; `OfficialJoinTest` | The folder stops changing levels about a tenth sooner |
+| [N119](bug-n119-half-upgraded-venue.md) | In a half-upgraded venue, a change of levels stops the talk from upgraded nodes to the others | fixed | `RulesVersionTest` | None |
+| [N120](bug-n120-desk-off-the-wifi-is-level.md) | `venue revoke --history` trusted a server for two minutes after its Wi-Fi had gone | fixed | `VenueCommandTest.norByOneThatHasHeardNobodySinceTheCommandBegan`, `aRevocationSaysWhyAndNamesTheGatewaysThatAreNotHeard`, `HeardFileTest`; `RetirementTest.aKeepRestoresOnlyWhatALossAloneWithdrew` | The command takes 30 to 95 s, and keeps what the badge writes meanwhile. It can refuse a sound server whose neighbours are silent for a minute. A running node rewrites 8 bytes every 5 s |
 | [N121](bug-n121-restore-that-waits-gives-no-warning.md) | `export` and `backup` gave no warning while a restore waited to be taken in | fixed | `ExportTest.soDoesOneThatHasYetToTakeInARestore` | None |
-| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | **no fix exists** | expected to fail: `KicksTest.aKickFromAClosedRoomKeepsWhatWasSaidEarlierAcrossASplit`; for the rest, `KicksTest`, `ModerationTest.onlyItsAuthorIsGivenTheTextOfAWithdrawnMessage`, `ModerationIT.whoeverIsKickedFromAClosedRoomIsToldWhyAMessageWentAndKeepsItsText` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
+| [P2](bug-p2-kick-drops-earlier-messages.md) | A kick or a demotion dropped what its target had said earlier across a split | fixed | `KeepTest.whatAGatewayHadBeforeTheActStaysAndWhatCameAfterwardsDoesNot`, and `KicksTest` | A change of protocol: someone kicked from a public room can go on posting until their node hears of it, or with a modified client until they are banned or the room is closed. A closing names 20 more bytes for each chain of a kicked user |
 | [P4](bug-p4-order-across-hosts.md) | A guest who changed hosts had two messages reversed if any clock in the first hall was fast | **no fix exists** | `RoamingOrderTest`, `VenueMakeTest.theClockOfTheMachineThatMakesARoomDoesNotOrderWhatIsSaidInIt`; expected to fail: `aFastClockThatHadNobodyToAskDoesNotPutTheFirstHallAhead`, `aSlowGatewayKeepsItsCorrectionThroughAPowerCutThatIsLongerThanItsError` | Format and protocol: an event's advance may be negative, and sync has five new items, so all nodes must be upgraded together; about 25 bytes after each start and on each new stream, 40 for each user that a gateway polls, and 40 for each room that is ahead, between hosts, every ten minutes; a host judges a room as soon as an event in it comes from the future; after a reboot, a node that nobody tells the time holds its sends for the full 9.5 s |
 | [P5 (Y7)](bug-p5-y7-full-neighbour-is-relied-on.md) | A gateway or home server with a full disk is still relied on, so phones that could reach each other do not | fixed | `FailingNeighbourTest` | Protocol: a new item, `Storage`; one more ping on Wi-Fi when a digest is due and the peer has been silent for 30 s |
 | [P7](bug-p7-stock-client-lacks-a-message-while-marked.md) | After a restart, a stock client lacks a message for as long as one of its own is unsent | fixed | `StockGapTest.anUnsentMessageHidesNoLateOneAfterARestart`, and the real clients' test of [H9](bug-h9-bot-misses-a-late-message.md) | None beyond that of H9 |
@@ -182,14 +182,14 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [P38](bug-p38-slow-talk-keeps-a-restored-node-catching-up.md) | A restored node said that it was catching up for as long as people with a slow clock talked | fixed | `LostRoomClockTest.slowClocksThatGoOnTalkingDoNotKeepItCatchingUp` | A doubt that arises over a minute after a room's clock was found to be lost no longer makes messages wait |
 | [P39](bug-p39-salvage-trusts-a-broken-log.md) | After one bad sector in the log, a salvaged message was still said to have left | fixed | `SalvageTest.norIfASectorOfTheLogIsLost` | As for [P36](bug-p36-salvaged-message-is-said-to-have-left.md), also where the log is broken |
 | [P40](bug-p40-imported-message-is-said-to-have-left.md) | A message that came back in `venue.events` was said to have left | fixed | `CustodyTest.aMessageThatCameInTheVenuesFileHasNotLeftUntilANodeSaysSo` | One note in the store for each post that is imported |
-| [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode`, `aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn` | If the damage has hit the first row of another node's store, that store is taken for the node's own |
-| [P46](bug-p46-full-node-says-only-on-this-device.md) | A full node says "only on this device" of messages that have left | **open** | expected to fail: `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas` | None, since nothing is changed |
+| [P41](bug-p41-salvage-into-another-node.md) | A salvage into another node called a delivered message unsent | fixed | `BackupIT.norIsOneFromTheBackupOfAnotherNode`, `aGuestsUnsentMessageIsMarkedAgainIfTheStoreIsTheGatewaysOwn` | One small file in the store's folder |
+| [P46](bug-p46-full-node-says-only-on-this-device.md) | A full node says "only on this device" of messages that have left | fixed | `CustodyTest.aFullNodeSaysThatAMessageHasLeftOnceItHas`, and the two that follow it | One byte in `keys/order` for each event at the peak of what was unsent |
 | [R1 (M2)](bug-r1-m2-invitation-to-no-room.md) | An invitation to something that is no room stopped nodes, and broke the invitee's sync for good | fixed | `VoidRoomTest.anInvitationToWhatIsNoRoomCostsTheInviteeNothing`, `ReadersTest` | None measured |
 | [R3](bug-r3-proof-of-an-overdraft-fails.md) | The proof of an overdraft could fail for ever, so that two nodes differed for good | fixed | `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughItHoldsAnEventWithTheHintOfOneInTheProof`, `HeldUpTalkTest.aGatewayLearnsOfAnOverdraftThoughNobodyElseHoldsItsEventWithThatHint` | Every fourth pass over a proof sends its events, up to an allowance, where the others send only their hints |
 | [R4](bug-r4-one-badge-holds-up-talk.md) | One badge could hold up everybody's talk on Bluetooth for 20 minutes | fixed | `HeldUpTalkTest.talkIsNotHeldUpByAFloodThatEndsInTheFarFuture` and the three cases after it, `PlacingTest.aBanDoesNotWaitForWhatItsCutKeeps`, `FarTimesTest` | A change of protocol; an author who must pass a hostile far event signs one more event of about 115 bytes, and names up to 12 ids; 12 hostile badges can take a room's last time, where it took 13 and all their allowances |
 | [R7 (W5)](bug-r7-w5-forged-urgent-announcements.md) | A room's moderator, or a revoked organiser's badge, could forge urgent announcements and the address on door signs | fixed | `AnnouncementsTest.inAnOrganisersRoomOnlyAnOrganiserSpeaksForTheVenue`, `ModerationTest.aSessionsModeratorCannotTurnItIntoTheAnnouncements`, `ModerationTest.anOrganisersRoomStaysOfficialOnlyIfTheRevocationKeepsIt` | A change of protocol: in an organiser's room, an attendee can no longer give five settings or make a pin urgent, whatever their level |
 | [R9](bug-r9-seventeen-chains.md) | With 17 devices in a room, a kick or a ban withdrew all that its subject had said | fixed | `LimitsTest.aRemovalKeepsWhatTheModeratorHadSeenOfAHundredDevices`, `LimitsTest.aThousandForksCostTheModeratorLittleAndHideNeitherTheJoinNorAnotherDevice` | Banning a subject with over 125 chains takes a 32nd of what an attendee may still sign, where it took a 120th |
-| [R20](bug-r20-what-an-overdraft-still-voids.md) | An overdraft still undoes those of its own badge's deletions and bans that nobody retains | **no fix exists** | `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion`, `RetentionTest.threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail) | None measured |
+| [R20](bug-r20-what-an-overdraft-still-voids.md) | An overdraft still undoes those of its own badge's deletions and bans that nobody retains | **partly fixed** | `KeepTest.aModeratorCannotUndoHerBanAndHerDeletionByOverdrawing`; with no home server, `RetentionTest.aModeratorWhomNobodyHasRemovedCannotUndoHerOwnDeletion` and `threeFloodersCannotExceedTheBudgetOfTheModeratorWhoBannedThem` (both expected to fail) | None measured |
 | [R21](bug-r21-limits-of-32.md) | Whoever was removed or demoted 33 times lost what they had said before the first | fixed | `LimitsTest.talkAndGuestsSurviveAnyNumberOfKicksThatHadSeenThem`, `LimitsTest.talkSurvivesAnyNumberOfDemotionsThatHadSeenIt` | None measured |
 | [R40](bug-r40-raised-default-is-not-granted.md) | A user whose entry was removed while the default level was raised elsewhere could not use the new default | fixed | `ConcurrentLevelsTest.whoeverLosesAnEntryWhileTheDefaultIsRaisedCanUseTheNewDefault` and the five cases after it; `HonestAuthor.hasLevelFor` in every random history | A change of protocol; such a user's events name two more ids |
 | [R60](bug-r60-two-overdrafts-void-a-kicks-cut.md) | A kicked inviter and the moderator who kicked him could erase his guest's talk by both overdrawing | fixed | `RetentionTest.aKickStillKeepsAnInvitationOnceItsAuthorAndItsSubjectHaveBothOverdrawn` | A kick or a demotion of someone who has invited, deleted or moderated has more tips, of 20 bytes each, as a ban has |
@@ -207,7 +207,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R80](bug-r80-one-overdraft-holds-up-talk.md) | One badge could lead a room's time far and then overdraw, and talk waited for the proof of that | fixed | `AllowanceTest.talkDoesNotWaitForTheOverdraftOfABadgeThatHadLedItFar` | 20 bytes more in a post that names time credits; no change of the rules |
 | [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
 | [R82](bug-r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
-| [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | **partly fixed** | `KeptListsTest`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesNoneOfThatMeanwhile`, `BrowserKeyTest.aBrowserBringsItsHostsListsAlongWithItsBanOfAHeavyTalker`; `PlacingTest.aBanWithoutListsHidesNothingThatItKeeps` (expected to fail) | A change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below |
+| [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | **partly fixed** | `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd` | A change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below |
 | [R84](bug-r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`, `ConvergenceTest.aDefaultThatIsInForceCanBeUsed` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
 | [R85](bug-r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
 | [R86](bug-r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
