@@ -2,9 +2,9 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`; none that is expected to fail, since what is left fails only now and then
+- **Test:** `OtherHubTest`, `MirrorTest`, `ProcessesIT`, `FairStopwatchTest`; none that is expected to fail, since what is left fails only now and then
 - **Cost:** none measured
-- **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 300 by a run of losses. It, `FailoverIT` and `SummitIT` measure promises about real time, and can fail on an overloaded machine. This concerns only those who build Harbor: read the failure before running it again.
+- **Known issue:** `ProcessesIT` runs real links that lose a tenth of their frames, and should fail about one build in 300 by a run of losses. It and `FailoverIT` measure promises about real time. They come before all other tests for a core, but other programs that overload the machine could still make them fail. This concerns only those who build Harbor: read the failure before running it again.
 
 **How it showed.** It was found by reading the tests, after a build had failed and nothing recorded why. Two races that may have been the cause were closed then, in `StockClientStoriesIT` (a8e80ff) and `BluezIT` (c21eaab).
 
@@ -17,6 +17,12 @@
 | `MirrorTest` gave two labs 2.2 s to meet | It waits until the clock that is behind has gained half of the other's lead |
 | Ports were drawn, and released before use | A TCP port stays bound, by a socket that does not listen. `MirrorTest` has an address of its own, and `DesugaredIT` takes a port that the system never hands out |
 | `RoundTripTest` drew a new seed in each build | Its seed is fixed |
+| `SummitIT` ran past its 600 s when the machine's load was near 90 | `FairStopwatch` leaves out the time for which other programs kept the simulator's threads from a core, by Linux's own count. Sleeping counts in full, and so does waiting behind its own threads |
+| Under a load of 100, `Shell` killed `BenchDaysIT`'s benchmark after 90 s, as if it hung | That guard is no promise, and is now ten minutes for a command. A wait for a condition still has 90 s |
+| Under that load, `KilledWriterTest`'s second opener called a store damaged that was only in use. The fault was the product's: it reads the log before it has the lock, and the owner overtook it | If the witness has moved on while the log was read, the store is in use (`LiveLogTest`) |
+| The suite now fills every core, and the lab's nodes run at niceness 10 | `ProcessesIT` and `FailoverIT` run at niceness 0, the Summits at 3, other tests at 10, and other simulations at 19 |
 
-`FailoverIT`'s 10 s for a takeover and `SummitIT`'s 600 s are promises about real time, which no virtual clock can check.
+`FailoverIT`'s 10 s for a takeover is a promise about real time, which no virtual clock can check. A lease runs out by the wall clock, so forgiving the waits for a core would weaken that test.
+It and `ProcessesIT` passed both runs that were made under a load of 80 to 100 on 32 cores.
+A fixed pattern of losses would end the failures by chance, but only by no longer trying the runs of losses that cause them.
 Left to try: heed such answers in larger crowds too, where the same questions go unheeded. That needs the large scenarios on several seeds.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
 - **Test:** `SummitRadiosIT.aRealPhonesRadioKeepsThePromisesOfTheBrief`, `connectionsAloneKeepThemAndEndWithTheSameViews`; expected to fail: `AcceptanceTest.crowdedFloorsKeepTheScenariosOwnLimitsToo`, `SummitRadiosIT.bothCatchUpWithinTheirScenariosOwnLimits`
-- **Cost:** `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB, after all other tests
+- **Cost:** `AcceptanceTest` takes about three times as long. The two Summits take 65 minutes of processor time and 16 GB
 - **Known issue:** `summit-floor`, `summit-links` and `keynote-hall` catch up later than their scenarios allow, and so do `real-phones` and `hall` on some seeds. While everyone changes rooms in `changeover`, some seeds miss the 80% in time for single rooms, and for announcements, which can then take 30 s. `keynote-hall` takes four to five times the message bytes, where its scenario allows three. On one seed in five, `keynote`, `keynote-narrow`, `crowd-quiet` and `hall` took 3.1 to 3.9 times, and `keynote-narrow`, `packed` and `rejoin-bridge` caught up a few seconds late, and on some seeds one room of `guest-wifi` has a little under 90% in time. Nothing is lost. CI does not run `summit-10k`.
 
 **How it showed.** Most of the nine broke a promise, and nothing noticed.
