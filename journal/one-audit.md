@@ -29,6 +29,14 @@ a gateway that had been restored alone said that it was catching up again, 45 s 
 The cause was not found. A damaged frame that names a false gap is likeliest, and the guarantees let such a gap stand for two minutes, which those two checks did not allow for.
 Ending the damage with the other faults would have made the workload lighter. So the damage stays, and a node that says so at the end is given just those two minutes, and its status is recorded.
 
+| Later run, by the part's author | Confirmed | Broken | Forgeries caught |
+| --- | --- | --- | --- |
+| Seed 13, unicast Wi-Fi, on a trial version whose damage ended with the faults | 2,930 | "refusals have a cause", 7 of 726 | 21 of 21 |
+| Seed 14, broadcast Wi-Fi | 2,782 | none | 23 of 23 |
+
+In seed 13 a phone was wiped, paused 27 s later for 203 s, and on waking refused sends for 9 s as catching up. The judge allows that for 180 s after a lost disk, and counts the pause. It was left as it is, so `faults` can meet the same case.
+In the three runs moderators restored 70 events, and none that was said after a removal was offered to them.
+
 **What failed.** The first run was started in the background of a shell that then ended. The kernel hangs up on an orphaned process group that has stopped members, so the two nodes that were paused just then exited with status 0 when they were resumed. Start a run in the foreground, or with `setsid`.
 
 ## Changes since the list was frozen
