@@ -45,7 +45,7 @@ public final class Recorder {
 
   private static Recorded judge(long seed, Story story, Allowance allowance) {
     Replica node = new Replica(story.witness, allowance);
-    for (int round = 0; round < 8; round++) story.events.forEach(node::offer);
+    for (int round = 0; round < 32; round++) story.events.forEach(node::offer);
     History history = node.history();
     List<String> events = new ArrayList<>();
     List<String> verdicts = new ArrayList<>();

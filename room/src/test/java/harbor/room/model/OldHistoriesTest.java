@@ -43,7 +43,7 @@ class OldHistoriesTest {
       Replica node = new Replica(Notary.PLAIN, new Allowance(then.allowance));
       ConvergenceTest.deliver(events, node, new Dice(then.seed));
       // What an overdrawn badge's events retain is known only a link at a time.
-      for (int round = 0; round < 8; round++) events.forEach(node::offer);
+      for (int round = 0; round < 32; round++) events.forEach(node::offer);
 
       assertThat(verdicts(events, node.history())).as("%d", then.seed).isEqualTo(then.verdicts);
       assertThat(rooms(events, node.history())).as("%d", then.seed).isEqualTo(then.rooms);
