@@ -46,3 +46,5 @@ first second that way. With short references and shared disks it starts in 22 Gi
 Both are a real phone's own. A heap of 31 GiB was full at 15 s, so it needs `-XX:ObjectAlignmentInBytes=16`. We did not run it to its end.
 
 A fixed young generation of 3 GiB was a mistake: on a small machine it would be the whole heap. It is a share now.
+
+The air has since been [divided into halls](simulator-halls.md).
