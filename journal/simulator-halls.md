@@ -7,16 +7,20 @@ the records of small scenarios, so those had to stay as they were. This continue
 ## Old against new
 
 `./harbor lab run X.json --mode simulated`, on seed 1, with its check and its report. An otherwise idle virtual machine with 32 cores (AMD EPYC) ran
-the two builds in turn. The host's other tenants still moved equal runs by a half.
+the two builds in turn. The host's other tenants still moved equal runs of `keynote` by a half.
 
 | | `97b06091`, s | Now, s | Medians |
 | --- | --- | --- | --- |
 | `keynote`, on the clock | 133, 107, 86 | 20, 11, 17 | 6.5 times quicker |
 | `keynote`, processor | 165, 133, 108 | 129, 94, 118 | 0.89 |
-@SUMMIT@
+| `summit-floor`, on the clock | 439, 418, 431 | 165, 142, 135 | 3.03 times quicker. The three pairs give 2.7, 2.9 and 3.2 |
+| `summit-floor`, processor | 1,301, 1,251, 1,267 | 1,352, 1,252, 1,211 | 0.99 |
 
-The new `keynote` has the same hash on 6 cores and on 32. All figures below are from a shared machine with a load of 50 to 80, one run each. Only runs that were
-made side by side are compared.
+So `summit-floor` meets its aim with nothing to spare, and keeps nine cores busy. What the cheaper turns save in processor time is spent again on 32 threads.
+In its slowest run the machine waited 97 s for its host's processors. The new build (`6d9a2078`) also has other changes to the node, so its records differ from the old one's.
+
+Each build gave one hash in its three runs. The new `keynote` has the same hash on 6 cores and on 32. All figures below are from a shared machine with a load of 50 to 80, one run each.
+The rows on arrays, `Arrears` and the optimiser compare runs that were made side by side. The others were minutes apart.
 
 ## Where the time went
 
@@ -65,7 +69,7 @@ The start in turn is only for a crowd that all hear each other. A Summit's nodes
 
 ## What is left
 
-- The gain on the clock comes from cores. On two or four, a Summit is only a little quicker than it was.
+- The gain on the clock comes from cores. On two or four, expect a Summit to be only a little quicker than it was. Option D is the next step, since the run is now about as long as its critical path.
 - A crowded floor of 200 phones is one hall with few nodes due in a window, and keeps one or two cores busy.
 - **`congress` was not run.** `congress-wing`, an eighth of its nodes and of its history, takes 900 s of processor time and 5.2 GiB. Every node holds, and at its start reads,
   all of the history, so that part grows 64 times. The simulator cannot mend this: it needs phones that keep only their own rooms.
