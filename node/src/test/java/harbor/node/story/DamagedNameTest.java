@@ -8,6 +8,7 @@ import harbor.room.Action;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,27 @@ class DamagedNameTest {
       assertThat(listener.replica().status().catchingUp()).isTrue();
 
       venue.within(45_000, () -> !listener.replica().status().catchingUp());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aDamagedCountStandsOnlyUntilTheSpeakerShowsThatItHoldsNoMore(long seed) {
+    Conference venue = new Conference(seed);
+    Peer ben = venue.member("ben");
+    Peer gateway = venue.gateway("gateway");
+    venue.air.hall(gateway, ben);
+    venue.pass(60_000);
+
+    for (List<Peer> pair : List.of(List.of(gateway, ben), List.of(ben, gateway))) {
+      for (int flippedBit : List.of(8, 64)) {
+        Peer listener = pair.get(0);
+        Item.Digest digest = new Item.Digest(Range.ALL, ben.held().size() + flippedBit, seed);
+        hears(listener, pair.get(1), new Item.Summary(0, List.of(digest)));
+        assertThat(listener.replica().status().catchingUp()).isTrue();
+
+        venue.within(45_000, () -> !listener.replica().status().catchingUp());
+      }
     }
   }
 
@@ -81,9 +103,12 @@ class DamagedNameTest {
   }
 
   static void hearsNamed(Peer listener, Peer speaker, int hint) {
-    Item offer = new Item.Have(Item.Tone.BULK, List.of(hint));
+    hears(listener, speaker, new Item.Have(Item.Tone.BULK, List.of(hint)));
+  }
+
+  static void hears(Peer listener, Peer speaker, Item item) {
     int venue = Frame.tagOf(speaker.device.venue());
-    byte[] frame = new Frame(venue, speaker.device.id(), false, List.of(offer)).encode();
+    byte[] frame = new Frame(venue, speaker.device.id(), false, List.of(item)).encode();
     listener.tell(each -> each.heard(listener.radio, Link.EVERYONE, frame));
   }
 }

@@ -102,7 +102,7 @@ public final class HomeLag {
   }
 
   void named(int hint, Neighbour speaker) {
-    if (isHome(speaker)) fallBehind().owe(hint);
+    if (isHome(speaker) && !isSettled(hint)) fallBehind().owe(hint);
   }
 
   void prove(Neighbour speaker, Range range, Set<Integer> lacking) {
@@ -117,10 +117,15 @@ public final class HomeLag {
   }
 
   private Stocktake begin() {
-    Stocktake fresh = new Stocktake(local);
+    Stocktake fresh = new Stocktake(local, this::isSettled);
     stocktake = fresh;
     review.within(REVIEW_MILLIS);
     return fresh;
+  }
+
+  /** A void event is never stored, and a home server that is full cannot learn that it is void. */
+  private boolean isSettled(int hint) {
+    return local.held.hasHint(hint) || local.spurned.contains(hint);
   }
 
   private @Nullable Stocktake pending() {

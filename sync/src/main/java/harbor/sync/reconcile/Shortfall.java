@@ -61,7 +61,8 @@ final class Shortfall {
 
   /**
    * Of what this node lacks, the speaker has shown that it holds these and no more. What else it
-   * named was damaged on the way, or made up, unless the name has only just overtaken that word.
+   * named or counted was damaged on the way, or made up, unless it has only just overtaken that
+   * word.
    */
   void holdsOnly(Neighbour speaker, Set<Integer> hints) {
     long overtakingMillis = 2L * speaker.lane.bulkRoundTripMillis();
@@ -74,6 +75,18 @@ final class Shortfall {
                     && !hints.contains(each.getKey()));
     Count widest = counts.get(new Word(speaker, true));
     if (widest != null) widest.upheldAt = widest.atMillis;
+    if (hints.isEmpty()) forgetCountsOf(speaker);
+  }
+
+  /** A damaged count is asked about at once, and the answer takes a round trip. */
+  private void forgetCountsOf(Neighbour speaker) {
+    long overtakingMillis = speaker.lane.roundTripMillis() / 2;
+    counts
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getKey().speaker == speaker
+                    && local.timers.since(each.getValue().atMillis) > overtakingMillis);
   }
 
   /** One who is busy serving gives no new count of the whole, perhaps for an hour. */

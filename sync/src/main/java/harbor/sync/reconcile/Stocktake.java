@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Proof that this node has, since it started, come to hold all that some neighbour on one link
@@ -27,6 +28,7 @@ final class Stocktake {
   private static final long ABSENCE_MILLIS = 120_000;
 
   private final Local local;
+  private final IntPredicate isSettled;
   private final long beganAt;
   private final Set<Integer> owed = new HashSet<>();
   private List<Range> unproved = List.of(Range.ALL);
@@ -36,6 +38,14 @@ final class Stocktake {
   private int fruitlessAsks;
 
   Stocktake(Local local) {
+    this(local, local.held::hasHint);
+  }
+
+  /**
+   * @param isSettled whether the event with a hint is no longer waited for
+   */
+  Stocktake(Local local, IntPredicate isSettled) {
+    this.isSettled = isSettled;
     this.local = local;
     this.beganAt = local.timers.now();
     this.progressAt = beganAt;
@@ -77,7 +87,7 @@ final class Stocktake {
   }
 
   boolean isOwedAny() {
-    if (owed.removeIf(local.held::hasHint)) progressAt = local.timers.now();
+    if (owed.removeIf(isSettled::test)) progressAt = local.timers.now();
     return !owed.isEmpty();
   }
 
