@@ -29,9 +29,6 @@ class Doors:
 
     async def knock(self, node, what, expected, token, method, path, body=None):
         status, answer = await node.http(token, method, path, None if method == "GET" else body or {})
-        if answer.get("errcode") == "CHAT.HARBOR_CATCHING_UP":
-            await self.venue.outwait_doubt(node)
-            status, answer = await node.http(token, method, path, None if method == "GET" else body or {})
         self.rig.note("knock", node=node.name, what=f"{method} {path} with {what}", status=status, expected=expected)
         self.secrets += [answer[key] for key in ("access_token", "password") if key in answer]
         return answer

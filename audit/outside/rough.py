@@ -6,7 +6,7 @@ from conference import digest
 from doors import Doors
 from radios import Air
 
-WATCH_S, DOUBT_S, WORD = 12, 120, "AB"
+WATCH_S, WORD = 12, "AB"
 
 
 class Rough(faults.Faults):
@@ -162,22 +162,6 @@ class Rough(faults.Faults):
             for room in self.rooms:
                 status, _ = await self.moderators[0].call("PUT", f"{V3}/rooms/{room}/state/m.room.topic", {"topic": "the last"})
                 self.note("last_topic", room=room, status=status, topic="the last")
-
-    async def outwait_doubt(self, node):
-        """A gap that only a neighbour has named, as in a damaged frame, may stand for two minutes. The judge holds it to that."""
-        async def status():
-            return (await node.call("GET", EXT + "/status"))[1]
-
-        async def is_sure():
-            return not (await status())["catching_up"]
-        began, first = self.rig.now(), await status()
-        ended = not first["catching_up"] or bool(await self.until(is_sure, DOUBT_S))
-        self.note("doubt", node=node.name, status=first, ended=ended, after=round(self.rig.now() - began, 1))
-
-    async def view(self, node, when):
-        if when == "end":
-            await self.outwait_doubt(node)
-        await super().view(node, when)
 
     async def run(self, nemesis):
         await super().run(nemesis)

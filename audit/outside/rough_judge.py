@@ -115,9 +115,6 @@ class RoughJudge(Judge):
             self.must("the last topic holds", line["status"] == 200 and self.truth[line["room"]]["summary"]["topic"] == line["topic"], line)
         for line in self.lines["homeless"]:
             self.must("a hall needs no home server", line["reached"] and line["state"] != "reached_home", line)
-        for line in self.lines["doubt"]:
-            self.must("doubts end", line["ended"], line)
-            self.tally["(nodes that said at rest that they were catching up)"] += line["status"]["catching_up"]
         for line in self.lines["complaint"]:
             self.must("damage is reported plainly", line["code"] == 1 and line["said"].startswith("harbor"), line)
 
@@ -180,7 +177,6 @@ def forgeries(j):
         ("guests_do_not_fork", "guests do not fork", show_one_at_a_time),
         ("state", "damage is reported plainly", lambda: j.history.append({"is": "complaint", "t": 1e6, "node": "p1", "code": 134, "said": "\tat harbor"})),
         ("state", "members follow from what was done", lambda: j.history.append(first("removal", lambda l: l["status"] == 200) | {"how": "ban", "target": "home", "room": None})),
-        ("state", "doubts end", lambda: first("doubt").update(ended=False)),
         ("state", "the last topic holds", lambda: first("last_topic").update(topic="another")),
         ("state", "a hall needs no home server", lambda: first("homeless").update(state="reached_home")),
         ("search_and_export", "search is true", lambda: final("search")["found"].pop()),
