@@ -26,3 +26,24 @@ The home server's count was kept only by a node that *might have lost* events ([
 **What failed.** The phone's 15 minutes first ran only while it had no stream. A line that connects and carries nothing stopped that clock, so they now run from the last event of the catch-up.
 
 The proof ends a second or so after the last event has come. A moderator who banned a flooder just then was refused for nothing (`HeldUpTalkTest`), so such a request now waits for up to 5 s while the home server is heard (`RequestQueue`).
+
+
+## Doubts that did not end
+
+[The audit](one-audit.md) saw a gateway say at rest that it was catching up, from at most 383 s until it was killed at 409 s. Had that been `HomeLag`, it could have stopped moderation, so each suspect got a story on the virtual clock (`HomeLagEndsTest`, `DamagedNameTest`).
+
+| Suspect | Before | Now |
+| --- | --- | --- |
+| The home server is wiped or restored after it has counted | A ban 10 s after its return | |
+| What was lacking is forks, and events that are never placed | 26 s, with the catch-up | |
+| The home server is full, or talk never pauses | 27 s | |
+| A neighbour keeps counting or naming events that do not exist | 27 s and 41 s | |
+| What was lacking is void at the gateway | 48 s | |
+| The same, and the home server is full | **No ban in 10 minutes** | Within 2 minutes |
+| One flipped bit raises a count on the radio | Bans work, but **"catching up" for the whole 2 minutes** | Within 45 s, the limit for a damaged name |
+
+- A full home server cannot store the proof of an overdraft, so it goes on listing what the gateway will never store. `HomeLag` no longer waits for an event that the node has spurned.
+- `Shortfall` dropped a damaged *name* when its speaker showed what it held, but kept each speaker's highest *count*. That proof now drops the count too.
+
+The last row fits the audit's case: one node, at rest, level with all others, on radios that damage 0.2% of frames. The run kept no frames, so this is a match and not a proof.
+A damaged frame still raises a doubt until its speaker has answered, and the audit fails if it reads the node just then. Only a checksum on every frame would end that. Real radios have their own.

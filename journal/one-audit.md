@@ -26,8 +26,7 @@ Each broken case there names the servers that had shown the message before the a
 
 **The first whole run** (seed 12, 50 s of faults, without the long pause, backups and revocations) had 827 confirmed events, and caught all 21 forgeries that had a case. It broke two checks, for one cause:
 a gateway that had been restored alone said that it was catching up again, 45 s into a silence in which all 18 nodes held the same events. Its history and state were right.
-The cause was not found. A damaged frame that names a false gap is likeliest, and the guarantees let such a gap stand for two minutes, which those two checks did not allow for.
-Ending the damage with the other faults would have made the workload lighter. So the damage stays, and a node that says so at the end is given just those two minutes, and its status is recorded.
+The two checks were first given the two minutes for which the guarantees let a neighbour's gap stand. That was taken back when [a damaged count](behind-the-home-server.md#doubts-that-did-not-end) proved to have just this effect, and was mended.
 
 | Later run, by the part's author | Confirmed | Broken | Forgeries caught |
 | --- | --- | --- | --- |
