@@ -1,11 +1,14 @@
 package harbor.node.link;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -29,6 +32,7 @@ public final class Network implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("harbor-network", true), NioIoHandler.newFactory());
 
+  private final ChannelGroup listeners = new DefaultChannelGroup(group.next());
   private final BooleanSupplier maySpeak;
 
   public Network() {
@@ -66,6 +70,13 @@ public final class Network implements AutoCloseable {
     var unused = loop().scheduleWithFixedDelay(guarded, 0, pauseMillis, TimeUnit.MILLISECONDS);
   }
 
+  /** Binds a server's socket, which is closed before the others. */
+  public Channel listen(ServerBootstrap server, InetSocketAddress address) throws IOException {
+    Channel listener = bound(server.bind(address), address);
+    listeners.add(listener);
+    return listener;
+  }
+
   /** Waits for a socket to be bound, and says in one line why it was not. */
   public static Channel bound(ChannelFuture binding, InetSocketAddress address) throws IOException {
     if (binding.awaitUninterruptibly().isSuccess()) return binding.channel();
@@ -84,6 +95,9 @@ public final class Network implements AutoCloseable {
 
   @Override
   public void close() {
+    // A loop that is shutting down still accepts, and then logs that it cannot serve the
+    // connection.
+    if (!listeners.isEmpty()) listeners.close().awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

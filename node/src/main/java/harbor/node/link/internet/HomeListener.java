@@ -96,7 +96,7 @@ public final class HomeListener extends InternetLink {
                     queue(channel);
                   }
                 });
-    socket = Network.bound(bootstrap.bind(address), address);
+    socket = network.listen(bootstrap, address);
   }
 
   /** Call this once the link is attached to its replica. */
