@@ -43,6 +43,8 @@ A story has 5 people on 10 devices, a gateway and 2 or 3 islands. Half begin in 
 | The 33rd removal or demotion | `ManyCutsTest` | 300 | 0 | 40 |
 | Among honest people, only a standing cut withdraws a message | `HonestHistoriesTest` | 20,000 | **1**, below | 5,000 |
 
+Placing talk then got a shortcut, for talk that cites what its link does. So `ConvergenceTest`, `OverdraftTest` and the first rows of properties 2 to 6 were run again, on 20,000 other seeds (`new Random(1508)`). None failed.
+
 Property 6 leaves out talk whose own badge also signed a hostile join there: a join that names a lost rule can be accepted, and yet not be entitled.
 
 Of 1,500 mixed stories, a server restores something in 17%, a moderator in 15%, and talk is released from its link in 2 to 3%. An official power event stands in half.
