@@ -44,6 +44,9 @@ Chromium is not shared between tests either: the browser classes wait more than 
 
 `summit-links` is the critical path. From the stretches that it ran on a half-idle machine, it needs about 760 s on six threads. It now has twelve.
 
+**Two cores do not pass `SummitIT`.** Held to two, it had simulated 250 of its 420 s when its ten minutes were up. No schedule can help: the run takes 1,650 s of processor time, and took [1,400 s](parallel-simulator.md) before. The limit was not moved.
+The whole suite was not run on two cores. `ProcessesIT`'s two runs of `tiny` and two browser classes passed there, and `FailoverIT` kept its deadlines and found a race ([K13](bug-k13-tests-on-the-wall-clock.md)).
+
 ## The same tests run
 
 On the sources of `97b06091`, Surefire's and Failsafe's reports have 3,605 tests in 338 classes, without `SummitIT` and `SummitRadiosIT`. The new runner's results have the same count for each of 337 of them.
@@ -59,6 +62,7 @@ The other is `StockClientStoriesIT`, which had run 21 of its 24 when that trial 
 ## A new Debian 12 and 13
 
 Each was a debootstrap with `default-jdk-headless maven npm`, an empty Maven repository and no `../shared`.
+Both built everything, and passed a sample of the tests that depend on the system: the demo, the browser, the stock clients and the guest. Neither ran the whole suite, and a chroot skips the tests that need user namespaces.
 
 | What failed | Options | Chosen |
 | --- | --- | --- |
