@@ -86,6 +86,11 @@ public final class WithdrawnTalk {
     return false;
   }
 
+  /** Whether that holds for any act that can withdraw talk here. */
+  public boolean isAnyAct(Predicate<Placed> wanted) {
+    return acts.stream().anyMatch(wanted);
+  }
+
   /** Whether the talk was accepted, with no {@code KEEP}, before the later acts were made. */
   public boolean wasAcceptedBefore(Placed talk, Predicate<Placed> isLater) {
     Set<EventId> later = new HashSet<>();

@@ -315,6 +315,11 @@ public sealed interface Body {
       talk = Limits.ascending(talk, COUNT_MAX);
     }
 
+    /** Whether it lists {@link EventId#VENUE}, and so ends waits for links but restores nothing. */
+    public boolean onlyReleases() {
+      return talk.contains(EventId.VENUE);
+    }
+
     @Override
     public Kind kind() {
       return Kind.KEEP;

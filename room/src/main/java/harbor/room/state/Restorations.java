@@ -44,10 +44,11 @@ final class Restorations {
 
   /** For an accepted {@code KEEP}. */
   void add(Placed keep) {
+    Body.Keep body = (Body.Keep) keep.roomEvent().body();
+    if (body.onlyReleases()) return;
     Listing listing =
         keep.isServersKeep() ? new Listing(0, keep.time()) : new Listing(keep.time(), 0);
-    for (EventId id : ((Body.Keep) keep.roomEvent().body()).talk())
-      listings.merge(id, listing, Listing::or);
+    for (EventId id : body.talk()) listings.merge(id, listing, Listing::or);
   }
 
   /** Whether a later {@code KEEP} lists it, and does not yield to a ban. */

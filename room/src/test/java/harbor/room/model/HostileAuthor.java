@@ -40,6 +40,7 @@ import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -254,11 +255,7 @@ final class HostileAuthor {
       case REDACTION -> new Body.Redaction();
       case PROFILE -> new Body.Profile(text);
       case HOME_RECEIPT -> new Body.HomeReceipt(List.of(anything().high()));
-      case KEEP ->
-          new Body.Keep(
-              story.ids(e -> dice.percent(isIn(room, e) && !e.kind().isState() ? 60 : 10)).stream()
-                  .sorted()
-                  .toList());
+      case KEEP -> new Body.Keep(listedIn(room));
       case RETIRE ->
           new Body.Retire(
               subject, dice.percent(60) ? Revocation.Reason.LOST : Revocation.Reason.STOLEN, cut);
@@ -328,5 +325,13 @@ final class HostileAuthor {
 
   private static @Nullable EventId id(@Nullable Event event) {
     return event == null ? null : event.id();
+  }
+
+  private List<EventId> listedIn(EventId room) {
+    List<EventId> ids =
+        new ArrayList<>(
+            story.ids(e -> dice.percent(isIn(room, e) && !e.kind().isState() ? 60 : 10)));
+    if (ids.size() % 8 == 7) ids.add(EventId.VENUE);
+    return ids.stream().sorted().toList();
   }
 }

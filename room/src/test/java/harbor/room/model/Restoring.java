@@ -12,6 +12,7 @@ import static harbor.room.event.Kind.SETTING;
 import static harbor.room.model.Terms.is;
 import static harbor.room.model.Terms.sender;
 
+import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.graph.Placed;
 import java.util.List;
@@ -36,6 +37,7 @@ final class Restoring {
     return keeps.stream()
         .filter(keep -> keep.time() > event.time())
         .filter(keep -> Needs.listedBy(keep.event()).contains(event.id()))
+        .filter(keep -> !Needs.listedBy(keep.event()).contains(EventId.VENUE))
         .anyMatch(keep -> couldRestore(event, Needs.isServersKeep(keep.event())));
   }
 
