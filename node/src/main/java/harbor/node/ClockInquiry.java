@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that has lost a room's clock with its disk asks hosts and members, and its messages
  * wait for the answer. A host also asks other hosts about any {@linkplain LateEvents doubtful
- * event}, so that what one of them has seen on time, all of them can vouch for.
+ * event}, so that what one of them has seen on time, all of them can vouch for. While an act that
+ * can withdraw talk is in doubt it asks members too, since {@link TalkRestorer} must date that act.
  */
 final class ClockInquiry implements RoomTimePoll.Source {
   /** For so long after a room's clock is found to be lost, its catch-up may raise new doubts. */
@@ -41,6 +42,9 @@ final class ClockInquiry implements RoomTimePoll.Source {
 
   /** When each room's clock was found to be lost. */
   private final Map<EventId, Long> lostAt = new HashMap<>();
+
+  /** By room, the last act that can withdraw talk and came in doubt. */
+  private final Map<EventId, Placed> doubtfulActs = new HashMap<>();
 
   ClockInquiry(Archive archive, Device self, Clock clock, boolean startedRestored, Sync sync) {
     this.archive = archive;
@@ -65,9 +69,22 @@ final class ClockInquiry implements RoomTimePoll.Source {
       // Others' talk may have come first, and an answer clears no doubt about a later event.
       toAsk.put(placed.room(), archive.orderClock.lastInDoubtFrom(placed));
     }
+    for (Placed placed : group.placed) {
+      if (!archive.isHost || !placed.kind().governs() || !archive.orderClock.isInDoubtBy(placed))
+        continue;
+      doubtfulActs.put(placed.room(), placed);
+      toAsk.put(placed.room(), archive.orderClock.lastInDoubtFrom(placed));
+    }
     for (Placed placed : group.doubtful)
       if (archive.isHost || isLost(placed.room())) toAsk.put(placed.room(), placed);
-    toAsk.forEach((room, placed) -> poll.ask(room, placed.id(), from(placed, group), isLost(room)));
+    toAsk.forEach(
+        (room, placed) -> poll.ask(room, placed.id(), from(placed, group), asksMembers(room)));
+  }
+
+  private boolean asksMembers(EventId room) {
+    Placed act = doubtfulActs.get(room);
+    if (act != null && !archive.orderClock.isInDoubtBy(act)) doubtfulActs.remove(room);
+    return isLost(room) || doubtfulActs.containsKey(room);
   }
 
   /**

@@ -1,29 +1,53 @@
 package harbor.node;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
+import harbor.room.identity.Badge;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Signs a server's {@code KEEP}s, and sees that no one person uses up its allowance. */
+/**
+ * Signs a server's {@code KEEP}s, and sees that no one person uses up its allowance.
+ *
+ * <p>A person has three accounts, so that what can be spent at will takes nothing from the rest.
+ * Whoever makes a room can withdraw its members' talk again and again, and a moderator who is about
+ * to overdraw can have her own talk kept first.
+ */
 final class KeepSigner {
   static final int LISTED_MAX = 256;
   static final int KEEPS_MAX = 16;
 
   private static final Logger LOG = LoggerFactory.getLogger(KeepSigner.class);
-  private static final String NOTE = "kept.";
+  private static final String IN_STAFF_ROOMS = "kept.";
+  private static final String IN_OTHER_ROOMS = "kept.elsewhere.";
+  private static final String MODERATION = "kept.moderation.";
+
+  /** For each {@code KEEP} so far, so that a backlog which trickles in takes only a few. */
+  private static final long REST_MILLIS = 2_000;
+
+  private static final int RESTING_MAX = 1_024;
+
+  private record Resting(EventId room, UserId author) {}
 
   private final Archive archive;
   private final Device device;
   private final Readiness readiness;
   private final Clock clock;
   private final Set<UserId> warnedOf = new HashSet<>();
+  private final Map<Resting, Long> restsUntil = new Latest<>(RESTING_MAX);
 
   KeepSigner(Archive archive, Device device, Readiness readiness, Clock clock) {
     this.archive = archive;
@@ -32,23 +56,56 @@ final class KeepSigner {
     this.clock = clock;
   }
 
-  /** Lists as much of the talk, from the start, as is left for the person who is charged. */
-  void keep(EventId room, UserId charged, List<EventId> talk, List<EventId> retained) {
-    String note = archive.store.note(NOTE + charged);
+  /** Lists as much of the talk, from the start, as is left for its author. */
+  void restore(EventId room, UserId author, List<EventId> talk) {
+    int keeps = sign(room, accountFor(room), author, talk, List.of());
+    restsUntil.put(new Resting(room, author), clock.steadyMillis() + keeps * REST_MILLIS);
+  }
+
+  /** Whether more of the author's talk should gather before the next is restored. */
+  boolean isResting(EventId room, UserId author) {
+    long until = restsUntil.getOrDefault(new Resting(room, author), Timers.LONG_AGO);
+    return clock.steadyMillis() < until;
+  }
+
+  /** Restores nothing, since this server may not have heard that the talk's author was demoted. */
+  void release(EventId room, UserId waiter, List<EventId> talk) {
+    List<EventId> listed = new ArrayList<>(talk);
+    listed.add(0, EventId.VENUE);
+    sign(room, accountFor(room), waiter, listed, List.of());
+  }
+
+  void retain(EventId room, UserId moderator, List<EventId> acts) {
+    sign(room, MODERATION, moderator, List.of(), acts);
+  }
+
+  private String accountFor(EventId room) {
+    Badge creator =
+        archive
+            .history()
+            .badgeOf(requireNonNull(archive.history().placed(room)).roomEvent().sender());
+    return creator == null || creator.role() == Role.ATTENDEE ? IN_OTHER_ROOMS : IN_STAFF_ROOMS;
+  }
+
+  /** Returns how many the account had paid for before. */
+  private int sign(
+      EventId room, String account, UserId charged, List<EventId> talk, List<EventId> retained) {
+    String note = archive.store.note(account + charged);
     String[] spent = (note == null ? "0 0" : note).split(" ", -1);
     int keeps = Integer.parseInt(spent[0]);
     int listed = Integer.parseInt(spent[1]);
     int count = keeps < KEEPS_MAX ? Math.min(talk.size(), LISTED_MAX - listed) : 0;
     if (count < talk.size()) warn(charged, "this server has kept as much for one person as it may");
-    if (keeps == KEEPS_MAX || (count == 0 && retained.isEmpty())) return;
+    if (keeps == KEEPS_MAX || (count == 0 && retained.isEmpty())) return keeps;
     Request request =
         new Request(device, room, new Action.Keep(talk.subList(0, count), retained), null);
     try {
       new Signing(archive, readiness, clock).sign(request);
-      archive.store.putNote(NOTE + charged, (keeps + 1) + " " + (listed + count));
+      archive.store.putNote(account + charged, (keeps + 1) + " " + (listed + count));
     } catch (Refused refusal) {
       warn(charged, String.valueOf(refusal.getMessage()));
     }
+    return keeps;
   }
 
   private void warn(UserId charged, String reason) {

@@ -105,7 +105,7 @@ final class LinkReleaser implements Duty {
           byRoom.computeIfAbsent(stuck.room(), same -> new ArrayList<>()).add(stuck.id());
       }
     }
-    byRoom.forEach((room, ids) -> signer.keep(room, author, ids, List.of()));
+    byRoom.forEach((room, ids) -> signer.release(room, author, ids));
   }
 
   /** Other people's talk among the waiter's needs that lacks nothing but its link. */
@@ -126,7 +126,6 @@ final class LinkReleaser implements Duty {
     return stuck;
   }
 
-  /** A {@code KEEP} also restores what it lists, which must give nobody back a right. */
   private boolean mayList(Placed talk) {
     return archive.isNearItsRoomsTime(talk.room(), talk.time())
         && archive.history().waitsForLink(talk.event());

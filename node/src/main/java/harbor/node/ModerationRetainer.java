@@ -68,7 +68,7 @@ final class ModerationRetainer implements Duty {
       List<EventId> acts =
           withdrawn == null ? List.of() : withdrawn.lastVoidedModerationBy(moderator);
       List<EventId> some = acts.subList(0, Math.min(acts.size(), Citations.AFTER_MAX));
-      if (!some.isEmpty()) signer.keep(room, moderator, List.of(), some);
+      if (!some.isEmpty()) signer.retain(room, moderator, some);
     }
   }
 }

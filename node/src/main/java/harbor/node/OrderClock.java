@@ -246,7 +246,12 @@ final class OrderClock implements RoomTimeExchange.Source {
     if (reading.millis() >= READABLE_MILLIS_MAX) return true;
     reached(placed.room(), reading.millis());
     lateEvents.vouchedFor(placed, reading.doubtedUpTo());
-    return !lateEvents.isDoubtful(placed, nowMillis(placed.room()), venueMillis());
+    return !isInDoubtBy(placed);
+  }
+
+  /** Whether the event came late, and may show that its room's clock is ahead of this one. */
+  boolean isInDoubtBy(Placed placed) {
+    return lateEvents.isDoubtful(placed, nowMillis(placed.room()), venueMillis());
   }
 
   /** Whether an earlier run's mark covers an event that was signed here with this time. */

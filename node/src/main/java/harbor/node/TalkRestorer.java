@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import harbor.room.History;
 import harbor.room.WithdrawnTalk;
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
@@ -12,6 +13,7 @@ import harbor.room.identity.UserId;
 import harbor.sync.Sync;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -157,8 +159,9 @@ final class TalkRestorer implements Duty {
     if (withdrawn == null || talk.isEmpty()) return true;
     long age = clock.steadyMillis() - review.since;
     review.dueAt = retryAt();
-    boolean awaitsTime = sync.homeLag().hearsHome() && !archive.venueClock.agreesWithOthers();
-    if (age < TIPS_WAIT_MILLIS && (awaitsTime || withdrawn.awaitsTipsOf(author))) return false;
+    if (signer.isResting(room, author)) return false;
+    if (age < TIPS_WAIT_MILLIS && (awaitsTime(withdrawn) || withdrawn.awaitsTipsOf(author)))
+      return false;
 
     Map<EventId, ArrivalLog.@Nullable Entry> arrivals = new HashMap<>();
     List<Placed> chosen = new ArrayList<>();
@@ -170,13 +173,27 @@ final class TalkRestorer implements Duty {
     // What it lacks may be the act that takes the right away again, or another server's KEEP.
     review.awaitsCatchUp = catchingUp && !readmitted.isEmpty();
     if (!review.awaitsCatchUp) chosen.addAll(readmitted);
-    chosen.addAll(0, deletionsOfRestoredTalk(talk, chosen));
+    chosen.addAll(deletionsOfRestoredTalk(talk, chosen));
+    // If not all fit, a deleted text must not be what shows.
+    chosen.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
     if (age < HOME_WAIT_MILLIS && isLeftToHome(chosen)) return false;
     if (!chosen.isEmpty())
-      signer.keep(
-          room, author, chosen.stream().map(Placed::id).distinct().collect(toList()), List.of());
+      signer.restore(room, author, chosen.stream().map(Placed::id).distinct().collect(toList()));
     review.dueAt = clock.steadyMillis();
     return !review.awaitsCatchUp;
+  }
+
+  /** To say when an act was made takes the venue time, and its room's lead. */
+  private boolean awaitsTime(WithdrawnTalk withdrawn) {
+    return (sync.homeLag().hearsHome() && !archive.venueClock.agreesWithOthers())
+        || withdrawn.isAnyAct(this::isInDoubt);
+  }
+
+  /** The order clock takes in a group's events only at its commit. */
+  private boolean isInDoubt(Placed act) {
+    boolean isAdvanced = act.time() - act.event().clock() > LateEvents.CLOCK_ERROR_MILLIS;
+    return (isAdvanced && archive.group().placed.contains(act))
+        || archive.orderClock.isInDoubtBy(act);
   }
 
   private long retryAt() {
@@ -209,12 +226,16 @@ final class TalkRestorer implements Duty {
     return Math.max(Math.min(act.event().clock(), act.time()), act.time() - lead);
   }
 
-  /** A message must not come back without its author's deletion of it, whenever that was made. */
+  /**
+   * A message must not come back without its author's deletion of it, whenever that was made. But a
+   * reason would give a voice to someone who has lost the right to it.
+   */
   private List<Placed> deletionsOfRestoredTalk(List<Placed> talk, List<Placed> chosen) {
     List<Placed> deletions = new ArrayList<>();
     for (Placed each : talk) {
-      if (each.kind() != Kind.REDACTION || !archive.isNearItsRoomsTime(each.room(), each.time()))
-        continue;
+      if (!(each.roomEvent().body() instanceof Body.Redaction deletion)
+          || !deletion.reason().isEmpty()
+          || !archive.isNearItsRoomsTime(each.room(), each.time())) continue;
       Placed target = archive.history().placed(requireNonNull(each.target()));
       if (target != null && (chosen.contains(target) || archive.history().isRestored(target)))
         deletions.add(each);

@@ -1,0 +1,162 @@
+package harbor.node.story;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.event.Body;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Attempts to make a server restore too much, or too little. Olga moderates, and is cut off. */
+class HostileKeepTest {
+  private static final int MINUTE = 60_000;
+
+  private final Conference venue = new Conference(5);
+  private final Peer gateway = venue.gateway("gateway");
+  private final Peer olga = new Peer(venue, venue.organiser);
+  private final Peer ana = venue.member("ana");
+  private final Peer ben = venue.member("ben");
+
+  @Test
+  void aReleaseInAHallThatHasNotHeardOfADemotionRestoresNothing() {
+    venue.meet(gateway, olga, ana, ben);
+    demoteAna();
+    ben.publish(ana.post("Held back"));
+    RoomEvent next = ana.post("Hear me");
+    ben.publish(next);
+    gateway.publish(next);
+    gateway.publish(ben.act(new Action.React(next.id(), "+")));
+    venue.within(3 * MINUTE, () -> gateway.shows(next));
+
+    heal();
+
+    assertThat(isAccepted(next)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {90_000, 60 * MINUTE})
+  void aMessageFromTheFutureInTheModeratorsHallDoesNotPutOffADemotion(int aheadMillis) {
+    RoomEvent first = ana.post("First");
+    venue.meet(gateway, olga, ana);
+    Event before = say("Before");
+    RawEvents raw = new RawEvents(venue.creation.id());
+    long now = venue.wallMillis();
+    RoomEvent join = raw.sign(ben.device, null, now, 0, new Body.Join(null));
+    olga.publish(ben.device.enrolment());
+    olga.publish(join);
+    RoomEvent push = raw.sign(ben.device, join, now, now + aheadMillis, new Body.Message("Push"));
+    olga.publish(push);
+    venue.pass(5_000);
+    demoteAna();
+    venue.pass(MINUTE);
+    say("After");
+    venue.pass(MINUTE);
+
+    heal();
+
+    assertThat(olga.timeline()).containsExactly(first, before, push);
+  }
+
+  @Test
+  void whoeverMakesARoomCannotSpendWhatItsMembersNeedInTheVenuesRooms() {
+    EventId den =
+        ben.actIn(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL)).id();
+    venue.meet(gateway, olga, ana, ben);
+    gateway.publish(ana.actIn(den, new Action.Join()));
+    for (int i = 0; i < 256; i++)
+      gateway.publish(ana.actIn(den, new Action.Post("In the den " + i, null)));
+    gateway.publish(ben.actIn(den, new Action.Ban(ana.device.user())));
+    gateway.publish(ben.actIn(den, new Action.Unban(ana.device.user(), "")));
+    venue.pass(MINUTE);
+    Event before = say("Before");
+    demoteAna();
+
+    heal();
+
+    assertThat(olga.timeline()).containsExactly(before);
+  }
+
+  @Test
+  void aDeletionIsRestoredThoughNotAllThatCameBeforeItFits() {
+    Event regretted = ana.post("Regretted");
+    venue.meet(gateway, olga, ana);
+    gateway.publish(olga.act(new Action.SetJoinRule(JoinRule.INVITE)));
+    for (int i = 0; i < 300; i++) say("Said " + i);
+    Event deletion = ana.act(new Action.Redact(regretted.id()));
+    gateway.publish(deletion);
+    venue.pass(2_000);
+    olga.act(new Action.Kick(ana.device.user()));
+
+    heal();
+
+    assertThat(isAccepted(deletion)).isTrue();
+  }
+
+  @Test
+  void aKickedUserGetsNoVoiceThroughTheReasonOfADeletion() {
+    venue.meet(gateway, olga, ana);
+    gateway.publish(olga.act(new Action.SetJoinRule(JoinRule.INVITE)));
+    Event before = say("Before");
+    venue.pass(2_000);
+    olga.act(new Action.Kick(ana.device.user()));
+    venue.pass(2_000);
+    Event deletion = ana.act(new Action.Redact(before.id(), "Hear me"));
+    gateway.publish(deletion);
+
+    heal();
+
+    assertThat(isAccepted(before)).isTrue();
+    assertThat(isAccepted(deletion)).isFalse();
+  }
+
+  @Test
+  void aBacklogThatTricklesInAfterAnUnbanIsRestoredWhole() {
+    venue.meet(gateway, olga, ana);
+    List<Event> said = new ArrayList<>();
+    for (int i = 0; i < 60; i++) said.add(ana.post("Said " + i));
+    gateway.publish(olga.act(new Action.Ban(ana.device.user())));
+    gateway.publish(olga.act(new Action.Unban(ana.device.user(), "")));
+    venue.pass(3 * MINUTE);
+
+    for (Event each : said) {
+      gateway.publish(each);
+      venue.pass(500);
+    }
+    venue.pass(MINUTE);
+
+    assertThat(gateway.timeline()).isEqualTo(said);
+  }
+
+  private Event say(String text) {
+    Event said = ana.post(text);
+    gateway.publish(said);
+    venue.pass(20);
+    return said;
+  }
+
+  private void demoteAna() {
+    venue.pass(2_000);
+    olga.act(new Action.SetPower(PowerLevels.USUAL.with(ana.device.user(), -1)));
+  }
+
+  private void heal() {
+    venue.meet(gateway, olga);
+    venue.pass(2 * MINUTE);
+    venue.meet(gateway, olga);
+  }
+
+  private boolean isAccepted(Event event) {
+    Placed placed = requireNonNull(olga.replica().history().placed(event.id()));
+    return olga.replica().history().verdict(placed).isAccepted();
+  }
+}
