@@ -35,8 +35,8 @@ The engine reports changed verdicts only for rooms that were open before the act
 
 ## What a `KEEP` must not do
 
-- **Bring back a deleted text.** The author's deletion may have come after the act. It is listed whenever its target is restored.
-- **Give a demoted user a voice.** A `KEEP` that releases a message from its lost link also restores it. A demoted user could hold back a link, and have a second badge react. So only talk that would be accepted anyway is released.
+- **Bring back a deleted text.** The author's deletion may have come after the act. It is listed whenever its target is restored, unless it came late and [gives a reason](attacking-keep.md).
+- **Give a demoted user a voice.** A `KEEP` that releases a message from its lost link also restores it. A demoted user could hold back a link, and have a second badge react. So only talk that would be accepted anyway is released. That was [not enough in a hall that is cut off](attacking-keep.md), and such a `KEEP` now restores nothing.
 - **Make a receipt false.** A receipt stands for a device's earlier talk too, and released talk is placed without that. `LinkGaps` withholds receipts from there on until the link has come, or for ten minutes: an author who still has the link has sent it by then, and one who has lost it must not wait for ever. This is kept in memory only.
 
 ## The waits that stay
