@@ -47,3 +47,4 @@ The proof ends a second or so after the last event has come. A moderator who ban
 
 The last row fits the audit's case: one node, at rest, level with all others, on radios that damage 0.2% of frames. The run kept no frames, so this is a match and not a proof.
 A damaged frame still raises a doubt until its speaker has answered, and the audit fails if it reads the node just then. Only a checksum on every frame would end that. Real radios have their own.
+With both changes and its first checks, the audit passed a new seed, 15, run once with 50 s of faults, and without the long pause, backups and revocations.

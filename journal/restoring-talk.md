@@ -42,3 +42,20 @@ The engine reports changed verdicts only for rooms that were open before the act
 ## The waits that stay
 
 A cut can now be widened, so its waits for a catch-up looked needless. None was deleted. A `KEEP` restores no act, yields to a ban, lists 256 messages of one person at most, and needs a server. The revocation that withdrew 641 messages would still have lost 385.
+
+## What it costs a server
+
+A server now judges all talk, and logs each commit's time. `harbor bench clients` ran `97b06091` and the new build in turn, with seeds 1 to 3, 8 rooms of uneven size, and a home server with four gateways.
+The figures are the home server's processor time for each message, in milliseconds, with its clients' syncs and its compiler included. Every reader got every message, once and in order.
+
+| Workload | Old | New |
+| --- | --- | --- |
+| 40 clients, 100 messages a second, for 25 s after 25 s of warming up | 8.5, 8.4, 8.3 | 8.2, 9.8, 10.0 |
+| 20 clients, 300 a second, for 45 s after 5 s | 3.3, 4.7, 4.6 | 4.7, 5.4, 5.1 |
+| The last 15 s of those runs | 3.6, 4.0, 3.6 | 4.8, 4.0, 3.5 |
+
+The medians of the first two rows are 17% and 11% higher. The machine's 32 cores had a load of 40 to 120, and the old build alone varied by 40%, so these runs rule out only a gross cost. In the worst pair the new build also served 80% more syncs.
+In two pairs of three the gap was gone in the last 15 s, which suggests that it is in warming up.
+
+A profile of the new build at 300 a second had 514 samples: 19 in verdicts of any kind, 5 in restoring talk and its log, and 97 in checking signatures. So nothing was changed.
+These runs have no cuts, so they do not measure the search for talk to restore.
