@@ -18,7 +18,7 @@
 | Ports were drawn, and released before use | A TCP port stays bound, by a socket that does not listen. `MirrorTest` has an address of its own, and `DesugaredIT` takes a port that the system never hands out |
 | `RoundTripTest` drew a new seed in each build | Its seed is fixed |
 | `SummitIT` ran past its 600 s when the machine's load was near 90 | `FairStopwatch` leaves out the time for which other programs kept the simulator's threads from a core, by Linux's own count. Sleeping counts in full, and so does waiting behind its own threads |
-| Under a load of 100, `Shell` killed `BenchDaysIT`'s benchmark after 90 s, as if it hung | That guard is no promise, and is now ten minutes for a command. A wait for a condition still has 90 s |
+| Under a load of 100, `Shell` killed `BenchDaysIT`'s benchmark after 90 s, as if it hung | That guard is no promise, and is now ten minutes for a benchmark. Any other command, and a wait for a condition, still has 90 s |
 | Under that load, `KilledWriterTest`'s second opener called a store damaged that was only in use. The fault was the product's: it reads the log before it has the lock, and the owner overtook it | If the witness has moved on while the log was read, the store is in use (`LiveLogTest`) |
 | On two busy cores, `FailoverIT` found a stack trace in a log. That too was the product's: a home server that stepped down accepted a gateway's connection while its network thread was ending | The listening socket is closed first (`NetworkTest`) |
 | The suite now fills every core, and the lab's nodes run at niceness 10 | `ProcessesIT` and `FailoverIT` run at niceness 0, the Summits at 3, other tests at 10, and other simulations at 19 |

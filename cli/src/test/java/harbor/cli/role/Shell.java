@@ -16,8 +16,8 @@ public record Shell(Path folder, List<String> prefix) {
       Path.of(System.getProperty("harbor.jar"), "../../../harbor").normalize().toString();
   private static final long PATIENCE_SECONDS = 90;
 
-  /** No promise: it only ends a command that hangs. A whole benchmark is one command. */
-  private static final long COMMAND_MINUTES_MAX = 10;
+  /** A whole benchmark is one command, and takes a minute on a quiet machine. */
+  private static final long BENCHMARK_SECONDS_MAX = 600;
 
   record Outcome(int exitCode, String output) {}
 
@@ -33,11 +33,12 @@ public record Shell(Path folder, List<String> prefix) {
 
   Outcome attempt(List<String> command) throws IOException, InterruptedException {
     Process process = builder(command).start();
+    long secondsMax = command.contains("bench") ? BENCHMARK_SECONDS_MAX : PATIENCE_SECONDS;
     // A command that should have failed, and runs on instead, must not outlive the test.
     var unused =
         process
             .onExit()
-            .orTimeout(COMMAND_MINUTES_MAX, TimeUnit.MINUTES)
+            .orTimeout(secondsMax, TimeUnit.SECONDS)
             .exceptionally(late -> process.destroyForcibly());
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Outcome(process.waitFor(), output.strip());

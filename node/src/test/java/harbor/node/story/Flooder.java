@@ -1,8 +1,10 @@
 package harbor.node.story;
 
 import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Cut;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -26,6 +28,7 @@ final class Flooder {
   private final Peer victim;
   private final Device device;
   private final RawEvents raw;
+  private final RoomEvent join;
   private RoomEvent last;
 
   /** A new device of the badge, which joins the room. */
@@ -35,7 +38,8 @@ final class Flooder {
     this.victim = victim;
     raw = new RawEvents(conference.creation.id());
     device = newDevice();
-    last = sign(null, new Body.Join(null));
+    join = sign(null, new Body.Join(null));
+    last = join;
     push(device.enrolment());
     push(last);
   }
@@ -66,7 +70,7 @@ final class Flooder {
     Body spam = new Body.Message("Buy now!");
     return switch (conference.random.nextInt(5)) {
       case 0 -> next(spam);
-      case 1 -> sign(null, new Body.Message("Buy " + conference.random.nextLong()));
+      case 1 -> dangling(spam);
       case 2 ->
           next(new Body.SetMembership(Kind.BAN, victim.device.user(), null, Cut.KEEPS_NOTHING));
       case 3 ->
@@ -79,6 +83,15 @@ final class Flooder {
                   new Body.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
       default -> newDevice().enrolment();
     };
+  }
+
+  /** Each links to another event that does not exist, for which the victim then asks. */
+  private RoomEvent dangling(Body body) {
+    EventId nothing = new EventId(conference.random.nextLong(), 1, device.user().number());
+    Citations joined = new Citations(null, join.id(), List.of());
+    long clock = conference.wallMillis() + 1;
+    return device.sign(
+        new Draft(conference.creation.id(), 7, nothing, clock, null, joined, List.of(), body));
   }
 
   private RoomEvent next(Body body) {

@@ -20,6 +20,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
+import harbor.room.event.Version2;
 import harbor.room.identity.Role;
 import harbor.room.limit.Allowance;
 import harbor.room.state.Membership;
@@ -28,6 +29,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An overdrawn badge's events stay while someone relies on them, within a bounded disk. */
@@ -242,23 +245,27 @@ class RetentionTest extends Story {
     assertThat(hall.texts()).containsExactly("Before he lost his badge");
   }
 
-  @Test
-  void aRevocationBringsBackWhatAThiefHasErased() throws Refused {
+  /** Old decoys rest on no join and are rejected. New ones must name a join, and are accepted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationBringsBackWhatAThiefHasErased(boolean inVersion2) throws Refused {
     hall.post(ben, "Before he lost his badge");
     Device thief = conference.newDeviceOf(ben.user());
     hall.add(thief.enrolment());
     for (int i = 0; i < 600; i++) {
       Body decoy = new Body.Message("Decoy");
       long late = Event.CLOCK_MAX - i;
-      hall.add(
-          craft(thief, new Draft(hall.roomId, 0, null, late, null, INHERITED, List.of(), decoy)));
+      Draft draft = new Draft(hall.roomId, 0, null, late, null, INHERITED, List.of(), decoy);
+      hall.add(inVersion2 ? Version2.sign(thief, draft) : craft(thief, draft));
     }
     hall.overdraw(thief);
     assertThat(hall.texts()).isEmpty();
 
     revokeKeepingAll(ben);
 
-    assertThat(hall.texts()).startsWith("Before he lost his badge");
+    assertThat(hall.texts())
+        .filteredOn(text -> inVersion2 || !text.equals("Decoy"))
+        .containsExactly("Before he lost his badge");
   }
 
   @Test
