@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the project's own tests, run by a developer
-- **Test:** `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`, `ConvergenceTest.aDefaultThatIsInForceCanBeUsed`
+- **Test:** `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`
 - **Cost:** a change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts
 
 **How it showed.** In `ConvergenceTest` with `-Dstories.salt=8181`. The levels gave everyone 50, and posting took 50, but a member's post was refused.
