@@ -12,13 +12,13 @@ Where a test looked weaker, its strictness was put back and it was run. No audit
 | `RetentionTest`, a revocation after a thief's decoys | It asked only that the true message come first, since new decoys are valid talk | The exact timeline, with decoys in both forms |
 | `Shell` | Every command got ten minutes, because one benchmark needed more than 90 s | Only benchmarks do |
 | The audit's "stock marks are true" | It did not ask when the mark comes | Within 1 s of its message, with a forgery. Two recorded runs of `rough` pass, and the forgery is caught in both |
+| The audit's `rough` | After a gateway said at rest that it was catching up, the judge began to wait up to 120 s for that to end. `audit/run` damaged as many frames, and did not wait | The wait is gone. A damaged count could stand that long, which is mended (`DamagedNameTest`) |
 
 ## Still weaker
 
 | Test | How | Why it stays |
 | --- | --- | --- |
 | `OverdraftTest` | It first gives the node both enrolments of a number that was issued twice, to an attendee and to a home server | Without that it fails at the 15th of 1,000 histories. Once that badge overdraws, whether talk waits for its link depends on which enrolment a node has, and when it came. Section 4 of the protocol forbids such a number, but `97b06091` converged with one |
-| The audit's `rough` | After a gateway said at rest that it was catching up, the judge began to wait up to 120 s for that to end. `audit/run` damaged as many frames, and did not wait | The workload is no lighter, and the guarantees allow two minutes for a gap that a neighbour has named. But nobody has shown that this was such a gap |
 | The merged audit | Each of the old program's checks has a counterpart, but [five things did not carry over](one-audit.md). Above all, a skip in a sync is now looked for at the end, and not after each reading | It needs new runs on real processes |
 | The audit's revocations and replies | A revocation that is refused eight times is forced, and that breaks no check. A reply may lack its target between two pages of a reading | Both are older than the new rules. The first is a gap: nothing asks that a revocation go through unforced |
 | `SummitIT` | Its 600 s leave out the time for which other programs kept it from a core | It is the same on a quiet machine, and the suite now gives it only six cores |
