@@ -208,7 +208,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [R81](bug-r81-ban-is-inexact-until-its-tips-come.md) | Until a ban's tips had come, backdated talk was shown, and a busy moderator's early deletions were not | fixed | `PlacingTest.aBanStopsBackdatedTalkBeforeItsTipHasCome` and the five cases after it, and `Promises.doesNotGetRoundABan`, which has no exception again | A ban takes 20 bytes for each event of its subject, up to 2.6 kB. An attendee's allowance then holds 103 bans of users with 20 messages, or 60 of users with 300; an organiser's holds about 265 of the latter. No format changes |
 | [R82](bug-r82-level-lost-without-a-demotion.md) | A change of levels could lower a user without demoting them, so they kept powers that the levels did not list | fixed | `ConcurrentLevelsTest.aFalseBaseTakesNoLevelAwayWithoutADemotion` and the three cases after it, and `Promises.isTakenAwayOnlyByADemotion` in `ConvergenceTest` | A change of protocol: of two promotions of one user that were made at the same time, the higher holds, where the later did. Histories that `6803a93` wrote keep their verdicts |
 | [R83](bug-r83-ban-of-a-heavy-talker-hides-a-few-events.md) | A node that was far behind hid a few events of a banned heavy talker, and after a lost disk for good | **partly fixed** | `KeepTest.aCutWhoseLastTipIsLostForGoodIsMended`, `HeldUpTalkTest.aHallThatGetsABanBeforeItsSubjectsTalkHidesLittleOfThatMeanwhileAndNoneInTheEnd` | A change of protocol. The ban of someone with over 120 events waits for 10 bytes for each of them, 144 kB at most, and so does its author's later talk in that room. The times are below |
-| [R84](bug-r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite`, `ConvergenceTest.aDefaultThatIsInForceCanBeUsed` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
+| [R84](bug-r84-made-up-default-in-force.md) | A hostile admin could put levels in force that nobody could use | fixed | `ConcurrentLevelsTest.theOlderFormPutsNoMadeUpDefaultInForceThatNobodyCouldCite` | A change of protocol that only a modified client can meet. Histories that `6803a93` wrote keep their verdicts |
 | [R85](bug-r85-talk-goes-behind-a-backlog.md) | Talk that came just after a ban, or in a burst, waited for the whole of a backlog | fixed | `HeldUpTalkTest.aModeratorsTalkDoesNotGoBehindABacklogForTheSizeOfHerBan`, `norDoesTheLastOfADozenMessagesThatComeAtOnce` | Such talk ends its parcel early, which takes a few more spare shares |
 | [R86](bug-r86-bans-tips-crowd-out-its-needs.md) | A browser's ban could wait at its next host, since its tips had crowded out its subject's join | fixed | `BrowserKeyTest.theManyTipsOfABanDoNotCrowdOutWhatItWaitsFor` | None |
 | [R87](bug-r87-upgrade-from-a-merging-build.md) | An upgrade from a build of schema 6 to 8 can undo one of two concurrent changes of levels | **no fix exists** | `ConcurrentLevelsTest.whatALaterBuildHadMergedInTheOlderFormStaysMerged` (expected to fail) | None |

@@ -36,7 +36,7 @@ It is now repeated for as long as the measured losses make that worth it, as tal
 
 ## A full channel passed for blocked multicast
 
-In the bad runs no second hub was elected, which was the first guess. A few leaves had become unicast peers of the hub, because their beacons were lost in the rush, and their comparisons filled the channel. [N93](bug-n93-own-multicast-stops-without-addresses.md) has the mending.
+In the bad runs no second hub was elected, which was the first guess. The second guess was lost beacons. In truth a full queue dropped large frames and let their reports through, so a few leaves took multicast to be blocked and became unicast peers. [N15](bug-n15-large-multicast-is-lost.md) has the mending.
 
 ## The two that began to pass
 

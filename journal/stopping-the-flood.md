@@ -1,0 +1,72 @@
+# Stopping the flood
+
+Halls collapsed when phones came late, or when hundreds of small rooms were busy. This entry has where the bytes went, what was tried, and what is left.
+**None of it is in the product.** [A patch](stopping-the-flood.patch) stops the latecomers' flood, but `overnight` and `small-rooms` still collapse with it.
+It was left out for three reasons. It was not shown to strand nobody, a false count lets anyone stop a crowd's phones from carrying, and it adds a mode of 450 lines while deleting none. It belongs with the pull, as a rule for every phone.
+
+All figures are simulated, on seed 1 unless others are named, and draws move such figures by a factor of two.
+So trust the counts of events and the large steps, and not the small differences.
+
+## Where the bytes went
+
+Temporary counters took every Bluetooth frame apart by item, sorted every event that came over a connection (wanted or not, duplicate, asked for), and sampled each node's state once a second.
+
+**`late-arrival`** lost 108 messages, and 168 views differed.
+
+| Per 40 s | At the start | At 160 s | At 640 s, four minutes after the last word |
+| --- | --- | --- | --- |
+| Connections, MB | 1.8 | 8.9 | 2.1 |
+| Broadcasts, MB | 0.6 | 2.2 | 4.6 |
+| Other people's old events that latecomers asked for | 853 | 12,642 | 826 |
+| Hubs | 7 | 23 | 33 |
+| Phones with no way to a well | 0 | 12 | 18 |
+
+The latecomers start it, by comparing everything. Then it feeds itself: a full channel drops broadcasts, leaves elect more hubs (58 at the worst), those broadcast parcels of the backlog, and connections die and are dialled anew.
+In the end the broadcasts alone keep the air full. The hall has little slack to begin with: two messages a second already take 20 kB/s of broadcasts, and a phone broadcasts 2.25.
+
+**`small-rooms`** lost 54 messages, and has another cause. From 40 s on, long before its first latecomer, 120 messages in each 40 s came over connections 14,000 times to phones that did not want them, and 5,000 to 7,000 times as duplicates.
+The phones that wanted them got 600 to 1,100 copies. Swamped listeners are all wells, their partitions' names differ, and so up to 176 ends of crossings each want everything. There is no root for talk to go up to.
+
+## What the patch changes
+
+A phone that lacks 1,000 events in a crowd is a partial replica: it keeps to its own rooms and its children's. The patch has the manual's section on it, and the two patches below go on top of it. The steps, each on top of the last. `on` is `overnight` with 100 phones on 25 by 18 m.
+
+| Step | Scenario | Lost; unequal views | Other figures |
+| --- | --- | --- | --- |
+| Before | `late-arrival` | 108; 168 | Never caught up. Newest talk after 179 s (median) |
+| It compares only wanted rooms, takes a feeder, is offered nothing, and is told when a room is complete | `late-arrival` | **0; 0** | Caught up in 327 s. p90 32 s, newest talk 89 s |
+| | `overnight` | 137; 296 | 79 hubs |
+| Rounds every 2 s, a guide only over a connection, no relaying of its backlog, and no comparing with a hub while it lacks its rooms | `late-arrival` | 0; 0 | 303 s. p90 19 s, newest talk 69 s |
+| | `overnight` | 144; 313 | 91 hubs |
+| It never compares rooms on the broadcasts | `overnight` | 138; 295 | Events that were named there and then wanted fell from 19,600 in 40 s to 5,000 at most |
+| It takes a feeder at any depth, and so no office | `overnight` | 82; 90 | 53 hubs. Broadcasts fell from 2.1 MB in 40 s to 0.8 |
+| It keeps its feeder | `overnight` | 70; 107 | 36 hubs. Changes of feeder by choice fell to a third |
+| It drops the catch-up that broadcasts had named before it knew | `late-arrival` | 0; 0 | 161 s. p90 17 s, newest talk 59 s. This row has the three before it too |
+
+`LatecomersTest` is the small version: ten wiped phones among twenty. It takes 74 and 136 s to catch up without the patch, and under 50 with it.
+
+**The result,** on seeds 1 to 3 of `late-arrival`: nothing is lost, and the views are equal. It catches up in 161 s (265 at worst), within its limit of 400. It still misses the p90 of talk, with 11.8 s (16.6), and the newest talk, with 137 s (142).
+On seed 1, one step is refused without cause. `small-rooms` was last run after the second step, and lost 28 messages. The whole `overnight` was not run before the change, nor after its last step. `on` lost 55 before, with 173 unequal views.
+
+**The cost.** On seed 1, every figure of `mule`, `custody`, both rejoins, `real-phones`, `packed`, `changeover`, `guest-wifi` and `keynote-hall` is unchanged. So they show that the rule stays out of the way, and nothing about carrying by partial replicas.
+
+## What failed
+
+- **Pacing the latecomers' rooms** ([patch](stopping-the-flood-pace.patch)). Each feeder's rate falls by 0.7 in a second with a queue, and grows by 5% otherwise. Together with the last step above, `overnight` then lost 1 message instead of 70, with 20 hubs at most, but 33 views still differed.
+  `late-arrival` paid for it: the newest talk took 228 s instead of 59, catch-up 245 s instead of 161, and seven steps were refused. Hubs show a queue under ordinary talk, so the rate stays at its floor. A fixed 80 kB/s for all radios in range lost 29.
+- **Treating that backlog as spare air** in the rate controller. In `on`, half of the phones never got their newest talk.
+- **One tree with a root, for a swamped crowd** ([patch](stopping-the-flood-tree.patch)). Every phone takes a feeder towards a gateway, or else towards the greatest name, up to 23 deep. On `small-rooms` with 120 phones, the p99 fell from 31 s to 11 with the gateway,
+  and from 54 s to 13 without. But one message was stranded, and three things were wrong.
+  - When the gateway died, its name went round in loops for four minutes, since a busy node retells its stand only every four round trips. The mean depth reached 18. The patch now has a bound as in Babel. With that bound, the whole `small-rooms` is worse than without the tree: 102 lost against 54, with up to 500 ends of crossings between trees that never merge.
+  - A stand holds about 55 rooms, and then wants everything. So near the root nobody knows which rooms to compare.
+  - When the talk ends the tree comes apart, and everyone is behind in other rooms: 300 ends of crossings, and 11,000 duplicates in 40 s.
+
+## What is left
+
+- **Feeders must not fetch their children's history.** In `overnight` 63,000 events are needed, and 180,000 came as wanted catch-up. A room is compared whole, so each new partial feeder fetches all of every room behind it, even from a child that has it already.
+  No pace mends that. It takes requests that a relay forwards without keeping the room, which is the pull.
+- **`small-rooms` needs the tree,** with exact subscriptions, sequence numbers against loops, and phones that stay partial when the talk ends. `Flood`, `Behind` and the rounds of carried rooms can go then. They still serve phones that heavy talk has left under 1,000 events behind.
+- **Thirty listeners cannot feed 170 phones.** All dial the listeners, which give up others to make room. In `overnight`, 40 to 90 feeders were lost that way or to the jam in each 40 s.
+- **Carrying.** A partial replica takes no backlog of other rooms, so it is no path for it. What it has carried in from before its start is named only to a feeder that keeps everything. A leaf whose hub is partial compares everything only with its peers and with newly met hubs.
+- **Among under 16 radios, and on Wi-Fi,** a phone still fetches everything. The home server's receipts are still compared whole.
+- **Anyone in a crowd can state a false count,** and so keep a phone to its own rooms for ten minutes. That is unmeasured.
