@@ -49,3 +49,7 @@ Each has a case in `HostileKeepTest`, and all of those fail on the build before.
 | | "closed-room kicks hold", 30 of 137 | Two late deletions with reasons, as above |
 | 73102 | The same two "drops nothing", 12 of 12 each | No server had them. All 24 were said in a corner, and were still only on their phone when the act was made |
 | 73103 | "a demotion drops nothing", 6 of 18 | No server had them. All were said in a corner, and left their phone only after the act |
+| 73104, after the changes | "a demotion drops nothing", 12 of 14 | No server had them. All were said in a corner with no gateway, where six reached another phone |
+
+The first five attacks were run again on real processes after the changes, and failed.
+A lost badge's revocation was not attacked by hand: the rig's gateway imported the venue's file, and so heard of it across the split.
