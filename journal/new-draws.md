@@ -38,6 +38,16 @@ It is now repeated for as long as the measured losses make that worth it, as tal
 
 In the bad runs no second hub was elected, which was the first guess. The second guess was lost beacons. In truth a full queue dropped large frames and let their reports through, so a few leaves took multicast to be blocked and became unicast peers. [N15](bug-n15-large-multicast-is-lost.md) has the mending.
 
+## Two faults at the end of a catch-up
+
+After later changes, `HallsTest.soItIsOnOtherSeeds` took 16.1 and 16.7 s on seeds 4 and 22, where 13 are allowed. On 42 other seeds it took 7 to 13 s, and `97b06091` took 8 to 12, so the draw had only uncovered them.
+The first guess was the 5 s between a gateway's calls home, and a shorter gap would have passed one seed. But in both runs **all** leaves of a cell lacked the **same** message, which random loss does not do.
+
+- A hub fed its cell nothing that somebody had named there, though a name gives nobody the event. It now leaves out only what has been on the air.
+- A gateway had asked a Bluetooth neighbour for an event when the internet came back. The home server went to the head of that event's sources, but the gateway waited out the first request, and then moved on, past the home server. 541 later messages waited for that one. A source that is four times nearer is now asked at once.
+
+The two seeds now take 8.8 and 11.6 s. The slowest of the test's 28 takes 12.8 s, so the limit is still close, and seed 63, which is not in the test, takes 13.0 as before.
+
 ## The two that began to pass
 
 `BusyVenueTest`'s one missing seed of 300 now passes with the other 299, so it is no longer set apart. `HostileNeighboursTest.norDoSixWhoHoldBadges` passed by its draw, and the fault is still there, so it now runs until the first of ten seeds that misses.

@@ -252,9 +252,11 @@ public final class Fetcher {
       need.queued = false;
       bulkCount += bulk ? 1 : -1;
     }
-    need.addSource(source);
+    // To wait for a slow link's answer would hold up all that the quick one brings after it.
+    boolean isNearer = need.addSource(source);
+    if (isNearer) need.queued = false;
     need.triesMax = Math.max(need.triesMax, tries);
-    if (!need.queued && need.tries == 0) need.ripeAt = Math.min(need.ripeAt, ripeAt);
+    if (!need.queued && (need.tries == 0 || isNearer)) need.ripeAt = Math.min(need.ripeAt, ripeAt);
     review.within(Math.max(need.ripeAt - local.timers.now(), source.lane.roundTripMillis() / 10));
     return need;
   }

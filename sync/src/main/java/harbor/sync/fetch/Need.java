@@ -64,10 +64,14 @@ final class Need {
     this.ripeAt = ripeAt;
   }
 
-  /** Sources take turns, so that one that has left, or lies, costs one try. */
-  void addSource(Neighbour source) {
+  /**
+   * Sources take turns, so that one that has left, or lies, costs one try.
+   *
+   * @return whether it is much nearer than the one whose turn it was
+   */
+  boolean addSource(Neighbour source) {
     for (Neighbour known : sources) {
-      if (known.lane == source.lane && known.device.equals(source.device)) return;
+      if (known.lane == source.lane && known.device.equals(source.device)) return false;
     }
     if (sources.size() == SOURCES_MAX) dropASource();
     boolean muchNearer =
@@ -82,6 +86,7 @@ final class Need {
             && !sources.get(0).isSpeaker()
             && sources.get(0).lane == source.lane;
     sources.add(muchNearer || better ? 0 : sources.size(), source);
+    return muchNearer;
   }
 
   /**

@@ -327,7 +327,9 @@ public final class Cell {
     caughtUpAt = local.timers.now();
     if (leavesCatchUpToConnections() && local.held.hasJustCaughtUp()) return;
     if (isWithheld(arrival)) return;
-    if ((forwards() || !known) && feedsUnasked(arrival)) {
+    // That someone has named it does not give it to the others.
+    boolean wasAired = arrival.cameOver(lane) || lane.ledger.wasAiredWithin(NEWS_MILLIS, hint);
+    if ((forwards() || !wasAired) && feedsUnasked(arrival)) {
       freight.send(arrival, forwards());
     } else if (lane.isSpeaker()) {
       lane.mentionWithin(lane.roundTripMillis() / 4, Item.Tone.BULK, hint);
