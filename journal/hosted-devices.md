@@ -40,3 +40,16 @@ Thirty rendered pictures of a badge, 2400 by 1800, turned, tilted, blurred and s
 | **`jsqr`** | 46 kB | 24 | 30 |
 
 The smaller one was the first choice. Over plain HTTP a photo is the only way in, so the better one won. It is loaded only when it is needed.
+
+## A badge held still before the camera
+
+`OnboardingIT` once waited three minutes for the camera to read a badge. Every frame was shrunk to 1,024 px and given one quick attempt, so a still picture that failed once failed for ever. Whether it fails depends on the code's pattern and on the size. Of 201 random badges, photographed as in that test and shown as video of 1,280 by 960:
+
+| Frames read at | Never read |
+| --- | --- |
+| 1,024 px, as before | 37 |
+| 800 px | 26 |
+| 900, 1,152 or 1,280 px, each alone | 0 |
+| **1,024, 1,280 and 900 px in turn** | 0 |
+
+Which size is unlucky will vary with the distance, so no single one was picked. A photo's thorough search also read all 37, but it may hold the page for 1.5 s a frame. All the badges had the same place on the sheet, and no real camera was tried.

@@ -5,7 +5,8 @@ import { BadBadge } from "./Badge";
 const READER = "/qr-reader.js";
 // A small copy hides noise and blur. A large one keeps a code that is far away.
 const PHOTO_SIDES = [1024, 1600, 640, 2400];
-const FRAME_SIDE = 1024;
+// A sharp code can fail at one size and read at the next, so frames take these in turn.
+const FRAME_SIDES = [1024, 1280, 900];
 
 const reader = (): Promise<typeof Reader> => import(READER);
 
@@ -30,10 +31,13 @@ export async function readPhoto(file: Blob): Promise<string> {
   throw new BadBadge("No code was found in that photo. Hold the badge flat, and come closer.");
 }
 
+let frames = 0;
+
 export async function readFrame(video: HTMLVideoElement): Promise<string | undefined> {
   const { readQr } = await reader();
   if (video.videoWidth === 0) return undefined;
-  return readQr(pixels(video, video.videoWidth, video.videoHeight, FRAME_SIDE), false);
+  const side = FRAME_SIDES[frames++ % FRAME_SIDES.length]!;
+  return readQr(pixels(video, video.videoWidth, video.videoHeight, side), false);
 }
 
 let canvas: HTMLCanvasElement | undefined;
