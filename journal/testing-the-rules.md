@@ -84,6 +84,9 @@ Retention follows a link through a node of its own, which nearly doubles its wor
   8,000 stories missed this, and a directed example showed it. Entitlement now reads the nearest entitled levels, which the inviter could have cited anyway.
   Someone who may change the levels can still do it, with entitled levels that then lose. Reading every ancestor would close that, at a cost of invitations times changes of levels. It was not built.
 - **A number that was issued with two roles,** one of them a server's, can make nodes differ once it is overdrawn: only some hold the enrolment that releases all talk. `OverdraftTest` gives every node both enrolments.
+- **An overdraft can let a `KEEP` restore talk,** in two ways that the rules allow and `LateFloodTest` did not know.
+  A banned user's reply that was dated before its thread's root went from `BANNED` to `ACCEPTED` once that root was void (5.2 point 7, 5.4 point 4), so the test now excuses a restored message, but only if it did not come after a target or root that is now void.
+  With `-Dstories.salt=4` a gateway's `KEEP` had waited for an event of the flooder's, so the test now expects what such a `KEEP` restores to be accepted, and still allows no such change on the node that lacks what waited.
 
 ## What stays open
 
