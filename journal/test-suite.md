@@ -39,8 +39,12 @@ Chromium is not shared between tests either: the browser classes wait more than 
 | Run | Time |
 | --- | --- |
 | `CI=true scripts/test`, while other programs kept the load near 100, and with the Summits still at the lowest priority | 1,641 s for 4,204 tests. All but the Summits had ended 1,150 s after the build |
+| The same, while other programs took five to twelve cores for half of the time | The build took 72 s, and the last test ended 776 s after it. The linter had not ended: see below |
 | `scripts/check` on four cores that other programs also used, after a change in `room` | 118 s, for 1,706 tests |
 | The same, when nothing has been linted yet | 273 s, since the modules are linted in turn |
+
+The linter once took 346 s, and once was stopped after 800 s with half of the modules to go. Without the optimising compiler a JVM has only 48 MB for compiled code, and each module loads Error Prone anew.
+`jcmd Compiler.codecache` showed it full and the compiler switched off. With 400 MB it takes about 180 s.
 
 `summit-links` is the critical path. From the stretches that it ran on a half-idle machine, it needs about 760 s on six threads. It now has twelve.
 
