@@ -44,7 +44,8 @@ After later changes, `HallsTest.soItIsOnOtherSeeds` took 16.1 and 16.7 s on seed
 The first guess was the 5 s between a gateway's calls home, and a shorter gap would have passed one seed. But in both runs **all** leaves of a cell lacked the **same** message, which random loss does not do.
 
 - A hub fed its cell nothing that somebody had named there, though a name gives nobody the event. It now leaves out only what has been on the air.
-- A gateway had asked a Bluetooth neighbour for an event when the internet came back. The home server went to the head of that event's sources, but the gateway waited out the first request, and then moved on, past the home server. 541 later messages waited for that one. A source that is four times nearer is now asked at once.
+- A gateway had asked a Bluetooth neighbour for an event when the internet came back. The home server went to the head of that event's sources, but the gateway waited out the first request, and then moved on, past the home server. 541 later messages waited for that one. A source on Wi-Fi or the internet that is four times nearer is now asked at once.
+  Asking nearer Bluetooth sources too was tried first. A crowd that had lost its gateway then sent 106 kB/s on one of `BusyVenueTest`'s four seeds, against 37.
 
 The two seeds now take 8.8 and 11.6 s. The slowest of the test's 28 takes 12.8 s, so the limit is still close, and seed 63, which is not in the test, takes 13.0 as before.
 `summit` had also missed, with 21.2 s where 20 are allowed, and now takes 16.4. That may be a draw: its last phones were single leaves that lacked two messages, which was not traced.

@@ -7,6 +7,7 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
 import harbor.sync.parcel.Unpacker;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Spell;
@@ -253,7 +254,8 @@ public final class Fetcher {
       bulkCount += bulk ? 1 : -1;
     }
     // To wait for a slow link's answer would hold up all that the quick one brings after it.
-    boolean isNearer = need.addSource(source);
+    // On Bluetooth a second answer would take the air that the first is waiting for.
+    boolean isNearer = need.addSource(source) && source.lane.link.medium() != Link.Medium.BLUETOOTH;
     if (isNearer) need.queued = false;
     need.triesMax = Math.max(need.triesMax, tries);
     if (!need.queued && (need.tries == 0 || isNearer)) need.ripeAt = Math.min(need.ripeAt, ripeAt);
