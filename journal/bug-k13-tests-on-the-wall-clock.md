@@ -27,3 +27,6 @@
 It and `ProcessesIT` passed both runs that were made under a load of 80 to 100 on 32 cores.
 A fixed pattern of losses would end the failures by chance, but only by no longer trying the runs of losses that cause them.
 Left to try: heed such answers in larger crowds too, where the same questions go unheeded. That needs the large scenarios on several seeds.
+
+`ComplaintsIT` failed once when a read got no reply, just after the test had zeroed the database under its node. A node stops when it finds damage, and the test had assumed that it would answer that read first.
+The read may now fail too. The node must still exit with 1, and say in one line that it is damaged.

@@ -98,9 +98,10 @@ class ComplaintsIT {
       Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
     }
 
-    ana.texts(venue.room);
+    // The node stops when it meets the damage, which may be before it has answered the read.
     assertThatThrownBy(
             () -> {
+              ana.texts(venue.room);
               for (int i = 0; i < 400; i++) ana.say(venue.room, "more");
             })
         .isInstanceOf(AssertionError.class);
