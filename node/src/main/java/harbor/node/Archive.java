@@ -33,6 +33,7 @@ final class Archive implements History.Observer {
   final OrderClock orderClock;
   final TimeCreditor timeCreditor;
   final LinkGaps linkGaps;
+  final Backfill backfill;
   final boolean isHost;
   final boolean isHome;
 
@@ -47,6 +48,7 @@ final class Archive implements History.Observer {
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
   private final RefusedEvents refused = new RefusedEvents();
+  private final WindowNotes windowNotes;
   private History history;
   private Group group = new Group();
 
@@ -65,6 +67,9 @@ final class Archive implements History.Observer {
     this.self = device.id();
     this.notary = notary;
     this.history = new History(venue, store.events(), notary, this);
+    this.windowNotes = new WindowNotes(store);
+    this.backfill = new Backfill(this, windowNotes, clock);
+    windowNotes.restore(history);
   }
 
   History history() {
@@ -175,6 +180,7 @@ final class Archive implements History.Observer {
     store.rollback();
     group = new Group();
     history = new History(venue, store.events(), notary, this);
+    windowNotes.restore(history);
     for (EventId id : opened) history.room(id);
   }
 

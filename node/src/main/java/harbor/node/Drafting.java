@@ -37,6 +37,7 @@ record Drafting(
     // The browser uploads its past before it asks for a draft, so there is none to wait for.
     readiness.born(request.author().id());
     readiness.check(request, archive.history());
+    archive.backfill.blindCuts.check(request, archive.history());
     archive.timeCreditor.prepareForGuest(request.author().id(), request.room());
     try {
       long time =

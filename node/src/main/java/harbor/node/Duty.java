@@ -1,6 +1,6 @@
 package harbor.node;
 
-/** Something that a server signs unasked. */
+/** Something that a node writes unasked, such as what a server signs. */
 interface Duty {
   /**
    * Adds what is due to the group. Call it once all of the group's other events are added.

@@ -34,6 +34,9 @@ final class Group {
   /** The events that were held before, and have stopped being void. */
   final Set<EventId> retained = new LinkedHashSet<>();
 
+  /** The rooms whose {@link Gap} has opened, moved, closed or come some way. */
+  final Set<EventId> gaps = new LinkedHashSet<>();
+
   /** Whether a badge went over its allowance, or over its budget for retention. */
   boolean overdrawn;
 

@@ -21,6 +21,9 @@ public interface Listener {
   /** Too many verdicts may have changed in an opened room to tell of each: read it again. */
   default void reset(EventId room) {}
 
+  /** A room's {@link Gap} has changed. It comes after the talk that came with the change. */
+  default void gapChanged(EventId room) {}
+
   /** In any room, opened or not. */
   default void placed(Placed placed) {}
 

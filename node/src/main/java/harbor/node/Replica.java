@@ -108,6 +108,7 @@ public final class Replica {
 
   /** Each sees what those before it have signed. */
   private void addDuties() {
+    duties.add(archive.backfill);
     duties.add(rulesVersion);
     KeepSigner signer = new KeepSigner(archive, device, readiness, clock);
     if (archive.isHome) duties.add(new ModerationRetainer(archive, clock, signer));
@@ -389,7 +390,10 @@ public final class Replica {
       readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));
     if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
       readers.forEachListener(each -> readers.run(each::revoked));
-    if (group.placed.isEmpty() && group.deliveries.isEmpty() && !group.changesWhatIsVoid()) return;
+    if (group.placed.isEmpty()
+        && group.deliveries.isEmpty()
+        && group.gaps.isEmpty()
+        && !group.changesWhatIsVoid()) return;
     readers.forEachListener(listener -> tell(listener, group));
   }
 
@@ -398,6 +402,7 @@ public final class Replica {
     group.placed.forEach(placed -> readers.run(() -> listener.placed(placed)));
     group.changes.forEach(change -> readers.tell(listener, change));
     group.resets.forEach(room -> readers.run(() -> listener.reset(room)));
+    group.gaps.forEach(room -> readers.run(() -> listener.gapChanged(room)));
     for (OwnEvent own : group.deliveries) {
       if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
         readers.run(() -> listener.delivered(own.id(), own.delivery()));
@@ -498,6 +503,10 @@ public final class Replica {
   /** For reading only. Do not keep it: it is replaced after a failed write. */
   public History history() {
     return archive.history();
+  }
+
+  public Backfill backfill() {
+    return archive.backfill;
   }
 
   public ArrivalOrder arrivals() {

@@ -40,6 +40,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
 
   RoomEvent checkAndSign() throws Refused {
     readiness.check(request, archive.history());
+    archive.backfill.blindCuts.check(request, archive.history());
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
     return sign();
   }

@@ -1,5 +1,7 @@
 package harbor.room;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -41,12 +43,14 @@ final class Chains {
     final Set<EventId> loose = new LinkedHashSet<>();
 
     private @Nullable EventId lastSaidInVersion2;
+    private boolean lacksLink;
 
     private void add(Placed placed) {
       RoomEvent event = placed.roomEvent();
       if (event.isTalk()) {
         talk = later(talk, placed);
-        loose.remove(placed.previous());
+        lacksLink |= event.link() != null && placed.previous() == null;
+        loose.removeIf(id -> id.asLink().equals(event.link()));
         event.citations().after().forEach(loose::remove);
         addLoose(placed.id());
       } else if (event.version() == Event.VERSION) {
@@ -89,8 +93,13 @@ final class Chains {
 
   void placed(Placed placed) {
     if (cached.isEmpty() || !(placed.event() instanceof RoomEvent event)) return;
-    Ends ends = cached.get(new Key(event.device(), placed.room()));
-    if (ends != null) ends.add(placed);
+    Key key = new Key(event.device(), placed.room());
+    Ends ends = cached.get(key);
+    if (ends == null) return;
+    // Talk that fills a gap comes after the talk that links to it, and is no loose end.
+    if (ends.lacksLink && event.isTalk() && placed.time() < requireNonNull(ends.talk).time())
+      cached.remove(key);
+    else ends.add(placed);
   }
 
   Ends of(EventId room, DeviceId device) {

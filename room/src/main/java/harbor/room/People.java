@@ -65,8 +65,12 @@ final class People {
     else if (change.shows()) profiles.computeIfPresent(user, (unused, known) -> known.or(placed));
   }
 
+  @Nullable Placed profileOf(UserId user) {
+    return requireNonNull(kept(profiles, user, this::readProfile)).event();
+  }
+
   @Nullable String nameOf(UserId user) {
-    Placed profile = requireNonNull(kept(profiles, user, this::readProfile)).event();
+    Placed profile = profileOf(user);
     if (profile != null) return ((Body.Profile) profile.roomEvent().body()).name();
     Badge badge = badgeOf(user);
     return badge != null && badge.hasName() ? badge.name() : null;

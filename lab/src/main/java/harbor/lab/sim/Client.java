@@ -2,6 +2,7 @@ package harbor.lab.sim;
 
 import harbor.lab.drive.RoomSight;
 import harbor.lab.drive.Screen;
+import harbor.node.Gap;
 import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.node.store.Delivery;
@@ -63,6 +64,20 @@ final class Client implements Listener {
   }
 
   @Override
+  public void gapChanged(EventId room) {
+    if (joined.contains(room)) displayGap(Objects.requireNonNull(replica.room(room)));
+  }
+
+  private void displayGap(Room room) {
+    Gap gap = replica.backfill().gap(room.id());
+    Placed first = gap == null ? null : gap.firstMessageAfter(room);
+    if (gap != null && first == null) return;
+    String text = first == null ? null : textOf(first);
+    EventId id = room.id();
+    outbox.execute(() -> screen.showsWholeFrom(id, text));
+  }
+
+  @Override
   public void delivered(EventId id, Delivery delivery) {
     Placed placed = Objects.requireNonNull(replica.history().placed(id));
     if (placed.kind() == Kind.MESSAGE) display(placed, delivery);
@@ -77,12 +92,17 @@ final class Client implements Listener {
       // No listener hears of a room until it is open, so a missing one is asked for again.
       if (room == null) stale = true;
       else if (room.membership(replica.device().user()) != Membership.JOINED) joined.remove(id);
-      else if (joined.add(id)) messagesOf(room).forEach(this::display);
+      else if (joined.add(id)) display(room);
     }
   }
 
   List<RoomSight> look() {
     return joined.stream().map(id -> sightOf(Objects.requireNonNull(replica.room(id)))).toList();
+  }
+
+  private void display(Room room) {
+    messagesOf(room).forEach(this::display);
+    displayGap(room);
   }
 
   private void display(Entry entry) {

@@ -75,11 +75,21 @@ public final class CutBuilder {
 
   private void read(EventId room, UserId user, Predicate<EventId> skips) {
     Map<EventId, Chain> byEnd = new LinkedHashMap<>();
+    Map<EventId, EventId> byLink = new HashMap<>();
     Deque<Placed> last = new ArrayDeque<>();
     for (Placed each : Pages.ofSender(store, room, user)) {
       if (skips.test(each.id())) continue;
-      if (each.event().isTalk()) talk.add(each.id());
-      Chain before = byEnd.remove(each.previous());
+      // Talk may have been placed before its link came.
+      EventId previous =
+          each.previous() != null ? each.previous() : byLink.get(each.roomEvent().link());
+      if (each.event().isTalk()) {
+        talk.add(each.id());
+        byLink.put(each.id().asLink(), each.id());
+        if (previous != null) byLink.remove(previous.asLink());
+      }
+      Chain linked = byEnd.get(previous);
+      boolean goesOn = linked != null && linked.end().roomEvent().sharesChainWith(each.roomEvent());
+      Chain before = goesOn ? byEnd.remove(previous) : null;
       Placed lastAction = before == null ? null : before.lastAction();
       if (isActionOnOthers(each)) {
         actions.add(each);

@@ -7,11 +7,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the link from talk to its device's previous talk: section 4 of the protocol. */
-final class Links {
+public final class Links {
   private Links() {}
 
   /** The placed talk that the link of this talk leads to, given its time and its room. */
-  static @Nullable Placed follow(
+  public static @Nullable Placed follow(
       EventStore store, RoomEvent talk, long time, Predicate<EventId> isItsRoom) {
     EventId link = talk.link();
     if (link == null) return null;

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Knows which devices are gateways or home servers, and which talk their {@code KEEP}s have
@@ -62,6 +63,17 @@ public final class Servers {
     return isAnyOverdrawn
         || releasedByRoom.computeIfAbsent(talk.room(), this::read).getOrDefault(talk.id(), 0L)
             > talk.time();
+  }
+
+  /** The same, by a {@code KEEP} that counts. */
+  boolean haveReleased(Placed talk, Predicate<EventId> counts) {
+    if (!haveReleased(talk)) return false;
+    for (Placed keep : Pages.related(store, Relation.KEEP, talk.room())) {
+      if (keep.time() > talk.time()
+          && counts.test(keep.id())
+          && releasedBy(keep).contains(talk.id())) return true;
+    }
+    return isAnyOverdrawn;
   }
 
   /** Takes in an event that was just placed, and returns the talk that it releases. */

@@ -27,7 +27,9 @@ public enum Verdict {
    */
   BAD_TARGET,
   /** This version cannot read it. */
-  UNKNOWN_KIND;
+  UNKNOWN_KIND,
+  /** Talk whose link never came. Only a node that had a gap in the room has placed it. */
+  STRANDED;
 
   public boolean isAccepted() {
     return this == ACCEPTED;

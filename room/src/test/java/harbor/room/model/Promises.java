@@ -430,7 +430,7 @@ final class Promises {
               .beside(event, BAN)
               .filter(ban -> subject(ban).equals(subject(event)))
               .anyMatch(blindCut);
-      case UNKNOWN_KIND, WRONG_ROOM, BAD_TARGET -> false;
+      case UNKNOWN_KIND, WRONG_ROOM, BAD_TARGET, STRANDED -> false;
     };
   }
 }

@@ -1,0 +1,236 @@
+package harbor.node;
+
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.window.Page;
+import harbor.room.window.PageEnd;
+import harbor.room.window.PageQuery;
+import harbor.room.window.Paging;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Moves each room's window as sync fetches pages, and tells sync what users are waiting for. */
+public final class Backfill implements Paging, Duty {
+  /** A shorter gap is filled in order. */
+  private static final int SKIPPED_MIN = 20;
+
+  /** As many as the app asks for at a time. */
+  private static final int SCROLL_MESSAGES = 50;
+
+  /** A client that still waits, or still has the room open, says so again within this time. */
+  private static final long INTEREST_MILLIS = 60_000;
+
+  /** Listeners hear of progress in this many steps. */
+  private static final int PROGRESS_STEPS = 50;
+
+  private record Progress(int missing, int missingAtFirst) {
+    long step() {
+      return (long) PROGRESS_STEPS * missing / Math.max(1, missingAtFirst);
+    }
+  }
+
+  private static final Progress UNKNOWN = new Progress(0, 0);
+
+  private final Archive archive;
+  private final Clock clock;
+  private final WindowNotes notes;
+  final BlindCuts blindCuts;
+
+  /** What sync has reported since the last commit. */
+  private final List<Runnable> reports = new ArrayList<>();
+
+  private final Map<EventId, Progress> progress = new HashMap<>();
+  private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
+  private final Map<EventId, Long> openAt = new HashMap<>();
+
+  Backfill(Archive archive, WindowNotes notes, Clock clock) {
+    this.archive = archive;
+    this.notes = notes;
+    this.clock = clock;
+    blindCuts = new BlindCuts(clock, this::want);
+  }
+
+  /** Null if all the room's talk is here, as far as this node knows. */
+  public @Nullable Gap gap(EventId room) {
+    OrderKey start = startOf(room);
+    if (start == null || start.time() == 0) return null;
+    Progress known = progress.getOrDefault(room, UNKNOWN);
+    return new Gap(start, known.missing(), known.missingAtFirst());
+  }
+
+  /** A user has the room on the screen. */
+  public void shown(EventId room) {
+    if (archive.history().placed(room) != null) openAt.put(room, clock.steadyMillis());
+  }
+
+  /** A user has come to the room's gap, and waits for the next page of it. */
+  public void reachedGap(EventId room) {
+    PageQuery next = next(room, SCROLL_MESSAGES);
+    if (next != null) want(next);
+  }
+
+  private void want(PageQuery query) {
+    shown(query.room());
+    wantedAt.put(query, clock.steadyMillis());
+  }
+
+  @Override
+  public List<PageQuery> wanted() {
+    if (wantedAt.isEmpty()) return List.of();
+    wantedAt.entrySet().removeIf(each -> hasLapsed(each.getValue()) || !isOfUse(each.getKey()));
+    return List.copyOf(wantedAt.keySet());
+  }
+
+  private boolean isOfUse(PageQuery query) {
+    return query instanceof PageQuery.LastOf
+        ? hasGap(query.room())
+        : query.equals(next(query.room(), SCROLL_MESSAGES));
+  }
+
+  @Override
+  public boolean isOpen(EventId room) {
+    Long at = openAt.get(room);
+    return at != null && !hasLapsed(at);
+  }
+
+  private boolean hasLapsed(long since) {
+    return clock.steadyMillis() - since > INTEREST_MILLIS;
+  }
+
+  @Override
+  public @Nullable Page page(PageQuery query) {
+    return archive.history().page(query);
+  }
+
+  @Override
+  public boolean hasGap(EventId room) {
+    return startOf(room) != null;
+  }
+
+  @Override
+  public @Nullable PageQuery next(EventId room, int messages) {
+    Gap gap = gap(room);
+    return gap == null ? null : new PageQuery.Before(room, gap.end().id(), messages);
+  }
+
+  private @Nullable OrderKey startOf(EventId room) {
+    return archive.history().windows().get(room);
+  }
+
+  @Override
+  public void fetched(PageQuery query, PageEnd end) {
+    wantedAt.remove(query);
+    reports.add(() -> take(query, end));
+  }
+
+  @Override
+  public void lacks(EventId room, int events) {
+    if (events == 0 && !hasGap(room)) {
+      progress.remove(room);
+      return;
+    }
+    Progress before = progress.getOrDefault(room, UNKNOWN);
+    Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));
+    progress.put(room, now);
+    if (now.step() != before.step() && gap(room) != null)
+      reports.add(() -> archive.group().gaps.add(room));
+  }
+
+  @Override
+  public void whole(EventId room) {
+    if (hasGap(room) || !reports.isEmpty()) reports.add(() -> close(room));
+  }
+
+  private void take(PageQuery query, PageEnd end) {
+    EventId room = query.room();
+    if (query instanceof PageQuery.LastOf) {
+      blindCuts.fetched(query);
+      return;
+    }
+    OrderKey start = startOf(room);
+    if (!isInRoom(end.start(), room)) return;
+    if (start != null && end.start().compareTo(start) < 0) {
+      if (!(query instanceof PageQuery.Before before) || before.event().equals(start.id()))
+        move(room, end.start());
+    } else if (query instanceof PageQuery.Newest && skipped(room, start, end) >= SKIPPED_MIN) {
+      blindCuts.forget(room);
+      move(room, end.start());
+    }
+  }
+
+  /** No honest holder could go on from a made-up place. */
+  private boolean isInRoom(OrderKey key, EventId room) {
+    if (archive.history().placed(room) == null) return false;
+    if (key.equals(new OrderKey(0, room))) return true;
+    Placed placed = archive.history().placed(key.id());
+    if (placed != null) return placed.room().equals(room) && placed.time() == key.time();
+    return archive.store.events().held(key.id()) instanceof RoomEvent event
+        && event.roomHint() == room.hint()
+        && event.clock() + event.advance() == key.time();
+  }
+
+  /** At least so many messages are missing between the window's start, if any, and the page's. */
+  private int skipped(EventId room, @Nullable OrderKey start, PageEnd end) {
+    EventStore events = archive.store.events();
+    Set<Integer> hints = new HashSet<>();
+    if (start == null || end.beyondTime() > start.time()) hints.addAll(end.beyond());
+    hints.removeIf(hint -> !events.placedWithHint(hint).isEmpty());
+    // One for each author, since anyone can make up links.
+    Set<UserId> authors = new HashSet<>();
+    events.forEachWaiting(
+        event -> {
+          if (!(event instanceof RoomEvent talk) || talk.roomHint() != room.hint()) return;
+          EventId link = talk.link();
+          if (link == null || !events.heldWithHint(link.hint()).isEmpty()) return;
+          boolean isBefore =
+              talk.clock() + talk.advance() - talk.linkAgeMillis() < end.start().time();
+          if (isBefore && authors.add(talk.sender())) hints.add(link.hint());
+        });
+    return hints.size();
+  }
+
+  private void move(EventId room, OrderKey start) {
+    archive.history().moveWindow(room, start);
+    archive.group().gaps.add(room);
+  }
+
+  private void close(EventId room) {
+    if (!hasGap(room)) return;
+    archive.history().closeGap(room);
+    progress.remove(room);
+    blindCuts.forget(room);
+    archive.group().gaps.add(room);
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    History history = archive.history();
+    if (reports.isEmpty() && (notes.isEmpty() || archive.group().placed.isEmpty())) return;
+    List<Runnable> due = List.copyOf(reports);
+    reports.clear();
+    due.forEach(Runnable::run);
+    notes.save(history);
+  }
+
+  @Override
+  public long dueAt() {
+    return reports.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+  }
+
+  @Override
+  public void reload() {
+    reports.clear();
+  }
+}

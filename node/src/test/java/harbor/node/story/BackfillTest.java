@@ -1,0 +1,140 @@
+package harbor.node.story;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.Backfill;
+import harbor.room.Action;
+import harbor.room.Refused;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.graph.OrderKey;
+import harbor.room.window.Page;
+import harbor.room.window.PageEnd;
+import harbor.room.window.PageQuery;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The two phones never meet: the test carries each page from one to the other, as sync would. */
+class BackfillTest {
+  private final Conference conference = new Conference(1);
+  private final EventId room = conference.creation.id();
+  private final Peer ben = conference.member("ben");
+  private final Peer phone = new Peer(conference, conference.organiser);
+
+  private List<Event> talk(Peer author, int messages) {
+    for (int i = 0; i < messages; i++) {
+      conference.pass(5_000);
+      author.post("m" + i);
+    }
+    return author.timeline();
+  }
+
+  private void fetch(PageQuery query) {
+    Page page = requireNonNull(ben.replica().backfill().page(query));
+    page.events().forEach(phone::publish);
+    phone.tell(replica -> replica.backfill().fetched(query, page.end()));
+  }
+
+  private Backfill backfill() {
+    return phone.replica().backfill();
+  }
+
+  @Test
+  void aWindowSurvivesARestartAndGrowsWhereItsUserScrolls() {
+    List<Event> all = talk(ben, 100);
+    fetch(PageQuery.newest(room, 10));
+    phone.restart();
+    assertThat(phone.timeline()).isEqualTo(all.subList(90, 100));
+    assertThat(backfill().wanted()).isEmpty();
+
+    backfill().reachedGap(room);
+    backfill().wanted().forEach(this::fetch);
+    assertThat(phone.timeline()).isEqualTo(all.subList(40, 100));
+    assertThat(backfill().wanted()).isEmpty();
+
+    fetch(requireNonNull(backfill().next(room, 100)));
+    assertThat(phone.timeline()).isEqualTo(all);
+    assertThat(backfill().gap(room)).isNull();
+    phone.tell(replica -> replica.backfill().whole(room));
+    phone.restart();
+    assertThat(backfill().hasGap(room)).isFalse();
+    assertThat(phone.timeline()).isEqualTo(all);
+  }
+
+  @Test
+  void aShortGapIsLeftToFillInOrder() {
+    talk(ben, 29);
+    fetch(PageQuery.newest(room, 10));
+    assertThat(backfill().hasGap(room)).isFalse();
+    assertThat(phone.timeline()).isEmpty();
+  }
+
+  @Test
+  void aNightOffMovesTheWindowForwardAndKeepsWhatWasShown() {
+    talk(ben, 40);
+    fetch(PageQuery.newest(room, 10));
+    List<Event> all = talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+
+    assertThat(requireNonNull(backfill().gap(room)).end().id()).isEqualTo(all.get(90).id());
+    assertThat(phone.timeline()).hasSize(20).startsWith(all.get(30)).endsWith(all.get(99));
+  }
+
+  @Test
+  void aGapThatALiarClosedOpensAgainWithTheNextHonestPage() {
+    List<Event> all = talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+    phone.tell(replica -> replica.backfill().whole(room));
+    phone.restart();
+    assertThat(phone.timeline()).as("as on any node with these events and no gap").isEmpty();
+
+    fetch(PageQuery.newest(room, 10));
+    assertThat(backfill().hasGap(room)).isTrue();
+    assertThat(phone.timeline()).isEqualTo(all.subList(50, 60));
+  }
+
+  @Test
+  void aWindowNeverStartsAtAMadeUpEvent() {
+    talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+    PageQuery next = requireNonNull(backfill().next(room, 10));
+    PageEnd madeUp = PageEnd.at(new OrderKey(1, new EventId(1, 2, 3)));
+    phone.tell(replica -> replica.backfill().fetched(next, madeUp));
+    assertThat(backfill().next(room, 10)).isEqualTo(next);
+  }
+
+  @Test
+  void aModeratorFirstFetchesWhatTheSubjectSaidInTheGap() {
+    Peer cy = conference.member("cy");
+    talk(cy, 5);
+    requireNonNull(cy.replica().backfill().page(PageQuery.newest(room, 5)))
+        .events()
+        .forEach(ben::publish);
+    List<Event> all = talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+    Action ban = new Action.Ban(cy.device.user());
+
+    assertThat(phone.ask(ban, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    conference.pass(3_600_000);
+    assertThat(phone.ask(ban, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    backfill().wanted().forEach(this::fetch);
+    ben.publish(phone.act(ban));
+    assertThat(ben.timeline()).isEqualTo(all);
+  }
+
+  @Test
+  void aModeratorWhomNobodyAnswersCanStillBanWhoeverTalksInTheWindowButNotCloseTheRoom() {
+    List<Event> all = talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+    Action ban = new Action.Ban(ben.device.user());
+    assertThat(phone.ask(ban, null).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+
+    conference.pass(30_000);
+    ben.publish(phone.act(ban));
+    assertThat(ben.timeline()).isEqualTo(all);
+    assertThat(phone.ask(new Action.SetJoinRule(JoinRule.INVITE), null).refusal())
+        .isEqualTo(Refused.Reason.CATCHING_UP);
+  }
+}

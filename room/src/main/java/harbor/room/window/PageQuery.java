@@ -1,0 +1,60 @@
+package harbor.room.window;
+
+import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
+import harbor.room.wire.Flaw;
+import harbor.room.wire.Malformed;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+
+/** Asks a holder of a room for one {@link Page} of it. */
+public sealed interface PageQuery {
+  /** A holder gives no more than this, whatever is asked. */
+  int MESSAGES_MAX = 512;
+
+  EventId room();
+
+  void write(WireWriter out);
+
+  /** The power events, the settings and the newest talk. */
+  record Newest(EventId room, int messages) implements PageQuery {
+    @Override
+    public void write(WireWriter out) {
+      room.write(out);
+      out.u8(0).varint(messages);
+    }
+  }
+
+  /** The talk before an event, which the holder must have placed. */
+  record Before(EventId room, EventId event, int messages) implements PageQuery {
+    @Override
+    public void write(WireWriter out) {
+      room.write(out);
+      event.write(out.u8(1));
+      out.varint(messages);
+    }
+  }
+
+  /** One user's acts and last talk: what a cut must name. Only a holder with no gap answers. */
+  record LastOf(EventId room, UserId user) implements PageQuery {
+    @Override
+    public void write(WireWriter out) {
+      room.write(out);
+      user.write(out.u8(2));
+    }
+  }
+
+  static PageQuery newest(EventId room, int messages) {
+    return new Newest(room, messages);
+  }
+
+  static PageQuery read(WireReader in) {
+    EventId room = EventId.read(in);
+    return switch (in.u8()) {
+      case 0 -> new Newest(room, in.varint());
+      case 1 -> new Before(room, EventId.read(in), in.varint());
+      case 2 -> new LastOf(room, UserId.read(in));
+      default -> throw new Malformed(Flaw.OUT_OF_RANGE);
+    };
+  }
+}
