@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -46,7 +47,7 @@ public final class Backfill implements Paging, Duty {
   private final Archive archive;
   private final Clock clock;
   private final WindowNotes notes;
-  final BlindCuts blindCuts;
+  private final BlindCuts blindCuts;
 
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
@@ -81,6 +82,14 @@ public final class Backfill implements Paging, Duty {
     if (next != null) want(next);
   }
 
+  /** Asks for what the request lacks, and refuses it if it would withdraw talk unseen. */
+  void check(Request request) throws Refused {
+    if (archive.isHost) return;
+    if (request.action() instanceof Action.Join && archive.history().placed(request.room()) == null)
+      want(PageQuery.newest(request.room(), SCROLL_MESSAGES));
+    blindCuts.check(request, archive.history());
+  }
+
   private void want(PageQuery query) {
     shown(query.room());
     wantedAt.put(query, clock.steadyMillis());
@@ -94,6 +103,7 @@ public final class Backfill implements Paging, Duty {
   }
 
   private boolean isOfUse(PageQuery query) {
+    if (query instanceof PageQuery.Newest) return true;
     return query instanceof PageQuery.LastOf
         ? hasGap(query.room())
         : query.equals(next(query.room(), SCROLL_MESSAGES));

@@ -39,8 +39,8 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   }
 
   RoomEvent checkAndSign() throws Refused {
+    archive.backfill.check(request);
     readiness.check(request, archive.history());
-    archive.backfill.blindCuts.check(request, archive.history());
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
     return sign();
   }
