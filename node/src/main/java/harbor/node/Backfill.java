@@ -2,6 +2,7 @@ package harbor.node;
 
 import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
