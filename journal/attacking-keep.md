@@ -17,10 +17,18 @@ Each has a case in `HostileKeepTest`, and all of those fail on the build before.
 
 **What failed.** For the message from the future, waiting alone did nothing, since a host asked only hosts and the only witness was a phone. Falling back to the act's wall clock while a lead is in doubt was written and dropped. It gives up the talk that a slow moderator withdraws, and does nothing against a push that is shorter than the split, which leaves no lead to see.
 
+## Two more, mended later
+
+**A second loss of the same right.** She is demoted or kicked, let back in, and demoted or kicked again out of a gateway's hearing. She then cites her first grant. That gateway sees withdrawn talk by someone who may post, and restored up to 256 messages for good.
+
+- No policy of the server can help, since the honest case looks the same to it: a phone in a corner that has heard of neither act.
+- Making every server's `KEEP` yield to acts that it had not seen would withdraw talk that came in time, for good if that server has died since. That promise matters more.
+- So only a *pardon* yields: a `KEEP` that lists its room, which a server signs for talk that it restores only because the author may post again. It lists the last removal, demotion and closing that it knew, at 80 bytes. An act that was made after the pardon does not count, since the talk is then older than the act. A server that learns of a harmless act which it had missed signs again.
+
+**Talk that a server held but could not place.** The second message came before the demotion, and its link only afterwards. Both stayed withdrawn, since the arrival log counts from placing. A time for every held event would cost a new gateway two million notes. But a link is a hash, so the newest message dates all that it reaches: eight marks for each author are enough, and only for talk of the last hour.
+
 ## What is open
 
-- **A second loss of the same right.** She is demoted or kicked, let back in, and demoted or kicked again out of a gateway's hearing. She then cites her first grant. That gateway sees withdrawn talk by someone who may post, and restores it: up to 256 messages. A second ban holds. A `KEEP` would have to say which acts it has seen, and yield to others.
-- **Talk that a server held but could not place.** The second message came before the demotion, and its link only afterwards. Both stayed withdrawn, since the arrival log counts from placing. The server had given no receipt, and a moderator can restore both.
 - **A late deletion.** If it was made after a kick, and the cut keeps its target or it gives a reason, it is withdrawn and the text shows again. A moderator must delete that. Past 256, an edit waits for a moderator too, and the earlier text shows.
 - **A lead that nobody can tell.** If no host or member who saw the act on time answers within the minute, or a member lies first, the act is dated too late, as before. Up to 30 s of lead raises no doubt.
 - **The list for moderators goes by the author's word.** Messages that were backdated after a demotion were offered, beside honest ones. That is why a person decides.

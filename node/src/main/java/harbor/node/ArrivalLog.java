@@ -61,11 +61,11 @@ final class ArrivalLog {
     return begun;
   }
 
-  /** Covers all that has been placed so far. */
-  void write(boolean catchingUp) {
+  /** Covers all that has been placed so far. With talk that waits, it always adds an entry. */
+  void write(boolean catchingUp, boolean hasWaitingTalk) {
     correctOnceConfirmed();
     long upTo = store.events().latestArrival();
-    if (begun && upTo == last().upTo()) return;
+    if (begun && upTo == last().upTo() && !hasWaitingTalk) return;
     List<Arrival> stored = archive.group().stored;
     boolean fromHome =
         !archive.isHome
@@ -121,6 +121,21 @@ final class ArrivalLog {
     }
     if (pageCount > 0) for (Entry each : page(low)) if (each.upTo() >= arrival) return each;
     return null;
+  }
+
+  /** Names the last entry for {@link #at}. */
+  String markOfLast() {
+    return (pageCount - 1) + "," + (page(pageCount - 1).size() - 1) + "," + last().upTo();
+  }
+
+  /** Null if the log has begun anew since. */
+  @Nullable Entry at(String mark) {
+    String[] fields = mark.split(",", -1);
+    int page = Integer.parseInt(fields[0]);
+    int index = Integer.parseInt(fields[1]);
+    if (page >= pageCount || index >= page(page).size()) return null;
+    Entry entry = page(page).get(index);
+    return entry.upTo() == Long.parseLong(fields[2]) ? entry : null;
   }
 
   private Entry last() {

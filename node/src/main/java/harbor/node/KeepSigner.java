@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.room.Action;
 import harbor.room.Refused;
+import harbor.room.event.Body;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.identity.Badge;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,13 @@ final class KeepSigner {
 
   private static final int RESTING_MAX = 1_024;
 
+  /**
+   * Talk that is restored only because its author may post again.
+   *
+   * @param knownActs the last acts against that author which this server holds
+   */
+  record Pardon(Set<EventId> talk, List<EventId> knownActs) {}
+
   private record Resting(EventId room, UserId author) {}
 
   private final Archive archive;
@@ -57,9 +66,25 @@ final class KeepSigner {
   }
 
   /** Lists as much of the talk, from the start, as is left for its author. */
-  void restore(EventId room, UserId author, List<EventId> talk) {
-    int keeps = sign(room, accountFor(room), author, talk, List.of());
+  void restore(EventId room, UserId author, List<EventId> talk, Pardon pardon) {
+    int keeps = sign(room, accountFor(room), author, talk, ids -> restoring(room, ids, pardon));
     restsUntil.put(new Resting(room, author), clock.steadyMillis() + keeps * REST_MILLIS);
+  }
+
+  private static List<Action.Keep> restoring(EventId room, List<EventId> talk, Pardon pardon) {
+    List<EventId> inTime = new ArrayList<>();
+    List<EventId> pardoned = new ArrayList<>();
+    for (EventId id : talk) (pardon.talk().contains(id) ? pardoned : inTime).add(id);
+    List<Action.Keep> keeps = new ArrayList<>();
+    if (!inTime.isEmpty()) keeps.add(new Action.Keep(inTime, List.of()));
+    int fitting = Body.Keep.COUNT_MAX - pardon.knownActs().size() - 1;
+    for (int from = 0; from < pardoned.size(); from += fitting) {
+      List<EventId> listed = new ArrayList<>(pardon.knownActs());
+      listed.add(room);
+      listed.addAll(pardoned.subList(from, Math.min(pardoned.size(), from + fitting)));
+      keeps.add(new Action.Keep(listed, List.of()));
+    }
+    return keeps;
   }
 
   /** Whether more of the author's talk should gather before the next is restored. */
@@ -72,11 +97,11 @@ final class KeepSigner {
   void release(EventId room, UserId waiter, List<EventId> talk) {
     List<EventId> listed = new ArrayList<>(talk);
     listed.add(0, EventId.VENUE);
-    sign(room, accountFor(room), waiter, listed, List.of());
+    sign(room, accountFor(room), waiter, listed, ids -> List.of(new Action.Keep(ids, List.of())));
   }
 
   void retain(EventId room, UserId moderator, List<EventId> acts) {
-    sign(room, MODERATION, moderator, List.of(), acts);
+    sign(room, MODERATION, moderator, List.of(), none -> List.of(new Action.Keep(none, acts)));
   }
 
   private String accountFor(EventId room) {
@@ -87,21 +112,30 @@ final class KeepSigner {
     return creator == null || creator.role() == Role.ATTENDEE ? IN_OTHER_ROOMS : IN_STAFF_ROOMS;
   }
 
-  /** Returns how many the account had paid for before. */
+  /**
+   * Returns how many the account had paid for before.
+   *
+   * @param listing makes the {@code KEEP}s for as much of the talk as the account allows
+   */
   private int sign(
-      EventId room, String account, UserId charged, List<EventId> talk, List<EventId> retained) {
+      EventId room,
+      String account,
+      UserId charged,
+      List<EventId> talk,
+      Function<List<EventId>, List<Action.Keep>> listing) {
     String note = archive.store.note(account + charged);
     String[] spent = (note == null ? "0 0" : note).split(" ", -1);
     int keeps = Integer.parseInt(spent[0]);
     int listed = Integer.parseInt(spent[1]);
     int count = keeps < KEEPS_MAX ? Math.min(talk.size(), LISTED_MAX - listed) : 0;
     if (count < talk.size()) warn(charged, "this server has kept as much for one person as it may");
-    if (keeps == KEEPS_MAX || (count == 0 && retained.isEmpty())) return keeps;
-    Request request =
-        new Request(device, room, new Action.Keep(talk.subList(0, count), retained), null);
+    if (keeps >= KEEPS_MAX || (count == 0 && !talk.isEmpty())) return keeps;
+    int signed = keeps;
     try {
-      new Signing(archive, readiness, clock).sign(request);
-      archive.store.putNote(account + charged, (keeps + 1) + " " + (listed + count));
+      for (Action.Keep keep : listing.apply(talk.subList(0, count))) {
+        new Signing(archive, readiness, clock).sign(new Request(device, room, keep, null));
+        archive.store.putNote(account + charged, ++signed + " " + (listed + count));
+      }
     } catch (Refused refusal) {
       warn(charged, String.valueOf(refusal.getMessage()));
     }

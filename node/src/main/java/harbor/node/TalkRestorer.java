@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ final class TalkRestorer implements Duty {
   private final Clock clock;
   private final KeepSigner signer;
   private final ArrivalLog log;
+  private final EarlyArrivals early;
 
   /** The rooms in which anybody's talk may have been withdrawn. */
   private final Set<EventId> unexamined = new HashSet<>();
@@ -71,6 +73,7 @@ final class TalkRestorer implements Duty {
     this.clock = clock;
     this.signer = signer;
     log = new ArrivalLog(archive);
+    early = new EarlyArrivals(archive, log);
     noted = new NotedIds(archive.store, NOTE);
     unexamined.addAll(noted.reload());
   }
@@ -98,9 +101,12 @@ final class TalkRestorer implements Duty {
   @Override
   public void write(boolean maySign) {
     List<Placed> placed = List.copyOf(archive.group().placed);
-    if (placed.isEmpty() && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
+    List<EventId> waiting = early.ofGroup();
+    boolean hasNews = !placed.isEmpty() || !waiting.isEmpty();
+    if (!hasNews && log.hasBegun() && unexamined.isEmpty() && reviews.isEmpty()) return;
     boolean catchingUp = readiness.isCatchingUp();
-    log.write(catchingUp);
+    log.write(catchingUp, !waiting.isEmpty());
+    waiting.forEach(early::write);
     placed.forEach(this::note);
     if (maySign) reviewWhatIsDue(catchingUp);
     Set<EventId> rooms = new HashSet<>(unexamined);
@@ -166,8 +172,10 @@ final class TalkRestorer implements Duty {
     Map<EventId, ArrivalLog.@Nullable Entry> arrivals = new HashMap<>();
     List<Placed> chosen = new ArrayList<>();
     List<Placed> readmitted = new ArrayList<>();
+    Map<EventId, ArrivalLog.Entry> firstSigns = firstSignsOf(author, talk);
     for (Placed each : talk) {
-      if (cameInTime(each, withdrawn, arrivals)) chosen.add(each);
+      ArrivalLog.Entry came = firstSigns.get(each.id());
+      if (came != null && cameInTime(each, came, withdrawn, arrivals)) chosen.add(each);
       else if (mayPostAgain(each)) readmitted.add(each);
     }
     // What it lacks may be the act that takes the right away again, or another server's KEEP.
@@ -177,10 +185,34 @@ final class TalkRestorer implements Duty {
     // If not all fit, a deleted text must not be what shows.
     chosen.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
     if (age < HOME_WAIT_MILLIS && isLeftToHome(chosen)) return false;
-    if (!chosen.isEmpty())
-      signer.restore(room, author, chosen.stream().map(Placed::id).distinct().collect(toList()));
+    if (!chosen.isEmpty()) {
+      KeepSigner.Pardon pardon =
+          new KeepSigner.Pardon(Set.copyOf(ids(readmitted)), withdrawn.lastActsAgainst(author));
+      signer.restore(room, author, ids(chosen), pardon);
+    }
     review.dueAt = clock.steadyMillis();
     return !review.awaitsCatchUp;
+  }
+
+  private static List<EventId> ids(List<Placed> talk) {
+    return talk.stream().map(Placed::id).distinct().collect(toList());
+  }
+
+  /** When this server first held each, or later talk whose links prove that it had been said. */
+  private Map<EventId, ArrivalLog.Entry> firstSignsOf(UserId author, List<Placed> talk) {
+    BinaryOperator<ArrivalLog.Entry> earlier =
+        BinaryOperator.minBy(
+            Comparator.comparingLong(ArrivalLog.Entry::upTo)
+                .thenComparingLong(ArrivalLog.Entry::atMillis));
+    Map<EventId, ArrivalLog.Entry> signs = early.of(author);
+    for (int i = talk.size() - 1; i >= 0; i--) {
+      Placed each = talk.get(i);
+      ArrivalLog.Entry placedAt = log.of(each.id());
+      ArrivalLog.Entry sign =
+          placedAt == null ? signs.get(each.id()) : signs.merge(each.id(), placedAt, earlier);
+      if (sign != null && each.previous() != null) signs.merge(each.previous(), sign, earlier);
+    }
+    return signs;
   }
 
   /** To say when an act was made takes the venue time, and its room's lead. */
@@ -205,9 +237,10 @@ final class TalkRestorer implements Duty {
   }
 
   private boolean cameInTime(
-      Placed talk, WithdrawnTalk withdrawn, Map<EventId, ArrivalLog.@Nullable Entry> arrivals) {
-    ArrivalLog.Entry came = log.of(talk.id());
-    if (came == null) return false;
+      Placed talk,
+      ArrivalLog.Entry came,
+      WithdrawnTalk withdrawn,
+      Map<EventId, ArrivalLog.@Nullable Entry> arrivals) {
     return withdrawn.wasAcceptedBefore(
         talk,
         act -> {

@@ -76,6 +76,11 @@ public final class WithdrawnTalk {
     return talk;
   }
 
+  /** What a pardon of the author must list, besides the room and the talk. */
+  public List<EventId> lastActsAgainst(UserId author) {
+    return state.lastActsAgainst(author);
+  }
+
   /** Whether a cut names events of the author that have yet to come, and may keep more then. */
   public boolean awaitsTipsOf(UserId author) {
     for (Placed act : acts) {

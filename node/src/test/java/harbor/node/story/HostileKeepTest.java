@@ -137,6 +137,72 @@ class HostileKeepTest {
     assertThat(gateway.timeline()).isEqualTo(said);
   }
 
+  @Test
+  void aGatewayThatHasNotHeardOfASecondDemotionGivesNoVoice() {
+    venue.meet(gateway, olga, ana);
+    demoteAna();
+    olga.act(new Action.SetPower(PowerLevels.USUAL));
+    venue.meet(gateway, olga);
+    Event between = say("While she may post, by her first grant");
+    venue.pass(MINUTE);
+    demoteAna();
+    venue.pass(MINUTE);
+    Event after = say("After the second demotion, by her first grant");
+    venue.within(MINUTE, () -> gateway.shows(after));
+
+    heal();
+
+    assertThat(olga.timeline()).containsExactly(between);
+    assertThat(gateway.timeline()).containsExactly(between);
+  }
+
+  @Test
+  void aPardonThatMissedAnActIsSignedAgainIfItsSubjectStillMayPost() {
+    venue.meet(gateway, olga, ana);
+    demoteAna();
+    olga.act(new Action.SetPower(PowerLevels.USUAL));
+    venue.meet(gateway, olga);
+    demoteAna();
+    olga.act(new Action.SetPower(PowerLevels.USUAL));
+    venue.pass(MINUTE);
+    Event said = say("By her first grant");
+    venue.within(MINUTE, () -> gateway.shows(said));
+
+    heal();
+
+    assertThat(olga.timeline()).containsExactly(said);
+  }
+
+  @Test
+  void aPardonCoversAllThatAnAccountAllows() {
+    venue.meet(gateway, olga, ana);
+    gateway.publish(olga.act(new Action.Ban(ana.device.user())));
+    List<Event> said = new ArrayList<>();
+    for (int i = 0; i < 256; i++) said.add(say("Said " + i));
+
+    gateway.publish(olga.act(new Action.Unban(ana.device.user(), "")));
+    venue.pass(MINUTE);
+
+    assertThat(said).allMatch(gateway::shows);
+  }
+
+  @Test
+  void talkThatWaitedOnAGatewayForItsLinkCameInTimeAndSoDidThatLink() {
+    venue.meet(gateway, olga, ana);
+    Event delayed = ana.post("Delayed");
+    Event waiting = say("Waits for it");
+    venue.pass(1_000);
+    gateway.restart();
+    demoteAna();
+    venue.pass(5_000);
+    say("After");
+    gateway.publish(delayed);
+
+    heal();
+
+    assertThat(olga.timeline()).containsExactly(delayed, waiting);
+  }
+
   private Event say(String text) {
     Event said = ana.post(text);
     gateway.publish(said);

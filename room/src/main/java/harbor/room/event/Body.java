@@ -7,6 +7,7 @@ import harbor.room.wire.Limits;
 import harbor.room.wire.Malformed;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -317,7 +318,11 @@ public sealed interface Body {
 
     /** Whether it lists {@link EventId#VENUE}, and so ends waits for links but restores nothing. */
     public boolean onlyReleases() {
-      return talk.contains(EventId.VENUE);
+      return lists(EventId.VENUE);
+    }
+
+    public boolean lists(EventId id) {
+      return Collections.binarySearch(talk, id) >= 0;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,30 @@ final class Restorations {
     if (body.onlyReleases()) return;
     Listing listing =
         keep.isServersKeep() ? new Listing(0, keep.time()) : new Listing(keep.time(), 0);
-    for (EventId id : body.talk()) listings.merge(id, listing, Listing::or);
+    boolean isPardon = keep.isServersKeep() && body.lists(keep.room());
+    Map<UserId, Boolean> isInformed = new HashMap<>();
+    Function<UserId, Boolean> knewAllActs =
+        author -> lastActsAgainst(author, keep.time()).stream().allMatch(body::lists);
+    for (EventId id : body.talk())
+      if (!isPardon || isInformed.computeIfAbsent(id.author(), knewAllActs))
+        listings.merge(id, listing, Listing::or);
+  }
+
+  /**
+   * What a pardon with that time must list: the user's last removal and last demotion before it,
+   * and the room's last closing. A server that had missed one was wrong to think that the user may
+   * post.
+   */
+  List<EventId> lastActsAgainst(UserId user, long time) {
+    List<Step> closings = new ArrayList<>();
+    for (Closing each : walk.closings()) closings.add(each.step());
+    List<EventId> acts = new ArrayList<>();
+    for (List<Step> steps : List.of(walk.removalsOf(user), walk.demotionsOf(user), closings)) {
+      int last = steps.size() - 1;
+      while (last >= 0 && steps.get(last).event().time() >= time) last--;
+      if (last >= 0) acts.add(steps.get(last).event().id());
+    }
+    return acts;
   }
 
   /** Whether a later {@code KEEP} lists it, and does not yield to a ban. */

@@ -332,6 +332,7 @@ final class HostileAuthor {
         new ArrayList<>(
             story.ids(e -> dice.percent(isIn(room, e) && !e.kind().isState() ? 60 : 10)));
     if (ids.size() % 8 == 7) ids.add(EventId.VENUE);
+    else if (ids.size() % 4 == 2 && !ids.contains(room)) ids.add(room);
     return ids.stream().sorted().toList();
   }
 }

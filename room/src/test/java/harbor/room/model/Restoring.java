@@ -38,7 +38,16 @@ final class Restoring {
         .filter(keep -> keep.time() > event.time())
         .filter(keep -> Needs.listedBy(keep.event()).contains(event.id()))
         .filter(keep -> !Needs.listedBy(keep.event()).contains(EventId.VENUE))
+        .filter(keep -> !isAnUninformedPardon(keep, event))
         .anyMatch(keep -> couldRestore(event, Needs.isServersKeep(keep.event())));
+  }
+
+  private boolean isAnUninformedPardon(Placed keep, Placed event) {
+    List<EventId> listed = Needs.listedBy(keep.event());
+    return Needs.isServersKeep(keep.event())
+        && listed.contains(keep.room())
+        && !walk.lastActsAgainst(sender(event), keep.time())
+            .allMatch(act -> listed.contains(act.id()));
   }
 
   boolean couldRestore(Placed event, boolean byServer) {
