@@ -30,6 +30,8 @@ final class Conference {
   static final long START_MILLIS = 1_800_000_000_000L;
 
   private static final double REPLY_SHARE = 0.25;
+  private static final int DRAWS_MAX = 1_000;
+  private static final int SPARE_WEIGHT = 100_000;
   private static final int RECENT_MESSAGES = 30;
   private static final int MILLIS_BETWEEN_EVENTS = 100;
 
@@ -106,9 +108,18 @@ final class Conference {
       boolean replies = !recent.isEmpty() && random.nextDouble() < REPLY_SHARE;
       EventId target = replies ? recent.get(random.nextInt(recent.size())) : null;
       Action post = new Action.Post(ChatText.next(random), target);
-      recent.add(act(favourite(session.members()), session.id(), post));
+      recent.add(act(talkerIn(session), session.id(), post));
       if (recent.size() > RECENT_MESSAGES) recent.remove(0);
     }
+  }
+
+  /** In a large venue the busiest talkers spend their badges' allowances, and fall silent. */
+  private Device talkerIn(Session session) {
+    for (int draws = 0; draws < DRAWS_MAX; draws++) {
+      Device talker = favourite(session.members());
+      if (history.honestShareLeft(talker.user()) > SPARE_WEIGHT) return talker;
+    }
+    throw new IllegalArgumentException("so few people may not sign so many events");
   }
 
   /** Zipf's law: the nth is drawn about 1/n as often as the first. */
