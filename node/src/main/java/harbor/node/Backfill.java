@@ -83,12 +83,16 @@ public final class Backfill implements Paging, Duty {
     if (next != null) want(next);
   }
 
-  /** Asks for what the request lacks, and refuses it if it would withdraw talk unseen. */
+  /** Refuses the request if it would withdraw talk unseen, and asks for that talk. */
   void check(Request request) throws Refused {
+    blindCuts.check(request, archive.history());
+  }
+
+  /** A join may be held for a while, and its room need not wait for that. */
+  void anticipate(Request request) {
     if (archive.isHost) return;
     if (request.action() instanceof Action.Join && archive.history().placed(request.room()) == null)
       want(PageQuery.newest(request.room(), SCROLL_MESSAGES));
-    blindCuts.check(request, archive.history());
   }
 
   private void want(PageQuery query) {

@@ -222,6 +222,7 @@ public final class Replica {
 
   /** A device's requests are answered in the order given, within 10 s: see {@link RequestQueue}. */
   public void submit(Request request, Answer answer) {
+    archive.backfill.anticipate(request);
     requests.add(request, new Submission(request, answer, archive, readiness, clock));
   }
 

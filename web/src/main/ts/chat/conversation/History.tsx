@@ -1,24 +1,28 @@
 import { useComputed, useSignal, useSignalEffect } from "@preact/signals";
 import type { RefObject } from "preact";
-import { useCallback, useState } from "preact/hooks";
+import { useCallback, useEffect, useState } from "preact/hooks";
 import { firstFrom, orderOf } from "../model/events";
+import { keepViewing } from "../model/gaps";
 import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
+import { GapRow } from "./GapRow";
 import { DeleteDialog, MessageMenu } from "./MessageMenu";
 import { MessageRow } from "./MessageRow";
 import { Notice, Start, Withdrawn } from "./Notices";
 import { OutgoingRow } from "./OutgoingRow";
 import { PassedPointer } from "./PassedPointer";
-import { continues, rowsOf, type Row } from "./rows";
+import { continues, rowsOf, withGap, type Row } from "./rows";
 import { RowWindow } from "./RowWindow";
 import { counted, dayOf, sameDay } from "./words";
 import { MemberCard } from "../members/MemberCard";
 import { VenueBan } from "../members/VenueBan";
 
 const LOAD_WITHIN_ROWS = 60;
+/** Fewer, since this takes the air from others. */
+const FETCH_WITHIN_ROWS = 25;
 
 // The reach line tells of a lost connection, and what failed is tried again when it is back.
 const later = () => {};
@@ -35,7 +39,8 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
     );
     // Edits, reactions and deletions show at their targets in a moment, unless they are held up.
     const outgoing = room.outgoing.value.filter(({ deed }) => held || deed.kind === "post");
-    return rowsOf(session.user, timeline.events.value, room.messages.value, outgoing);
+    const all = rowsOf(session.user, timeline.events.value, room.messages.value, outgoing);
+    return withGap(all, timeline.hole.value, timeline.showsBeyondHole.value);
   });
   // It stays where it was when the room was opened, although reading goes on.
   const [firstUnread] = useState(() =>
@@ -53,6 +58,14 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
   const live = session.connection.value === "live";
   for (const { id } of reading.late.value) cameLate.add(id);
 
+  const [isNearGap, setIsNearGap] = useState(false);
+  const gapEnd = timeline.missing.value?.end;
+  const waits = isNearGap && timeline.waitsForNode.value;
+  useEffect(
+    () => (gapEnd && live ? keepViewing(session.request, room.id, waits) : undefined),
+    [waits ? gapEnd : !gapEnd, live],
+  );
+
   const onView = (from: number, to: number, atEnd: boolean, scrolledBy: Row[][]) => {
     const shown = rows.value.slice(from, to);
     const messages = messagesOf(shown);
@@ -60,9 +73,17 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
     const first = shown[0]?.key ?? "";
     if (view.value?.from !== first || view.value.atEnd !== atEnd)
       view.value = { from: first, atEnd };
+    const gap = rows.value.findIndex((row) => row.kind === "gap");
+    const isWithin = (count: number) => gap >= 0 && gap <= to && from - gap < count;
+    setIsNearGap(isWithin(FETCH_WITHIN_ROWS));
     if (!live) return;
-    if (from < LOAD_WITHIN_ROWS && room.membership.value === "join")
-      timeline.loadEarlier(250).catch(later);
+    if (room.membership.value === "join") {
+      const isBeyond = timeline.showsBeyondHole.value;
+      if (isBeyond ? isWithin(LOAD_WITHIN_ROWS) : from < LOAD_WITHIN_ROWS)
+        timeline.loadEarlier(250).catch(later);
+      if (isBeyond && from < Math.min(gap, LOAD_WITHIN_ROWS))
+        timeline.loadBeyondHole().catch(later);
+    }
     for (const { id, withdrawn } of messages) {
       if (withdrawn === UNEXPLAINED) timeline.explain(id).catch(later);
     }
@@ -83,13 +104,14 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
 
   const draw = (row: Row, index: number) => {
     const previous = rows.value[index - 1];
-    const newDay = previous && !sameDay(previous.time, row.time);
+    const newDay = previous && row.kind !== "gap" && !sameDay(previous.time, row.time);
     const unread = row.key === firstUnread;
     return (
       <div key={row.key}>
         {newDay && <p class="divider day">{dayOf(row.time)}</p>}
         {unread && <p class="divider unread">New messages</p>}
         {row.kind === "start" && <Start room={room} />}
+        {row.kind === "gap" && <GapRow room={room} />}
         {row.kind === "notice" && <Notice room={room} event={row.event} />}
         {row.kind === "withdrawn" && (
           <Withdrawn room={room} message={row.message} count={row.count} />
@@ -161,7 +183,8 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
 async function locate(room: Room, id: string): Promise<string> {
   const event = room.timeline.get(id) ?? (await room.timeline.fetch(id));
   if (!event) throw new Error("The node does not have it.");
-  await room.timeline.loadFrom(orderOf(event));
+  await room.timeline.reach(orderOf(event));
+  if (!room.timeline.get(id)) room.timeline.show(event);
   if (!room.timeline.get(id)) await room.timeline.explain(id);
   return orderOf(event);
 }

@@ -1,10 +1,11 @@
-import { orderOf, verdictOf, type RoomEvent } from "../model/events";
+import { firstFrom, orderOf, verdictOf, type RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import type { Outgoing } from "../model/Outbox";
 
 /** Keys are order keys, or made to sort before or after them all. */
 export type Row = { key: string; time: number } & (
   | { kind: "start" }
+  | { kind: "gap" }
   | { kind: "message"; message: Message }
   | { kind: "withdrawn"; message: Message; count: number }
   | { kind: "notice"; event: RoomEvent }
@@ -57,6 +58,14 @@ export function rowsOf(
     rows.push({ kind: "outgoing", key: `~${entry.id}`, time: entry.time, entry });
   }
   return rows;
+}
+
+/** Marks where messages are missing. With nothing on show before that, the mark is the first row. */
+export function withGap(rows: Row[], key: string | undefined, showsEarlier: boolean): Row[] {
+  if (key === undefined) return rows;
+  const at = firstFrom(rows, key, (row) => row.key);
+  const gap: Row = { kind: "gap", key, time: NaN };
+  return [...(showsEarlier ? rows.slice(0, at) : []), gap, ...rows.slice(at)];
 }
 
 /** Whether a row goes on from the one before, and so needs no name of its own. */

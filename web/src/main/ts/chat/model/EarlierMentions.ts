@@ -50,7 +50,7 @@ export class EarlierMentions {
     this.events.value = [...byId.values()].slice(-KEPT_MAX);
     this.soughtAt.value = gaps;
     // A node that is catching up may yet get more of that stretch.
-    if (this.room.session.status.value?.catching_up) return;
+    if (this.room.session.status.value?.catching_up || timeline.missing.value) return;
     const ids = this.events.value.map((event) => event.event_id);
     shelf.put("mentions", { upTo: loadedFrom, found: ids } satisfies Sought);
   }

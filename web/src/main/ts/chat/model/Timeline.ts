@@ -4,6 +4,7 @@ import {
   isEdit,
   orderOf,
   verdictOf,
+  type Gap,
   type Page,
   type RoomEvent,
   type RoomSync,
@@ -40,6 +41,9 @@ export interface TimelineListener {
  * the node's. A limited sync moves only `trueFrom`, so nothing vanishes from under the reader; and
  * each page, which replaces the stretch that it covers, moves it back. So scrolling back and reading
  * again are one thing.
+ *
+ * A node that is behind has a gap of its own, and `trueFrom` stops at the end of that. A third key,
+ * `hole`, says where the reader is told so. Whatever is on show before it is only a part.
  */
 export class Timeline {
   private readonly byId = new Map<string, RoomEvent>();
@@ -48,6 +52,7 @@ export class Timeline {
   private readonly sorted = signal<readonly RoomEvent[]>([]);
   private readonly shownFrom = signal(END);
   private readonly trueFrom = signal(END);
+  private readonly holeAt = signal(START);
   private loading: Promise<void> | undefined;
   // An answer may be older than a sync that overtook it. So for each one that is awaited, this has
   // the ids that syncs have spoken of since. A limited sync voids them all.
@@ -62,11 +67,24 @@ export class Timeline {
     const sorted = this.sorted.value;
     return sorted.slice(0, sorted.length - this.events.value.length).filter(isEdit);
   });
+  /** The talk that the node itself has yet to fetch. */
+  readonly missing = signal<Gap | undefined>(undefined);
+  /** From this key on, the node has everything. */
+  private readonly wholeFrom = computed(() => keyAt(this.missing.value?.end));
+  /** The key before which `events` lacks some, if it reaches back that far. */
+  readonly hole = computed(() => {
+    const key = this.holeAt.value;
+    return key !== START && this.shownFrom.value <= key ? key : undefined;
+  });
+  readonly showsBeyondHole = computed(() => this.shownFrom.value < this.holeAt.value);
+  /** Whether what belongs in the hole has yet to reach the node. */
+  readonly waitsForNode = computed(() => this.hole.value === this.wholeFrom.value);
+  private readonly keptTrueFrom = computed(() => later(this.shownFrom.value, this.holeAt.value));
   /** Whether `events` begins where the room does. */
   readonly complete = computed(() => this.shownFrom.value === START);
   /** Whether part of `events` has yet to be read again. */
-  readonly stale = computed(() => this.shownFrom.value < this.trueFrom.value);
-  /** Counts limited syncs. Anything that was read before one may have changed unseen. */
+  readonly stale = computed(() => this.keptTrueFrom.value < this.trueFrom.value);
+  /** Counts limited syncs and closed gaps. What was read before one may have changed unseen. */
   readonly gaps = signal(0);
   /** The events that syncs have withdrawn and that are not held. A quote may still show one. */
   readonly withdrawnElsewhere = signal<ReadonlySet<string>>(new Set());
@@ -111,6 +129,8 @@ export class Timeline {
     const events = [...sync.timeline.events, ...sync["chat.harbor.superseded"]];
     const withdrawn = Object.entries(sync["chat.harbor.withdrawn"]);
     this.change(() => {
+      const gap = sync["chat.harbor.gap"];
+      if (limited || gap !== undefined) this.noteMissing(gap ?? undefined);
       for (const event of events) this.put(event, !limited);
       for (const [id, verdict] of withdrawn) this.withdraw(id, verdict);
       const elsewhere = withdrawn.map(([id]) => id).filter((id) => !this.byId.has(id));
@@ -153,12 +173,38 @@ export class Timeline {
 
   /** Reads one more page, or waits for the one that is on its way. */
   loadEarlier(limit = 100): Promise<void> {
-    if (this.covers(START)) return Promise.resolve();
+    if (this.covers(this.wholeFrom.value)) return Promise.resolve();
     return (this.loading ??= this.loadPage(limit).finally(() => (this.loading = undefined)));
   }
 
+  /** As far as the node has everything. */
   async loadFrom(order: string) {
-    for (let limit = 250; !this.covers(order); limit = PAGE_MAX) await this.loadEarlier(limit);
+    for (let limit = 250; !this.covers(later(order, this.wholeFrom.value)); limit = PAGE_MAX)
+      await this.loadEarlier(limit);
+  }
+
+  /** Shows one more page of what the node has before the hole, though more is missing there. */
+  loadBeyondHole(limit = 100): Promise<void> {
+    if (this.complete.value) return Promise.resolve();
+    const until = this.shownFrom.value;
+    const load = () =>
+      this.unlessVoided(this.page(until, limit, "cross"), (page, overtaken) => {
+        this.take(page, overtaken);
+        this.shownFrom.value = keyAt(page.end);
+      });
+    return (this.loading ??= load().finally(() => (this.loading = undefined)));
+  }
+
+  /** Until the event with this key is on show, on whichever side of a hole. */
+  async reach(order: string) {
+    await this.loadFrom(order);
+    while (order < this.shownFrom.value) await this.loadBeyondHole(PAGE_MAX);
+  }
+
+  /** Shows an event that the node has got since the part before the hole was read. */
+  show(event: RoomEvent) {
+    if (!this.covers(orderOf(event)) && !verdictOf(event))
+      this.change(() => this.put(event, false));
   }
 
   loadAll(): Promise<void> {
@@ -166,7 +212,7 @@ export class Timeline {
   }
 
   refresh(): Promise<void> {
-    return this.loadFrom(this.shownFrom.value);
+    return this.loadFrom(this.keptTrueFrom.value);
   }
 
   /** Asks the node about one event. Undefined if it holds none that the user may read. */
@@ -201,16 +247,24 @@ export class Timeline {
   }
 
   private loadPage(limit: number): Promise<void> {
-    const from = this.trueFrom.value === END ? "" : `&from=t${this.trueFrom.value}`;
-    const path = `${roomPath(this.room, "messages")}?dir=b&limit=${limit}${from}&filter=${LAZY}`;
-    return this.unlessVoided(
-      this.request<Page>("GET", path),
-      ({ chunk, end, state }, overtaken) => {
-        this.listener.named(state ?? []);
-        for (const event of chunk) if (!overtaken.has(event.event_id)) this.put(event, false);
-        this.settle(chunk, keyAt(end), this.trueFrom.value, overtaken);
-      },
-    );
+    const until = this.trueFrom.value;
+    return this.unlessVoided(this.page(until, limit, "stop"), (page, overtaken) => {
+      // The sync that tells of this gap is still on its way.
+      if (keyAt(page.end) === until) this.noteMissing(page["chat.harbor.gap"]);
+      this.take(page, overtaken);
+      this.settle(page.chunk, keyAt(page.end), until, overtaken);
+    });
+  }
+
+  private page(until: string, limit: number, atGap: "stop" | "cross"): Promise<Page> {
+    const from = until === END ? "" : `&from=t${until}`;
+    const query = `dir=b&limit=${limit}${from}&filter=${LAZY}&chat.harbor.gap=${atGap}`;
+    return this.request<Page>("GET", `${roomPath(this.room, "messages")}?${query}`);
+  }
+
+  private take({ chunk, state }: Page, overtaken: Set<string>) {
+    this.listener.named(state ?? []);
+    for (const event of chunk) if (!overtaken.has(event.event_id)) this.put(event, false);
   }
 
   private async unlessVoided<T>(answer: Promise<T>, use: (it: T, overtaken: Set<string>) => void) {
@@ -228,7 +282,7 @@ export class Timeline {
     const held = this.byId.get(event.event_id);
     this.byId.set(event.event_id, event);
     this.listener.given(event);
-    const news = held ? verdictOf(held) : justAppeared || orderOf(event) >= this.shownFrom.value;
+    const news = held ? verdictOf(held) : justAppeared || orderOf(event) >= this.keptTrueFrom.value;
     if (news) this.listener.arrived(event);
   }
 
@@ -251,6 +305,20 @@ export class Timeline {
     }
     this.trueFrom.value = from;
     if (from < this.shownFrom.value) this.shownFrom.value = from;
+    this.moveHole(from < this.holeAt.value ? from : this.holeAt.value);
+  }
+
+  private noteMissing(gap: Gap | undefined) {
+    if (this.missing.value && !gap) this.gaps.value++;
+    this.missing.value = gap;
+    this.trueFrom.value = later(this.trueFrom.value, this.wholeFrom.value);
+    this.moveHole(this.holeAt.value);
+  }
+
+  /** With messages on both sides it stays until the reader comes by: it may hold a day's talk. */
+  private moveHole(key: string) {
+    const wholeFrom = this.wholeFrom.value;
+    this.holeAt.value = this.shownFrom.value < key ? later(key, wholeFrom) : wholeFrom;
   }
 
   private change(action: () => void) {
@@ -267,6 +335,8 @@ export class Timeline {
 
 // A page reaches to its place, which may lie well before its first event if withdrawn ones were passed.
 const keyAt = (place: string | undefined) => place?.slice(1) ?? START;
+
+const later = (one: string, other: string) => (one > other ? one : other);
 
 const amendedBy = (event: RoomEvent) => event.redacts ?? event.content["m.relates_to"]?.event_id;
 

@@ -56,7 +56,15 @@ export interface Status {
   needs_upgrade?: boolean;
 }
 
+export interface Gap {
+  end: string;
+  events_missing: number;
+  events_missing_at_first: number;
+}
+
 export interface RoomSync {
+  /** Null when it has closed. */
+  "chat.harbor.gap"?: Gap | null;
   summary?: { "m.joined_member_count": number; "chat.harbor.official": boolean };
   state: { events: RoomEvent[]; "chat.harbor.whole": boolean };
   timeline: { events: RoomEvent[]; limited: boolean; prev_batch?: string };
@@ -82,6 +90,7 @@ export interface Page {
   chunk: RoomEvent[];
   state?: RoomEvent[];
   end?: string;
+  "chat.harbor.gap"?: Gap;
 }
 
 export const orderOf = (event: RoomEvent) => event.unsigned["chat.harbor.order"];

@@ -1,5 +1,5 @@
 import { batch, signal } from "@preact/signals";
-import type { RoomEvent } from "../model/events";
+import type { Gap, RoomEvent } from "../model/events";
 import { loneMessage, type Message } from "../model/messages";
 import type { Request } from "../model/requests";
 import type { Room } from "../model/Room";
@@ -10,6 +10,7 @@ export interface Hit {
 }
 
 interface Answer {
+  "chat.harbor.gaps"?: Record<string, Gap>;
   search_categories: {
     room_events: { results: { result: RoomEvent & { room_id: string } }[]; next_batch?: string };
   };
@@ -22,6 +23,8 @@ export class Finder {
   readonly hits = signal<readonly Hit[]>([]);
   readonly phase = signal<"searching" | "paused" | "done">("searching");
   readonly failure = signal<unknown>(undefined);
+  /** By room, what the node lacked when it searched there. */
+  readonly gaps = signal<Record<string, Gap>>({});
   private next: string | undefined;
   private stopped = false;
 
@@ -45,6 +48,13 @@ export class Finder {
         this.phase.value = "paused";
       });
     }
+  }
+
+  restart(): Promise<void> {
+    this.next = undefined;
+    this.hits.value = [];
+    this.gaps.value = {};
+    return this.findMore();
   }
 
   /** Goes on after a `stop`, without what has been deleted or edited meanwhile in an open room. */
@@ -75,6 +85,7 @@ export class Finder {
       message: loneMessage(result),
     }));
     this.hits.value = [...this.hits.value, ...hits];
+    this.gaps.value = { ...answer["chat.harbor.gaps"], ...this.gaps.value };
     this.next = next_batch;
   }
 }

@@ -9,6 +9,7 @@ import { reasonOf } from "../ui/FormDialog";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { briefTime, counted } from "../ui/words";
 import { Finder, type Hit } from "./Finder";
+import { Unsearched } from "./Unsearched";
 import { StaffMark } from "../members/StaffMark";
 
 const TYPING_MILLIS = 250;
@@ -28,6 +29,7 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
     }, TYPING_MILLIS);
     return () => clearTimeout(timer);
   });
+  const hasGap = (room ? [room] : session.rooms.value).some((each) => each.timeline.missing.value);
   return (
     <section class="pane" aria-label="Search">
       <Bar up={room && hrefOf("room", room.id)}>
@@ -44,8 +46,8 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
           ) : (
             <Blank icon="search" title="Search messages">
               <p>
-                Looks through the whole history of {room ? "this room" : "your rooms"}. It needs no
-                internet.
+                Looks through {hasGap ? "what this device has so far" : "the whole history"} of{" "}
+                {room ? "this room" : "your rooms"}. It needs no internet.
               </p>
             </Blank>
           )}
@@ -80,8 +82,10 @@ function Results({ session, term, room }: { session: Session; term: string; room
     history.replaceState({ ...history.state, visit: left.visit }, "");
   };
   const [hits, phase, failure] = [finder.hits.value, finder.phase.value, finder.failure.value];
-  const tally =
-    phase === "done" ? counted(hits.length, "result") : `${counted(hits.length, "result")} so far`;
+  const isWhole = phase === "done" && Object.keys(finder.gaps.value).length === 0;
+  const tally = isWhole
+    ? counted(hits.length, "result")
+    : `${counted(hits.length, "result")} so far`;
   return (
     <>
       <ul class="rows" aria-label="Results" ref={list} onClick={leave}>
@@ -99,6 +103,7 @@ function Results({ session, term, room }: { session: Session; term: string; room
           </button>
         )}
       </div>
+      <Unsearched session={session} finder={finder} />
     </>
   );
 }

@@ -59,7 +59,10 @@ export function Votes({ room }: { room: Room }) {
               </li>
             ))}
           </ol>
-          {!timeline.complete.value && (
+          {timeline.waitsForNode.value && (
+            <p class="footnote">Earlier messages have yet to reach this device.</p>
+          )}
+          {!timeline.waitsForNode.value && !timeline.covers("") && (
             <div class="footnote">
               <ActionButton class="pill" act={() => timeline.loadEarlier(PAGE)}>
                 Include earlier messages

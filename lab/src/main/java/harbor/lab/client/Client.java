@@ -152,11 +152,29 @@ public final class Client {
    * @param place empty for the end
    */
   List<Message> historyBefore(EventId room, String place) throws IOException, InterruptedException {
+    return historyBetween(room, "", place);
+  }
+
+  /** Nothing unless the node shows such a message. */
+  List<Message> message(EventId room, EventId id) throws IOException, InterruptedException {
+    try {
+      JsonNode event = http.get(pathOf(room) + "/event/" + Ids.event(id));
+      boolean isShown = !event.path("unsigned").has("chat.harbor.withdrawn");
+      return Message.among(isShown ? List.of(event) : List.of());
+    } catch (ApiError notHeld) {
+      return List.of();
+    }
+  }
+
+  /** What the node has, on both sides of any gap. An empty place is the room's start or end. */
+  List<Message> historyBetween(EventId room, String earlier, String place)
+      throws IOException, InterruptedException {
+    String bounds = "&chat.harbor.gap=cross" + (earlier.isEmpty() ? "" : "&to=" + earlier);
     List<Message> messages = new ArrayList<>();
     String from = place;
     do {
       String query = "?dir=b&limit=1000" + (from.isEmpty() ? "" : "&from=" + from);
-      JsonNode page = http.get(pathOf(room) + "/messages" + query);
+      JsonNode page = http.get(pathOf(room) + "/messages" + query + bounds);
       messages.addAll(Message.among(page.path("chunk")));
       from = page.path("end").asText();
     } while (!from.isEmpty());

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a node's sync as a chat app does, and says what changes in the user's rooms. */
 public final class Follower {
@@ -18,9 +19,20 @@ public final class Follower {
    */
   public record Change(Message message, boolean shown) {}
 
+  /**
+   * @param from the text from which the room is whole now; null if all of it is
+   */
+  public record Window(EventId room, @Nullable String from) {}
+
+  public record News(List<Change> changes, List<Window> windows) {}
+
+  private static final String GAP = "chat.harbor.gap";
+
   private final Client client;
   private final Map<EventId, Message> showing = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
+  private final List<Window> windows = new ArrayList<>();
+  private final Map<EventId, String> gapEnds = new HashMap<>();
   private String token = "";
 
   public Follower(Client client) {
@@ -28,8 +40,9 @@ public final class Follower {
   }
 
   /** Waits for one sync. The first returns at once, with all that there is. */
-  public List<Change> next() throws IOException, InterruptedException {
+  public News next() throws IOException, InterruptedException {
     changes.clear();
+    windows.clear();
     JsonNode sync = client.sync(token);
     for (JsonNode section : sync.path("rooms")) section.forEach(this::takeWithdrawals);
     for (Map.Entry<String, JsonNode> room : sync.path("rooms").path("join").properties()) {
@@ -40,7 +53,7 @@ public final class Follower {
       if (message != null) show(message.withDelivery(own.getValue().asText()));
     }
     token = sync.path("next_batch").asText();
-    return List.copyOf(changes);
+    return new News(List.copyOf(changes), List.copyOf(windows));
   }
 
   private void takeWithdrawals(JsonNode news) {
@@ -52,15 +65,44 @@ public final class Follower {
   private void update(EventId room, JsonNode news) throws IOException, InterruptedException {
     JsonNode timeline = news.path("timeline");
     List<Message> latest = Message.among(timeline.path("events"));
-    if (!timeline.path("limited").asBoolean()) {
-      latest.forEach(this::show);
-      return;
-    }
+    boolean limited = timeline.path("limited").asBoolean();
+    int first = changes.size();
+    boolean hadGap = gapEnds.containsKey(room);
     try {
-      replace(room, earlier(room, timeline.path("prev_batch").asText()), latest);
+      if (limited) replace(room, earlier(room, timeline.path("prev_batch").asText()), latest);
+      else latest.forEach(this::show);
+      if (limited || news.has(GAP)) followGap(room, news.path(GAP).path("end").asText());
+      if (hadGap || gapEnds.containsKey(room)) showQuotesFrom(first);
     } catch (ApiError e) {
       // The user was banned just now, and the next sync will say so.
       if (!e.isForbidden()) throw e;
+    }
+  }
+
+  /** No sync has the talk that fills a gap, so this reads it. It never asks the node to fetch. */
+  private void followGap(EventId room, String end) throws IOException, InterruptedException {
+    String before = gapEnds.getOrDefault(room, "");
+    if (end.equals(before)) return;
+    List<Message> stretch =
+        client.historyBetween(room, end, end.compareTo(before) < 0 ? before : "");
+    stretch.forEach(this::show);
+    if (end.isEmpty()) {
+      gapEnds.remove(room);
+      windows.add(new Window(room, null));
+    } else {
+      gapEnds.put(room, end);
+      if (!stretch.isEmpty()) windows.add(new Window(room, stretch.get(0).text()));
+    }
+  }
+
+  /** What a reply answers may lie in the gap, and so may what that answers. */
+  private void showQuotesFrom(int first) throws IOException, InterruptedException {
+    for (int i = first; i < changes.size(); i++) {
+      Message reply = changes.get(i).message();
+      if (changes.get(i).shown()
+          && reply.answered() != null
+          && !showing.containsKey(reply.answered()))
+        client.message(reply.room(), reply.answered()).forEach(this::show);
     }
   }
 

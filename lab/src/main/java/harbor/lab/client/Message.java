@@ -13,22 +13,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * A text in a timeline.
  *
+ * @param answered null unless it is a reply
  * @param delivery null unless it was made on the node that shows it
  */
 public record Message(
-    EventId room, EventId id, UserId sender, String text, @Nullable Delivery delivery) {
+    EventId room,
+    EventId id,
+    UserId sender,
+    String text,
+    @Nullable EventId answered,
+    @Nullable Delivery delivery) {
 
   /** Events of other types are passed over. */
-  static List<Message> among(JsonNode events) {
+  static List<Message> among(Iterable<JsonNode> events) {
     List<Message> messages = new ArrayList<>();
     for (JsonNode event : events) {
       if (!event.path("type").asText().equals("m.room.message")) continue;
+      JsonNode answered = event.at("/content/m.relates_to/m.in_reply_to/event_id");
       Message message =
           new Message(
               Ids.parseRoom(event.path("room_id").asText()),
               Ids.parseEvent(event.path("event_id").asText()),
               Ids.parseUser(event.path("sender").asText()),
               event.path("content").path("body").asText(),
+              answered.isTextual() ? Ids.parseEvent(answered.asText()) : null,
               null);
       JsonNode delivery = event.path("unsigned").path("chat.harbor.delivery");
       messages.add(delivery.isTextual() ? message.withDelivery(delivery.asText()) : message);
@@ -41,6 +49,7 @@ public record Message(
   }
 
   Message withDelivery(String word) {
-    return new Message(room, id, sender, text, Delivery.valueOf(word.toUpperCase(Locale.ROOT)));
+    return new Message(
+        room, id, sender, text, answered, Delivery.valueOf(word.toUpperCase(Locale.ROOT)));
   }
 }

@@ -93,7 +93,7 @@ public final class Life {
         });
   }
 
-  private boolean isOver() {
+  boolean isOver() {
     return over || fleet.workshop.isClosing();
   }
 

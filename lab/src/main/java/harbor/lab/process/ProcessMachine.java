@@ -158,14 +158,21 @@ final class ProcessMachine implements Machine {
     return new Client.Sent(0, 0);
   }
 
-  /** One task for each call, since any of them may be the one that destroys the node. */
-  private static void display(List<Follower.Change> changes, Life life, Screen screen) {
-    for (Follower.Change change : changes) {
+  /** All at one moment, as a window must be. Any call may be the one that destroys the node. */
+  private static void display(Follower.News news, Life life, Screen screen) {
+    List<Runnable> calls = new ArrayList<>();
+    for (Follower.Change change : news.changes()) {
       Message message = change.message();
-      if (change.shown()) life.tell(() -> screen.shows(message.text(), message.id()));
-      else life.tell(() -> screen.withdraws(message.text()));
-      if (message.hasLeft()) life.tell(() -> screen.showsLeft(message.text()));
+      if (change.shown()) calls.add(() -> screen.shows(message.text(), message.id()));
+      else calls.add(() -> screen.withdraws(message.text()));
+      if (message.hasLeft()) calls.add(() -> screen.showsLeft(message.text()));
     }
+    for (Follower.Window window : news.windows())
+      calls.add(() -> screen.showsWholeFrom(window.room(), window.from()));
+    life.tell(
+        () -> {
+          for (Runnable call : calls) if (!life.isOver()) call.run();
+        });
   }
 
   private Life life() {

@@ -61,7 +61,9 @@ public final class Api {
     CreationApi.addTo(api);
     StateChanges changes = new StateChanges();
     new MembershipApi(changes).addTo(api);
-    TimelineApi.addTo(api, syncs);
+    GapApi gaps = new GapApi(timer);
+    gaps.addTo(api);
+    TimelineApi.addTo(api, syncs, gaps);
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);

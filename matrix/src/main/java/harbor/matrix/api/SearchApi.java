@@ -11,15 +11,18 @@ import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.ContentJson;
 import harbor.matrix.json.EventJson;
+import harbor.matrix.json.GapJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Context;
 import harbor.matrix.view.EventFilter;
+import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.RoomView;
 import harbor.matrix.view.Search;
 import harbor.matrix.view.SearchTerms;
+import harbor.node.Gap;
 import harbor.node.Replica;
 import harbor.room.Room;
 import harbor.room.event.EventId;
@@ -62,12 +65,17 @@ final class SearchApi {
     String from = exchange.call().query("next_batch");
     OrderKey before = from == null ? PageTokens.END : PageTokens.parseToken(from);
     UserId user = exchange.session().user();
+    ObjectNode gaps = Json.object();
     return exchange
         .node()
         .ask(
             replica -> {
               List<EventId> rooms = DirectoryApi.joinedBy(user, replica);
               rooms.removeIf(room -> !filter.passesRoom(room));
+              for (EventId room : rooms) {
+                Gap gap = replica.backfill().gap(room);
+                if (gap != null) gaps.set(Ids.room(room), GapJson.of(gap));
+              }
               return new Search(
                   user,
                   rooms,
@@ -81,7 +89,7 @@ final class SearchApi {
                 exchange.read(
                     replica -> results(page, criteria, exchange, replica),
                     results ->
-                        json(results.page(), results.contexts(), words, exchange.session())));
+                        json(results.page(), results.contexts(), words, gaps, exchange.session())));
   }
 
   /** What lies around a result, and the members who sent it all, if the client asks for those. */
@@ -152,8 +160,13 @@ final class SearchApi {
   }
 
   private static JsonNode json(
-      Page page, Map<EventId, Surroundings> contexts, SearchTerms words, Session reader) {
+      Page page,
+      Map<EventId, Surroundings> contexts,
+      SearchTerms words,
+      ObjectNode gaps,
+      Session reader) {
     ObjectNode json = Json.object();
+    if (!gaps.isEmpty()) json.set("chat.harbor.gaps", gaps);
     ObjectNode found = json.putObject("search_categories").putObject("room_events");
     words.all().forEach(found.putArray("highlights")::add);
     ArrayNode results = found.putArray("results");

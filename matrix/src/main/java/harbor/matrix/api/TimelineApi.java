@@ -10,6 +10,7 @@ import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.Actions;
 import harbor.matrix.json.EventJson;
+import harbor.matrix.json.GapJson;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Context;
@@ -20,6 +21,7 @@ import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.Relations;
 import harbor.matrix.view.RoomView;
 import harbor.matrix.view.StateKey;
+import harbor.node.Gap;
 import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.Refused;
@@ -41,14 +43,15 @@ final class TimelineApi {
   private static final int USUAL_PAGE = 10;
   private static final long DELAY_MILLIS_MAX = 1_000;
 
-  private record Reading(Page page, @Nullable List<ClientEvent> members, boolean catchingUp) {}
+  private record Reading(
+      Page page, @Nullable List<ClientEvent> members, boolean catchingUp, @Nullable Gap gap) {}
 
   private TimelineApi() {}
 
-  static void addTo(Api api, Syncs syncs) {
+  static void addTo(Api api, Syncs syncs, GapApi gaps) {
     api.add("PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, syncs));
     api.add("PUT", "/rooms/:room/redact/:event/:transaction", TimelineApi::redact);
-    api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs));
+    api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs, gaps));
     api.add("GET", "/rooms/:room/event/:event", TimelineApi::event);
     api.add("GET", "/rooms/:room/context/:event", TimelineApi::context);
   }
@@ -126,7 +129,7 @@ final class TimelineApi {
     return exchange.submit(room, action, transaction).thenApply(Exchange::receipt);
   }
 
-  private static CompletableFuture<JsonNode> messages(Exchange exchange, Syncs syncs) {
+  private static CompletableFuture<JsonNode> messages(Exchange exchange, Syncs syncs, GapApi gaps) {
     Call call = exchange.call();
     String direction = call.query("dir");
     if (!"b".equals(direction) && !"f".equals(direction)) {
@@ -143,17 +146,23 @@ final class TimelineApi {
                 "limit", Math.min(filter.limitOr(USUAL_PAGE), Page.LINES_MAX), Page.LINES_MAX));
     String start =
         from != null ? from : PageTokens.tokenOf(backwards ? PageTokens.END : PageTokens.START);
-    return exchange.read(
+    GapApi.AtGap atGap = GapApi.AtGap.of(call);
+    return gaps.readOnceFetched(
+        exchange,
         replica -> {
           RoomView view = exchange.readable(replica).filtered(filter);
           Page.Query query = syncs.pageQuery(view, backwards, from, to, limit);
+          if (atGap == GapApi.AtGap.WAIT) GapApi.requireTalk(query, view, replica);
           if (backwards && from != null)
             syncs.noteScrolling(exchange.session().scope(), view.room().id(), from);
-          Page page = withEnd(Page.read(view, query), query, start);
+          Page read =
+              atGap == GapApi.AtGap.CROSS ? Page.read(view, query) : Page.readUpToGap(view, query);
+          Page page = withEnd(read, query, start);
           return new Reading(
               page,
               filter.lazyMembers() ? view.membersIn(page.lines()) : null,
-              replica.status().mayBeIncomplete());
+              replica.status().mayBeIncomplete() || view.gap() != null,
+              view.gap());
         },
         reading -> json(reading, start, exchange.session()));
   }
@@ -179,6 +188,7 @@ final class TimelineApi {
     json.set("chunk", EventJson.of(reading.page().lines(), reader));
     if (reading.members() != null) json.set("state", EventJson.of(reading.members(), reader));
     if (reading.page().next() != null) json.put("end", reading.page().next());
+    if (reading.gap() != null) json.set(GapJson.FIELD, GapJson.of(reading.gap()));
     return json.put("chat.harbor.catching_up", reading.catchingUp());
   }
 
@@ -194,6 +204,7 @@ final class TimelineApi {
     RoomView view = exchange.view(replica);
     if (id == null) throw Refusals.unknownEvent();
     Placed placed = replica.history().placed(id);
+    if (placed == null && view.gap() != null && view.mayRead()) throw Refusals.catchingUp();
     if (placed == null) throw Exchange.missing(replica, Refusals.unknownEvent());
     if (!placed.room().equals(view.room().id())
         || !view.mayRead(placed)

@@ -27,6 +27,7 @@ final class BatchReader {
   private final SyncQuery query;
   private final Map<EventId, List<FeedItem.Touched>> touched = new HashMap<>();
   private final Set<EventId> reset = new HashSet<>();
+  private final Set<EventId> gapsChanged = new HashSet<>();
   private final Set<FeedItem.Personal> personal = new LinkedHashSet<>();
   private final Map<EventId, Delivery> deliveries = new LinkedHashMap<>();
 
@@ -39,6 +40,9 @@ final class BatchReader {
         touched.computeIfAbsent(each.room(), room -> new ArrayList<>()).add(each);
       } else if (item instanceof FeedItem.Reset each) {
         reset.add(each.room());
+        touched.computeIfAbsent(each.room(), room -> new ArrayList<>());
+      } else if (item instanceof FeedItem.GapChanged each && !query.isStock()) {
+        gapsChanged.add(each.room());
         touched.computeIfAbsent(each.room(), room -> new ArrayList<>());
       } else if (item instanceof FeedItem.Personal each) {
         personal.add(each);
@@ -94,6 +98,7 @@ final class BatchReader {
     Membership membership = view.membership();
     boolean departed = membership != Membership.JOINED && membership != Membership.INVITED;
     RoomReader reader = new RoomReader(departed ? view.asDeparted() : view, query, budget);
+    if (gapsChanged.contains(id)) reader.noteChangeOfGap();
     for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
     for (FeedItem.Personal news : personal) reader.note(news);
     if (departed && !afresh) return reader.departure();

@@ -18,6 +18,9 @@ sealed interface FeedItem {
   /** Any event of the room may read differently now. */
   record Reset(EventId room) implements FeedItem {}
 
+  /** Some or all of the talk that the node lacked in the room has come. */
+  record GapChanged(EventId room) implements FeedItem {}
+
   /** A new name or a revocation, which shows in every room that the user is in. */
   record Personal(UserId user) implements FeedItem {}
 

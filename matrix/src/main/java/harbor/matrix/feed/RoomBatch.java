@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.StateKey;
+import harbor.node.Gap;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param limited the timeline is the end of the history, and not all that changed
  * @param superseded state events that are in the history, but would spoil the state if applied
  * @param summary null if the state has not changed
+ * @param missing null if the room has no gap, and the client knows that
  */
 public record RoomBatch(
     EventId id,
@@ -34,7 +36,12 @@ public record RoomBatch(
     List<ClientEvent> superseded,
     Map<EventId, Verdict> withdrawn,
     List<EventId> returned,
-    @Nullable Summary summary) {
+    @Nullable Summary summary,
+    @Nullable Missing missing) {
+  /**
+   * @param gap null if it has just closed
+   */
+  public record Missing(@Nullable Gap gap, boolean isNews) {}
 
   public record Summary(
       EventId stateDigest,
@@ -55,6 +62,7 @@ public record RoomBatch(
         List.of(),
         Map.of(),
         List.of(),
+        null,
         null);
   }
 
@@ -78,7 +86,8 @@ public record RoomBatch(
         superseded,
         withdrawn,
         returned,
-        summary);
+        summary,
+        missing);
   }
 
   /** Says that the timeline is not limited, if it goes back to the creation. */
@@ -95,7 +104,8 @@ public record RoomBatch(
         superseded,
         withdrawn,
         returned,
-        summary);
+        summary,
+        missing);
   }
 
   RoomBatch with(List<ClientEvent> state, List<ClientEvent> timeline) {
@@ -110,10 +120,15 @@ public record RoomBatch(
         superseded,
         withdrawn,
         returned,
-        summary);
+        summary,
+        missing);
   }
 
   boolean isEmpty() {
-    return state.isEmpty() && timeline.isEmpty() && superseded.isEmpty() && withdrawn.isEmpty();
+    return state.isEmpty()
+        && timeline.isEmpty()
+        && superseded.isEmpty()
+        && withdrawn.isEmpty()
+        && (missing == null || !missing.isNews());
   }
 }

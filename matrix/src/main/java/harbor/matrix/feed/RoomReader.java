@@ -47,6 +47,7 @@ final class RoomReader {
   private final Set<EventId> returned = new LinkedHashSet<>();
   private final Set<StateKey> slots = new LinkedHashSet<>();
   private final Set<UserId> people = new LinkedHashSet<>();
+  private boolean gapChanged;
   private boolean wholeState;
   private boolean followsAReading;
 
@@ -99,6 +100,10 @@ final class RoomReader {
     people.add(news.user());
   }
 
+  void noteChangeOfGap() {
+    gapChanged = true;
+  }
+
   /** For a user who is out of the room since the last sync: what came before that, and no more. */
   RoomBatch departure() {
     Member member = view.room().member(query.user());
@@ -148,10 +153,14 @@ final class RoomReader {
     for (ClientEvent line : others) lines.put(line.placed().key(), line);
     for (EventId id : ids) {
       Entry entry = view.entry(id);
-      if (entry.verdict().isAccepted() && view.shows(entry.placed()))
+      if (entry.verdict().isAccepted() && view.shows(entry.placed()) && !fillsGap(entry.placed()))
         lines.computeIfAbsent(entry.placed().key(), key -> view.line(entry));
     }
     return new ArrayList<>(lines.values());
+  }
+
+  private boolean fillsGap(Placed placed) {
+    return placed.kind().isPost() && view.startsInGap(placed.key(), true);
   }
 
   RoomBatch afresh() {
@@ -162,7 +171,8 @@ final class RoomReader {
   RoomBatch endWith(Collection<EventId> ids) {
     wholeState = true;
     int limit = query.filter().timelineLimit();
-    Page page = Page.read(view, new Page.Query(true, null, null, limit, budget.shareBytes()));
+    Page page =
+        Page.readUpToGap(view, new Page.Query(true, null, null, limit, budget.shareBytes()));
     if (budget.refuses(page.lines())) {
       List<ClientEvent> kept = new ArrayList<>(page.lines());
       page = new Page(kept, PageTokens.tokenAfter(kept.remove(kept.size() - 1).placed().key()));
@@ -217,7 +227,8 @@ final class RoomReader {
         new ArrayList<>(superseded),
         withdrawn,
         new ArrayList<>(returned),
-        stateChanged ? summary() : null);
+        stateChanged ? summary() : null,
+        gapChanged || view.gap() != null ? new RoomBatch.Missing(view.gap(), gapChanged) : null);
   }
 
   /**

@@ -6,6 +6,7 @@ import harbor.matrix.account.Receipts;
 import harbor.matrix.http.Json;
 import harbor.matrix.json.ContentJson;
 import harbor.matrix.json.EventJson;
+import harbor.matrix.json.GapJson;
 import harbor.matrix.json.StatusJson;
 import harbor.matrix.session.AccountData;
 import harbor.matrix.session.Session;
@@ -119,6 +120,7 @@ public final class SyncJson {
     room.withdrawn().forEach((id, verdict) -> withdrawn.put(Ids.event(id), Ids.word(verdict)));
     ArrayNode returned = json.putArray("chat.harbor.returned");
     for (EventId id : room.returned()) returned.add(Ids.event(id));
+    if (room.missing() != null) json.set(GapJson.FIELD, GapJson.of(room.missing().gap()));
     if (room.summary() != null) json.set("summary", json(room.summary()));
     return json;
   }

@@ -37,6 +37,7 @@ final class SyncNotifier implements Listener {
 
   private final Replica replica;
   private final ReadCache cache;
+  private final WindowWatch windows;
   private final Feed feed;
   private final MembershipTracker memberships;
   private final AccountChanges accounts;
@@ -54,6 +55,7 @@ final class SyncNotifier implements Listener {
   SyncNotifier(Replica replica, ReadCache cache, int capacity) {
     this.replica = replica;
     this.cache = cache;
+    this.windows = new WindowWatch(replica);
     this.feed = new Feed(capacity);
     this.memberships = new MembershipTracker(feed);
     this.accounts = new AccountChanges(feed);
@@ -173,6 +175,10 @@ final class SyncNotifier implements Listener {
     }
     boolean unsettles = placed.kind().governs() || (placed.kind().isState() && change.withdraws());
     if (!change.shows() && !change.withdraws() && !unsettles) return;
+    if (windows.fillsGap(change)) {
+      if (placed.subject() != null) notePersonal(placed.subject());
+      return;
+    }
     feed.add(new FeedItem.Touched(placed.room(), placed.id(), change.before(), unsettles));
     roomsTouched.add(placed.room());
     if (change.withdraws() && (placed.kind() == Kind.EDIT || placed.kind() == Kind.REDACTION)) {
@@ -194,6 +200,12 @@ final class SyncNotifier implements Listener {
   public void reset(EventId room) {
     membershipsUnsure = true;
     feed.add(new FeedItem.Reset(room));
+    roomsTouched.add(room);
+  }
+
+  @Override
+  public void gapChanged(EventId room) {
+    feed.add(windows.gapChanged(room));
     roomsTouched.add(room);
   }
 

@@ -217,6 +217,7 @@ final class UnreadCounter {
       int bytes = 0;
       for (FeedItem item : feed.from(position)) {
         if (item instanceof FeedItem.Reset reset && reset.room().equals(room)) return false;
+        if (item instanceof FeedItem.GapChanged filled && filled.room().equals(room)) return false;
         if (!(item instanceof FeedItem.Touched news) || !news.room().equals(view.room().id()))
           continue;
         Entry entry = view.entry(news.id());

@@ -12,8 +12,10 @@ public record Context(ClientEvent event, Page before, Page after) {
     int bytesMax = Page.BYTES_MAX / 2;
     return new Context(
         event,
-        Page.read(view, new Page.Query(true, PageTokens.before(key), null, countBefore, bytesMax)),
-        Page.read(view, new Page.Query(false, PageTokens.after(key), null, countAfter, bytesMax)));
+        Page.readUpToGap(
+            view, new Page.Query(true, PageTokens.before(key), null, countBefore, bytesMax)),
+        Page.readUpToGap(
+            view, new Page.Query(false, PageTokens.after(key), null, countAfter, bytesMax)));
   }
 
   /** All of them, in order. */

@@ -2,6 +2,7 @@ package harbor.matrix.view;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.node.Gap;
 import harbor.room.Entry;
 import harbor.room.graph.OrderKey;
 import java.util.ArrayList;
@@ -35,6 +36,20 @@ public record Page(List<ClientEvent> lines, @Nullable String next) {
   // Events that the reader may not see must not hold the node's thread: the client asks again.
   private static final int SCANNED_MAX = 4_096;
   private static final int STEP_MIN = 32;
+
+  /** As {@link #read}, but it never enters the room's gap, and so leaves nothing out. */
+  public static Page readUpToGap(RoomView view, Query query) {
+    Gap gap = view.gap();
+    if (gap == null) return read(view, query);
+    OrderKey from = query.from();
+    if (view.startsInGap(from, query.backwards()))
+      return new Page(List.of(), PageTokens.tokenOf(from == null ? PageTokens.START : from));
+    OrderKey end = PageTokens.before(gap.end());
+    if (!query.backwards() || (query.to() != null && query.to().compareTo(end) >= 0))
+      return read(view, query);
+    Page page = read(view, new Query(true, from, end, query.limit(), query.bytesMax()));
+    return page.next() != null ? page : new Page(page.lines(), PageTokens.tokenOf(end));
+  }
 
   public static Page read(RoomView view, Query query) {
     List<ClientEvent> lines = new ArrayList<>();

@@ -53,7 +53,7 @@ class WindowTest extends Story {
   @Test
   void talkDoesNotWaitForALinkInTheGapButDoesForOneInTheWindow() throws Refused {
     long now = conference.nowMillis();
-    for (int i = 0; i < 5; i++) hall.actAt(now + 60_000 * i, ben, new Action.Post("m" + i, null));
+    for (int i = 0; i < 5; i++) hall.actAt(now + 60_000L * i, ben, new Action.Post("m" + i, null));
     newest(2);
     assertThat(phone.texts()).containsExactly("m3", "m4");
 

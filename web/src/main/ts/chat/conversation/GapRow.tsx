@@ -1,0 +1,30 @@
+import { percentFetched } from "../model/gaps";
+import type { Room } from "../model/Room";
+import { ActionButton } from "../ui/ActionButton";
+
+/** Stands where messages are missing from the timeline. */
+export function GapRow({ room }: { room: Room }) {
+  const { timeline, session } = room;
+  const gap = timeline.missing.value;
+  if (!gap || !timeline.waitsForNode.value) return <p class="notice">Loading earlier messages…</p>;
+  const status = session.status.value;
+  const isAlone = session.connection.value !== "live" || !(status?.neighbours || status?.online);
+  const percent = percentFetched(gap);
+  return (
+    <div class="gap" role="group" aria-label="Missing messages">
+      <p>
+        <strong>{isAlone ? "Earlier messages are missing" : "Fetching earlier messages…"}</strong>
+      </p>
+      {percent !== undefined && <progress max={100} value={percent} aria-label="Fetched" />}
+      <p>
+        {percent !== undefined && `${percent}% have come. `}
+        {isAlone ? "More will come when others are near." : "The newest come first."}
+      </p>
+      {!timeline.showsBeyondHole.value && (
+        <ActionButton class="pill" act={() => timeline.loadBeyondHole()}>
+          Show what is here from before
+        </ActionButton>
+      )}
+    </div>
+  );
+}
