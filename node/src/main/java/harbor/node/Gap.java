@@ -22,13 +22,14 @@ public record Gap(OrderKey end, int missing, int missingAtFirst) {
   public @Nullable Placed firstMessageAfter(Room room) {
     List<Entry> before = room.pageBefore(end, 1);
     OrderKey from = before.isEmpty() ? null : before.get(0).placed().key();
-    for (List<Entry> page; !(page = room.acceptedPage(false, from, STEP_EVENTS)).isEmpty(); ) {
+    while (true) {
+      List<Entry> page = room.acceptedPage(false, from, STEP_EVENTS);
+      if (page.isEmpty()) return null;
       for (Entry each : page) {
         if (each.placed().kind() == Kind.MESSAGE && each.verdict().isAccepted())
           return each.placed();
         from = each.placed().key();
       }
     }
-    return null;
   }
 }
