@@ -21,9 +21,8 @@ public record Program(Path jar, @Nullable Path options) {
     // nodes must not have sessions of their own.
     command.addAll(List.of("nice", "-n", "10"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    if (options != null) command.add("@" + options);
-    if (options != null && !arguments.get(0).equals("phone"))
-      command.add("@" + options + ".server");
+    if (options != null)
+      command.add("@" + options + (arguments.get(0).equals("phone") ? "" : ".server"));
     command.addAll(List.of("-Djava.io.tmpdir=" + scratch, "-jar", jar.toString()));
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);

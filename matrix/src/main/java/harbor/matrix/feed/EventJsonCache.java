@@ -10,9 +10,10 @@ import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
 import harbor.room.event.EventId;
 import harbor.room.state.Verdict;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Puts each event into JSON once for all its readers. Any thread may call it. */
@@ -36,13 +37,13 @@ final class EventJsonCache {
       @Nullable Verdict answered,
       @Nullable Key previous) {}
 
-  private final Map<Key, JsonNode> copies = new HashMap<>();
-  private int keptBytes;
+  private final Map<Key, JsonNode> copies = new ConcurrentHashMap<>();
+  private final AtomicInteger keptBytes = new AtomicInteger();
 
   /**
    * As {@link EventJson#of(List, Session)}, but only the reader's own events can be looked into.
    */
-  synchronized ArrayNode print(List<ClientEvent> lines, Session reader) {
+  ArrayNode print(List<ClientEvent> lines, Session reader) {
     ArrayNode events = Json.array();
     for (ClientEvent line : lines) {
       events.add(
@@ -54,15 +55,15 @@ final class EventJsonCache {
   }
 
   private JsonNode copyOf(ClientEvent line, Session reader) {
-    if (keptBytes > BYTES_KEPT) {
+    if (keptBytes.get() > BYTES_KEPT) {
+      keptBytes.set(0);
       copies.clear();
-      keptBytes = 0;
     }
     return copies.computeIfAbsent(
         keyOf(line),
         key -> {
           byte[] bytes = Json.bytes(EventJson.of(line, reader));
-          keptBytes += bytes.length;
+          keptBytes.addAndGet(bytes.length);
           return Json.written(bytes);
         });
   }

@@ -1,12 +1,16 @@
 package harbor.matrix.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,7 @@ final class Feed {
   private final String boot = Long.toHexString(new SecureRandom().nextLong());
   private final int capacity;
   private final Deque<Numbered> kept = new ArrayDeque<>();
+  private final Map<Object, Deque<Numbered>> byTopic = new HashMap<>();
   private long wholeFrom;
   private long end;
 
@@ -33,8 +38,15 @@ final class Feed {
   }
 
   void add(FeedItem news) {
-    kept.addLast(new Numbered(mark(), news));
-    if (kept.size() > capacity) wholeFrom = kept.removeFirst().position() + 1;
+    Numbered latest = new Numbered(mark(), news);
+    kept.addLast(latest);
+    byTopic.computeIfAbsent(news.topic(), topic -> new ArrayDeque<>(2)).addLast(latest);
+    if (kept.size() <= capacity) return;
+    Numbered dropped = kept.removeFirst();
+    wholeFrom = dropped.position() + 1;
+    Deque<Numbered> ofTopic = requireNonNull(byTopic.get(dropped.news().topic()));
+    ofTopic.removeFirst();
+    if (ofTopic.isEmpty()) byTopic.remove(dropped.news().topic());
   }
 
   /** Gives a position to a change that is kept outside the feed, and so pushes no news out. */
@@ -48,7 +60,15 @@ final class Feed {
 
   /** Stands for all the news so far. */
   String token() {
-    return "s" + boot + "_" + end;
+    return tokenAt(end);
+  }
+
+  String tokenAt(long position) {
+    return "s" + boot + "_" + position;
+  }
+
+  long end() {
+    return end;
   }
 
   /** Null unless all the news since the token is still here. */
@@ -60,8 +80,18 @@ final class Feed {
   }
 
   List<FeedItem> from(long position) {
+    return from(position, kept);
+  }
+
+  /** Costs only as much as there is news of that {@linkplain FeedItem#topic topic}. */
+  List<FeedItem> about(Object topic, long position) {
+    Deque<Numbered> ofTopic = byTopic.get(topic);
+    return ofTopic == null ? List.of() : from(position, ofTopic);
+  }
+
+  private static List<FeedItem> from(long position, Deque<Numbered> items) {
     List<FeedItem> news = new ArrayList<>();
-    for (Iterator<Numbered> latest = kept.descendingIterator(); latest.hasNext(); ) {
+    for (Iterator<Numbered> latest = items.descendingIterator(); latest.hasNext(); ) {
       Numbered each = latest.next();
       if (each.position() < position) break;
       news.add(each.news());

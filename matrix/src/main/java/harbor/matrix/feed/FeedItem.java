@@ -8,6 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Where to look for a change. What is there is read when a client asks, so it is never stale. */
 sealed interface FeedItem {
+  /** The topic of every {@link Personal}. */
+  Object PEOPLE = new Object();
+
+  /** What the feed files it under: a room's id, a user's, or {@link #PEOPLE}. */
+  default Object topic() {
+    if (this instanceof Touched touched) return touched.room();
+    if (this instanceof GapChanged gap) return gap.room();
+    if (this instanceof Reset reset) return reset.room();
+    return this instanceof Delivered delivered ? delivered.sender() : PEOPLE;
+  }
+
   /**
    * @param before null if the event is new
    * @param unsettles it may have changed any of the room's state, not just its own slot

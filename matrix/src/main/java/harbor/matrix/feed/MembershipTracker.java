@@ -8,9 +8,14 @@ import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Where each user stands in each room, and since which position in the feed. Membership is compared
@@ -21,6 +26,12 @@ final class MembershipTracker {
 
   private final Feed feed;
   private final Map<UserId, Map<EventId, Tracked>> byUser = new HashMap<>();
+
+  private final Map<EventId, Set<UserId>> byRoom = new HashMap<>();
+
+  // Whose memberships may have changed since they were last looked at.
+  private final Set<UserId> doubtedUsers = new HashSet<>();
+  private final Set<EventId> doubtedRooms = new HashSet<>();
 
   MembershipTracker(Feed feed) {
     this.feed = feed;
@@ -36,17 +47,70 @@ final class MembershipTracker {
     for (EventId id : replica.history().roomsConcerning(user)) {
       Room room = requireNonNull(replica.room(id));
       Tracked known = memberships.get(id);
+      if (known == null) byRoom.computeIfAbsent(id, same -> new HashSet<>()).add(user);
       Membership membership = RoomView.membershipOf(user, room, replica);
       if (membership != (known == null ? Membership.NONE : known.membership())) {
         changes.put(id, new Tracked(membership, feed.mark()));
       }
     }
     if (!changes.isEmpty()) {
-      // A copy, since those who wait compare with what they were given.
+
       memberships = new TreeMap<>(memberships);
       memberships.putAll(changes);
     }
     byUser.put(user, memberships);
     return memberships;
+  }
+
+  /** As of the last {@link #refresh}. */
+  List<EventId> joinedBy(UserId user) {
+    List<EventId> rooms = new ArrayList<>();
+    byUser
+        .getOrDefault(user, Map.of())
+        .forEach(
+            (id, tracked) -> {
+              if (tracked.membership() == Membership.JOINED) rooms.add(id);
+            });
+    return rooms;
+  }
+
+  void doubt(UserId user) {
+    doubtedUsers.add(user);
+  }
+
+  /** {@link EventId#VENUE} stands for every room. */
+  void doubt(EventId room) {
+    doubtedRooms.add(room);
+  }
+
+  /** Settles the doubts about those who are listening, and returns whose membership has changed. */
+  Set<UserId> findChanges(Replica replica, Predicate<UserId> isListening) {
+    for (EventId id : doubtedRooms.contains(EventId.VENUE) ? byRoom.keySet() : doubtedRooms) {
+      Set<UserId> users = byRoom.get(id);
+      if (users != null && !replica.readers().run(() -> compare(replica, id, users)))
+        doubtedUsers.addAll(users);
+    }
+    Set<UserId> changed = new HashSet<>();
+    for (UserId user : doubtedUsers) {
+      if (!isListening.test(user)) continue;
+      long before = feed.end();
+      // One whose rooms cannot be read is named too, so that only that sync fails.
+      if (!replica.readers().run(() -> refresh(replica, user)) || feed.end() > before)
+        changed.add(user);
+    }
+    doubtedRooms.clear();
+    doubtedUsers.clear();
+    return changed;
+  }
+
+  private void compare(Replica replica, EventId id, Set<UserId> users) {
+    Room room = replica.room(id);
+    for (UserId user : users) {
+      Tracked known = byUser.getOrDefault(user, Map.of()).get(id);
+      if (room == null
+          || known == null
+          || known.membership() != RoomView.membershipOf(user, room, replica))
+        doubtedUsers.add(user);
+    }
   }
 }

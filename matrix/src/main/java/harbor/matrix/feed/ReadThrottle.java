@@ -3,9 +3,8 @@ package harbor.matrix.feed;
 import java.util.function.IntSupplier;
 
 /**
- * How long a user rests after an answer. A crowd that is woken for every message costs the number
- * of messages times the number of readers. One that rests costs much the same at any rate, since
- * what comes meanwhile goes into one answer. A node with few users keeps nobody waiting.
+ * How long a user rests after a large answer, so that one who reads without end leaves time for the
+ * others. News is not held back, and a node with few users keeps nobody waiting.
  */
 public final class ReadThrottle {
   private static final int GAP_MILLIS_MAX = 250;
@@ -26,7 +25,7 @@ public final class ReadThrottle {
   }
 
   long afterNews(int bytes) {
-    return Math.max(gapMillis(), afterReading(bytes));
+    return bytes < BYTES_PER_GAP ? 0 : afterReading(bytes);
   }
 
   private long gapMillis() {

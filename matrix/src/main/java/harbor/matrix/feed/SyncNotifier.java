@@ -21,19 +21,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what a replica reports into syncs, and wakes those who wait. On the node's thread only. */
 final class SyncNotifier implements Listener {
   /** Some 30 ms. One room may take several times that. */
   private static final long COUNTING_WORK_PER_TURN = 4 << 20;
-
-  private record Waiter(UserId user, Map<EventId, MembershipTracker.Tracked> memberships) {}
 
   private final Replica replica;
   private final ReadCache cache;
@@ -42,12 +38,12 @@ final class SyncNotifier implements Listener {
   private final MembershipTracker memberships;
   private final AccountChanges accounts;
   private final UnreadCounter unread;
-  private final Map<Runnable, Waiter> waiters = new LinkedHashMap<>();
+  private final Audience<Runnable> waiters = new Audience<>();
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
   private final Set<UserId> sendersDelivered = new HashSet<>();
-  private boolean membershipsUnsure;
+
   private Set<UserId> banned;
   private final StatusWatch statusWatch;
   private long statusPosition = -1;
@@ -73,7 +69,8 @@ final class SyncNotifier implements Listener {
     BatchReader reader =
         position == null
             ? new BatchReader(replica, cache, query.afterABreak(), List.of())
-            : new BatchReader(replica, cache, query, feed.from(position));
+            : new BatchReader(
+                replica, cache, query, newsFor(query.user(), rooms.keySet(), position));
     return new Batch(
         feed.token(),
         position == null,
@@ -84,6 +81,13 @@ final class SyncNotifier implements Listener {
         query.filter().select(accountData(query, position, rooms), query.user()),
         List.of(),
         Map.of());
+  }
+
+  private List<FeedItem> newsFor(UserId user, Set<EventId> rooms, long position) {
+    List<FeedItem> news = new ArrayList<>(feed.about(user, position));
+    news.addAll(feed.about(FeedItem.PEOPLE, position));
+    for (EventId room : rooms) news.addAll(feed.about(room, position));
+    return news;
   }
 
   /** A stock client's first sync has the push rules, even if they are only the defaults. */
@@ -132,10 +136,9 @@ final class SyncNotifier implements Listener {
     Long position = feed.positionOf(token);
     if (position == null) return null;
     Set<EventId> ids = new HashSet<>();
-    for (FeedItem item : feed.from(position)) {
-      if (item instanceof FeedItem.Touched news
-          && news.room().equals(room)
-          && news.before() != Verdict.ACCEPTED) ids.add(news.id());
+    for (FeedItem item : feed.about(room, position)) {
+      if (item instanceof FeedItem.Touched news && news.before() != Verdict.ACCEPTED)
+        ids.add(news.id());
     }
     return ids;
   }
@@ -148,12 +151,12 @@ final class SyncNotifier implements Listener {
     accounts.note(replica, user, items);
     cache.forgetAccount(user);
     unread.note(user, items);
-    wake(waiter -> waiter.user().equals(user));
+    wake(waiters.of(user));
   }
 
-  /** Runs {@code wake} once, when there may be news for the user. */
+  /** Runs {@code wake} once, when there may be more for the user than was just {@link #read}. */
   void await(UserId user, Runnable wake) {
-    waiters.put(wake, new Waiter(user, memberships.refresh(replica, user)));
+    waiters.add(wake, user, memberships.joinedBy(user));
   }
 
   void forget(Runnable wake) {
@@ -162,13 +165,15 @@ final class SyncNotifier implements Listener {
 
   @Override
   public void placed(Placed placed) {
-    membershipsUnsure |= placed.kind().isState() || placed.kind().revokes();
+    Kind kind = placed.kind();
+    if (kind.isState() && placed.subject() != null) memberships.doubt(placed.subject());
+    if (kind.governs() || kind.revokes()) memberships.doubt(placed.room());
   }
 
   @Override
   public void changed(Change change) {
     Placed placed = change.placed();
-    membershipsUnsure |= change.before() != null;
+    if (change.before() != null) memberships.doubt(placed.room());
     if (placed.room().equals(EventId.VENUE)) {
       if (placed.subject() != null) notePersonal(placed.subject());
       return;
@@ -198,7 +203,7 @@ final class SyncNotifier implements Listener {
 
   @Override
   public void reset(EventId room) {
-    membershipsUnsure = true;
+    memberships.doubt(room);
     feed.add(new FeedItem.Reset(room));
     roomsTouched.add(room);
   }
@@ -221,8 +226,12 @@ final class SyncNotifier implements Listener {
   @Override
   public void settled() {
     noteVenueBans();
-    wake(this::concerns);
-    membershipsUnsure = false;
+    Set<UserId> users = memberships.findChanges(replica, user -> !waiters.of(user).isEmpty());
+    users.addAll(sendersDelivered);
+    if (!waiters.all().isEmpty())
+      for (UserId user : usersChanged) roomsTouched.addAll(replica.history().roomsConcerning(user));
+    for (UserId user : users) wake(waiters.of(user));
+    for (EventId room : roomsTouched) wake(waiters.in(room));
     roomsTouched.clear();
     usersChanged.clear();
     sendersDelivered.clear();
@@ -232,14 +241,14 @@ final class SyncNotifier implements Listener {
   private void noteVenueBans() {
     Set<UserId> before = banned;
     banned = replica.history().bannedUsers();
-    if (!banned.equals(before)) membershipsUnsure = true;
+    if (!banned.equals(before)) memberships.doubt(EventId.VENUE);
     for (UserId user : banned) if (!before.contains(user)) notePersonal(user);
     for (UserId user : before) if (!banned.contains(user)) notePersonal(user);
   }
 
   /** Returns when to look again: a change may have been held back, or come of time alone. */
   long watchStatus() {
-    if (waiters.isEmpty()) return Long.MAX_VALUE;
+    if (waiters.all().isEmpty()) return Long.MAX_VALUE;
     refreshStatus();
     return Clock.SYSTEM.steadyMillis() + StatusWatch.GAP_MILLIS;
   }
@@ -247,38 +256,12 @@ final class SyncNotifier implements Listener {
   private void refreshStatus() {
     if (!statusWatch.see(replica.status(), Clock.SYSTEM.steadyMillis())) return;
     statusPosition = feed.mark();
-    wake(waiter -> true);
+    wake(waiters.all());
   }
 
-  private void wake(Predicate<Waiter> concerned) {
-    List<Runnable> woken = new ArrayList<>();
-    waiters.forEach(
-        (wake, waiter) -> {
-          Runnable look =
-              () -> {
-                if (concerned.test(waiter)) woken.add(wake);
-              };
-          // One whose news cannot be read is woken too, so that only that sync fails.
-          if (!replica.readers().run(look)) woken.add(wake);
-        });
+  private void wake(Set<Runnable> concerned) {
+    List<Runnable> woken = new ArrayList<>(concerned);
     woken.forEach(waiters::remove);
     woken.forEach(replica.readers()::run);
-  }
-
-  private boolean concerns(Waiter waiter) {
-    if (sendersDelivered.contains(waiter.user())) return true;
-    for (Map.Entry<EventId, MembershipTracker.Tracked> each : waiter.memberships().entrySet()) {
-      if (each.getValue().membership() == Membership.JOINED && hasNews(each.getKey())) return true;
-    }
-    return membershipsUnsure
-        && !memberships.refresh(replica, waiter.user()).equals(waiter.memberships());
-  }
-
-  private boolean hasNews(EventId id) {
-    if (roomsTouched.contains(id)) return true;
-    for (UserId user : usersChanged) {
-      if (requireNonNull(replica.room(id)).member(user) != null) return true;
-    }
-    return false;
   }
 }

@@ -30,8 +30,16 @@ import org.jspecify.annotations.Nullable;
 /** Answers syncs, at once or when there is news. Any thread may call it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the client through the answer.
 public final class Syncs {
-  /** Some 80 s of a keynote. A client that stays away for longer reads the history again. */
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /**
+   * Some 80 s of a keynote on a phone, and of a burst on a large server. A client that stays away
+   * for longer reads the history again.
+   */
   public static final int NEWS_KEPT = 8_192;
+
+  private static final int NEWS_KEPT_BY_LARGE_SERVERS = 32 * NEWS_KEPT;
+  private static final boolean IS_LARGE = HEAP_BYTES >= 1L << 30;
 
   /**
    * When a host comes back, or a large room's state changes, every guest who does not load members
@@ -40,9 +48,13 @@ public final class Syncs {
    */
   public static final int AT_ONCE = 16;
 
+  /** News without the members is a kilobyte or two, and a turn of the node may wait for a disk. */
+  private static final int SMALL_AT_ONCE = IS_LARGE ? 256 : 64;
+
   // Apart, so that a crowd at the door keeps no news from those inside.
   private final FairScheduler arrivals;
   private final FairScheduler followers;
+  private final FairScheduler lazyFollowers;
 
   private final Node node;
   private final ReadCache cache;
@@ -56,11 +68,13 @@ public final class Syncs {
     this.throttle = throttle;
     this.arrivals = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
     this.followers = new FairScheduler(AT_ONCE, Clock.SYSTEM, timer);
+    this.lazyFollowers = new FairScheduler(SMALL_AT_ONCE, Clock.SYSTEM, timer);
     this.node = node;
     this.notifier =
         node.ask(
             replica -> {
-              SyncNotifier opened = new SyncNotifier(replica, cache, NEWS_KEPT);
+              int kept = IS_LARGE ? NEWS_KEPT_BY_LARGE_SERVERS : NEWS_KEPT;
+              SyncNotifier opened = new SyncNotifier(replica, cache, kept);
               replica.listen(opened);
               node.watch(opened::watchStatus);
               return opened;
@@ -85,7 +99,7 @@ public final class Syncs {
 
   /** How long news is waiting for its readers' turns. */
   public long delayMillis() {
-    return followers.delayMillis();
+    return Math.max(followers.delayMillis(), lazyFollowers.delayMillis());
   }
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
@@ -185,7 +199,8 @@ public final class Syncs {
       this.timeout = timeout;
       this.writing = writing;
       this.writer = writer;
-      this.scheduler = query.since() == null || timeout.isDone() ? arrivals : followers;
+      if (query.since() == null || timeout.isDone()) this.scheduler = arrivals;
+      else this.scheduler = query.filter().lazyMembers() ? lazyFollowers : followers;
     }
 
     @Override

@@ -215,11 +215,8 @@ final class UnreadCounter {
       Long position = feed.positionOf(token);
       if (position == null) return false;
       int bytes = 0;
-      for (FeedItem item : feed.from(position)) {
-        if (item instanceof FeedItem.Reset reset && reset.room().equals(room)) return false;
-        if (item instanceof FeedItem.GapChanged filled && filled.room().equals(room)) return false;
-        if (!(item instanceof FeedItem.Touched news) || !news.room().equals(view.room().id()))
-          continue;
+      for (FeedItem item : feed.about(room, position)) {
+        if (!(item instanceof FeedItem.Touched news)) return false;
         Entry entry = view.entry(news.id());
         Placed placed = entry.placed();
         bytes += placed.event().bytes().length;

@@ -19,9 +19,14 @@ final class ConnectionCounter {
   synchronized boolean admit(InetAddress address) {
     int open = byAddress.getOrDefault(address, 0);
     if (total >= totalMax || open >= perAddressMax) return false;
-    byAddress.put(address, open + 1);
-    total++;
+    admitAnyway(address);
     return true;
+  }
+
+  /** For one that takes the place of another, which its own thread has yet to close. */
+  synchronized void admitAnyway(InetAddress address) {
+    byAddress.merge(address, 1, Integer::sum);
+    total++;
   }
 
   synchronized boolean isAtLimit(InetAddress address) {

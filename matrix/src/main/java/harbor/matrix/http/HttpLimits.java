@@ -38,12 +38,16 @@ public record HttpLimits(
   /** Its heads, its TLS, and what the backlog does not count, twice over. */
   private static final int HEAP_BYTES_PER_CONNECTION = 96 << 10;
 
+  /** The launcher says how many the process may open. The store and the links need some too. */
+  private static final long FILES_MAX = Long.getLong("harbor.files", 16_384);
+
   /**
-   * A browser keeps one connection for its long poll and one for the rest, and opens six at most. A
+   * A browser keeps one connection for its stream and one for the rest, and opens six at most. A
    * whole venue may be behind one address, which may have all but the last quarter.
    */
   public static HttpLimits forHeap(long heapBytes) {
-    int connections = (int) Math.min(16_384, heapBytes / HEAP_BYTES_PER_CONNECTION);
+    long sockets = FILES_MAX - Math.min(768, FILES_MAX / 4);
+    int connections = (int) Math.min(sockets, heapBytes / HEAP_BYTES_PER_CONNECTION);
     int perAddress = connections / 4 * 3;
     return new HttpLimits(connections, perAddress, heapBytes / 4, 60_000, 20_000, true);
   }

@@ -33,6 +33,11 @@ import org.slf4j.LoggerFactory;
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
 
+  /**
+   * A hall comes back at once, and a connection that the kernel drops tries again a second later.
+   */
+  private static final int WAITING_MAX = 8_192;
+
   private final ChannelGroup connections;
   private final CloseCounter closes = new CloseCounter();
   private final Channel listening;
@@ -52,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channelFactory(NioServerSocketChannel::new)
+            .option(ChannelOption.SO_BACKLOG, WAITING_MAX)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(64, 2_048, HttpLimits.READ_BYTES_MAX)
@@ -122,8 +128,7 @@ public final class HttpServer implements AutoCloseable {
     protected void initChannel(SocketChannel channel) {
       InetAddress peer = channel.remoteAddress().getAddress();
       closes.watch(channel);
-      boolean welcome =
-          served.admit(peer) || (limits.evictsIdle() && makeRoomFor(peer) && served.admit(peer));
+      boolean welcome = served.admit(peer) || (limits.evictsIdle() && replaceIdle(peer));
       if (!welcome && !turnedAway.admit(peer)) {
         CloseReason.REFUSED.close(channel);
         return;
@@ -140,8 +145,10 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** An address that has had its share can take only the place of one of its own. */
-    private boolean makeRoomFor(InetAddress peer) {
-      return served.isAtLimit(peer) ? idle.closeOldestOf(peer) : idle.closeOldest();
+    private boolean replaceIdle(InetAddress peer) {
+      boolean hasRoom = served.isAtLimit(peer) ? idle.closeOldestOf(peer) : idle.closeOldest();
+      if (hasRoom) served.admitAnyway(peer);
+      return hasRoom;
     }
 
     private void addTls(SslContext https, Channel channel, InetAddress peer) {

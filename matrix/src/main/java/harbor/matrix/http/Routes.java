@@ -44,12 +44,11 @@ public final class Routes {
   private record Route(String method, List<String> pattern, Answerer handler) {
     @Nullable Map<String, String> variablesIn(List<String> path) {
       if (path.size() != pattern.size()) return null;
+      for (int i = path.size() - 1; i >= 0; i--)
+        if (!pattern.get(i).startsWith(":") && !pattern.get(i).equals(path.get(i))) return null;
       Map<String, String> variables = new HashMap<>();
-      for (int i = 0; i < path.size(); i++) {
-        String part = pattern.get(i);
-        if (part.startsWith(":")) variables.put(part.substring(1), path.get(i));
-        else if (!part.equals(path.get(i))) return null;
-      }
+      for (int i = 0; i < path.size(); i++)
+        if (pattern.get(i).startsWith(":")) variables.put(pattern.get(i).substring(1), path.get(i));
       return variables;
     }
   }

@@ -18,6 +18,7 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,6 +71,10 @@ public final class Sessions {
   // By hash. Written on the node's thread alone, so a logout cannot race with a look-up.
   private final Map<String, Session> known = new ConcurrentHashMap<>();
 
+  // On the node's thread.
+  private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
+  private Consumer<UserId> onDoubt = user -> {};
+
   public Sessions(Node node, String password) {
     if (password.length() < PASSWORD_LENGTH_MIN) {
       throw new IllegalArgumentException(
@@ -83,16 +89,34 @@ public final class Sessions {
                 new Listener() {
                   @Override
                   public void revoked() {
-                    known.clear();
+                    forgetRevoked(replica);
                   }
 
                   @Override
                   public void placed(Placed placed) {
-                    if (placed.kind() == Kind.RETIRE) known.clear();
+                    if (placed.kind() == Kind.RETIRE) forgetRevoked(replica);
                     if (placed.kind() != Kind.BAN) return;
-                    if (replica.history().isBanned(requireNonNull(placed.subject()))) known.clear();
+                    UserId subject = requireNonNull(placed.subject());
+                    if (replica.history().isBanned(subject)) forget(subject);
                   }
                 }));
+  }
+
+  /** The watcher is told, on the node's thread, of each user whose sessions may have ended. */
+  public void watch(Consumer<UserId> watcher) {
+    node.tell(replica -> onDoubt = watcher);
+  }
+
+  private void forgetRevoked(Replica replica) {
+    for (Session session : known.values())
+      if (replica.history().isRevoked(session.device().id())) forget(session.user());
+  }
+
+  private void forget(UserId user) {
+    Set<String> hashes = hashesByUser.remove(user);
+    if (hashes == null) return;
+    hashes.forEach(known::remove);
+    onDoubt.accept(user);
   }
 
   public CompletableFuture<Session> authenticate(@Nullable String token) {
@@ -106,6 +130,26 @@ public final class Sessions {
     return session != null
         ? completedFuture(attendance.note(session))
         : node.ask(replica -> attendance.note(load(replica, user, parts.group(2), hash)));
+  }
+
+  /**
+   * For a token that has passed {@link #authenticate} and stays in use. The check runs on the
+   * node's thread, and throws once the session has ended.
+   */
+  public Consumer<Replica> checkOf(String token) {
+    Matcher parts = TOKEN.matcher(token);
+    if (isPassword(token) || !parts.matches()) return replica -> {};
+    UserId user = new UserId(Integer.parseInt(parts.group(1)));
+    String tag = parts.group(2);
+    String hash = hash(token);
+    return replica -> {
+      if (!known.containsKey(hash)) attendance.note(load(replica, user, tag, hash));
+    };
+  }
+
+  /** Counts a client as present that only listens. */
+  public void notePresence(Session session) {
+    attendance.note(session);
   }
 
   /** About how many have called lately. */
@@ -128,6 +172,7 @@ public final class Sessions {
       if (device == null) break;
       Session session = new Session(device, withoutParent(line).substring(hash.length()));
       known.put(hash, session);
+      hashesByUser.computeIfAbsent(user, same -> new HashSet<>()).add(hash);
       return session;
     }
     throw unknownToken();
@@ -290,7 +335,7 @@ public final class Sessions {
                   return String.join("\n", lines);
                 },
                 refusal -> {
-                  known.values().removeIf(each -> each.user().equals(device.user()));
+                  forget(device.user());
                   done.accept(refusal);
                 }));
   }

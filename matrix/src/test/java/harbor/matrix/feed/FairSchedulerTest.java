@@ -71,9 +71,9 @@ class FairSchedulerTest {
   }
 
   @Test
-  void aCrowdRestsAndLongerAfterALargeAnswerButAPhonesOwnerDoesNot() {
+  void aCrowdRestsOnlyAfterALargeAnswerAndAPhonesOwnerNever() {
     assertThat(new ReadThrottle(() -> 1).afterNews(1 << 20)).isZero();
-    assertThat(new ReadThrottle(() -> 3_000).afterNews(500)).isEqualTo(250);
+    assertThat(new ReadThrottle(() -> 3_000).afterNews(500)).isZero();
     assertThat(new ReadThrottle(() -> 3_000).afterNews(1 << 20)).isEqualTo(4_000);
     assertThat(new ReadThrottle(() -> 3_000).afterReading(100)).isZero();
   }

@@ -3,6 +3,7 @@ package harbor.node.link;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,30 +17,33 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs the cryptography that anyone can call for, on one thread that serves nothing else. Addresses
- * take turns, and nobody is refused, since a whole venue may be behind one. Within an address it is
- * a lottery, or whoever calls most would always head the queue. A connection has one task at a
- * time, so the limits on connections bound it. Any thread may call it.
+ * Runs the cryptography that anyone can call for, on threads that serve nothing else, for half of
+ * the cores. Addresses take turns, and nobody is refused, since a whole venue may be behind one.
+ * Within an address it is a lottery, or whoever calls most would always head the queue. A
+ * connection has one task at a time, so the limits on connections bound it. Any thread may call it.
  */
 public final class StrangersQueue {
   private final Map<InetAddress, List<Runnable>> byAddress = new LinkedHashMap<>();
   private final Random random = new Random();
   private final Executor worker;
 
-  /** Its thread ends by itself when there is no work. */
+  /** Its threads end by themselves when there is no work. */
   public StrangersQueue(String threadName) {
-    this(
+    this(pool(threadName));
+  }
+
+  private static Executor pool(String threadName) {
+    int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            0,
-            1,
+            threads,
+            threads,
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            task -> {
-              Thread thread = new Thread(task, threadName);
-              thread.setDaemon(true);
-              return thread;
-            }));
+            new DefaultThreadFactory(threadName, true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   StrangersQueue(Executor worker) {

@@ -22,13 +22,18 @@ import harbor.web.HostApi;
 import harbor.web.Site;
 import harbor.web.monitor.Health;
 import harbor.web.monitor.OverviewApi;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * clients, and then start it. So every socket is bound before anything runs.
  */
 public final class Assembly implements AutoCloseable {
+  private static final int CLIENT_LOOPS_MAX = 8;
+
   private final Device device;
   private final Tenure tenure;
   private final Replica replica;
@@ -140,13 +147,14 @@ public final class Assembly implements AutoCloseable {
       String password,
       Consumer<Routes> morePages)
       throws IOException {
+    Badge badge = device.enrolment().badge();
+    boolean isServer = badge.role() == Role.GATEWAY || badge.role() == Role.HOME;
     BiConsumer<Routes, Sessions> pages =
         (routes, sessions) -> {
           new Health(monitor).addTo(routes);
           new OverviewApi(device, monitor, sessions).addTo(routes);
           morePages.accept(routes);
-          Badge badge = device.enrolment().badge();
-          if (badge.role() == Role.GATEWAY || badge.role() == Role.HOME) {
+          if (isServer) {
             new HostApi(badge.name(), otherHosts, sessions, monitor).addTo(routes);
             Site.addRoamingTo(routes, otherHosts);
           } else {
@@ -155,12 +163,24 @@ public final class Assembly implements AutoCloseable {
           routes.answerOnlyWhile(tenure::holds);
         };
     try {
-      api = MatrixServer.start(address, https, node, password, pages, network.loop());
+      EventLoopGroup loops = isServer ? openClientLoops() : network.loop();
+      api = MatrixServer.start(address, https, node, password, pages, loops);
     } catch (IOException e) {
       throw Network.cannotListen(address, e);
     }
     monitor.countClients(api::clients);
     return api.address();
+  }
+
+  /** A crowd's sockets get all the cores but two, which are left to the node and its links. */
+  private EventLoopGroup openClientLoops() {
+    int count =
+        Math.max(1, Math.min(CLIENT_LOOPS_MAX, Runtime.getRuntime().availableProcessors() - 2));
+    EventLoopGroup loops =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory("harbor-clients", true), NioIoHandler.newFactory());
+    onClose(() -> loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly());
+    return loops;
   }
 
   public void start() {
