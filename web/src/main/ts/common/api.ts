@@ -25,21 +25,42 @@ export interface CallOptions {
   signal?: AbortSignal;
   /** Called whenever a part of the answer has come. */
   onProgress?: () => void;
+  /** For an answer that goes on: it is given each line's JSON in turn, and the call has no result. */
+  onLine?: (line: never) => unknown;
 }
 
 /** Calls the client API. A path without an address leads to the node that served this page. */
 export async function call<T>(method: string, path: string, options: CallOptions = {}): Promise<T> {
-  const { token, body, signal, onProgress } = options;
+  const { token, body, signal, onProgress, onLine } = options;
   const response = await fetch(path, {
     method,
     signal,
     headers: token === undefined ? {} : { Authorization: `Bearer ${token}` },
     body: body === undefined ? undefined : JSON.stringify(body),
   });
+  if (onLine && response.ok) return (await readLines(response, onLine, onProgress)) as T;
   const json = await jsonOf(response, onProgress);
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
   throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict, json);
+}
+
+/** A line that the connection cut short is dropped. */
+async function readLines(
+  response: Response,
+  onLine: (line: never) => unknown,
+  onProgress?: () => void,
+) {
+  const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
+  for (let unfinished = ""; ;) {
+    onProgress?.();
+    const { done, value } = await reader.read();
+    if (done) return;
+    const lines = decoder.decode(value, { stream: true }).split("\n");
+    lines[0] = unfinished + lines[0];
+    unfinished = lines.pop()!;
+    for (const line of lines) await onLine(JSON.parse(line) as never);
+  }
 }
 
 async function jsonOf(response: Response, onProgress?: () => void) {
@@ -78,5 +99,7 @@ export async function callUnlessSilent<T>(
     return await call<T>(method, path, { ...options, signal: abort.signal, onProgress });
   } finally {
     clearTimeout(timer);
+    // If a line could not be taken, the connection is still open.
+    if (options.onLine) abort.abort();
   }
 }

@@ -30,11 +30,14 @@ export async function open(
   others: Record<string, unknown> = {},
   first = whole(events),
 ) {
-  let answerSync: (sync: unknown) => void;
+  let answerSync: (sync: any) => unknown;
   const paths: string[] = [];
-  const request = (async (_, path) => {
+  const request = (async (_, path, _body, follower) => {
     paths.push(path);
-    if (path.startsWith("/sync")) return new Promise<unknown>((answer) => (answerSync = answer));
+    if (follower) {
+      answerSync = follower.take;
+      return new Promise((_, fail) => follower.signal.addEventListener("abort", fail));
+    }
     const name = decodeURIComponent(path.split("?")[0]!.split("/").pop()!);
     const answer = typeof others[name] === "function" ? others[name](path) : others[name];
     if (answer instanceof Error) throw answer;

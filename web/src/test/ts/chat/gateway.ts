@@ -112,6 +112,20 @@ export class Gateway {
 
   constructor(private readonly name: string) {}
 
+  /** Its stream of syncs, while nothing happens. It closes no connection when it loses power. */
+  heartbeats(signal: AbortSignal): ReadableStream {
+    let isDead = false;
+    return new ReadableStream({
+      start: (stream) => signal.addEventListener("abort", () => stream.error(signal.reason)),
+      pull: async (stream) => {
+        await new Promise((wake) => setTimeout(wake, 1_000));
+        isDead ||= this.power === "off" || signal.aborted;
+        const line = JSON.stringify({ "chat.harbor.host": { fitness: this.fitness } });
+        if (!isDead) stream.enqueue(utf8ToBytes(`${line}\n`));
+      },
+    });
+  }
+
   texts = () => [...this.events.values()];
 
   /** The messages that it can place and that are not deleted, in the room's order. */

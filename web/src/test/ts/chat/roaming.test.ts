@@ -26,6 +26,7 @@ function venue(context: TestContext) {
     await gateway.delay(url, request.signal);
     const body = gateway.stream(url, request.signal);
     if (body) return new Response(body);
+    if (url.includes("/sync?")) return new Response(gateway.heartbeats(request.signal));
     const hasToken = "Authorization" in request.headers;
     const [status, json] = gateway.answer(url, hasToken, JSON.parse(request.body ?? "{}"));
     return { ok: status === 200, status, json: async () => json };
@@ -42,10 +43,23 @@ function venue(context: TestContext) {
       isVisible: () => true,
     });
     const { request, signer } = hosts;
+    const lines: unknown[] = [];
+    const closing = new AbortController();
+    const follower = {
+      heartbeatMillis: hosts.heartbeatMillis(),
+      signal: closing.signal,
+      take: (line: unknown) => lines.push(line),
+    };
+    void (async () => {
+      while (!closing.signal.aborted)
+        await request("GET", "/sync?", undefined, follower).catch(() => pause(250));
+    })();
+    const close = () => (closing.abort(), hosts.stop());
+    context.after(close);
     const outbox = new Outbox(shelf.within("outbox"), request, { roams: true, signer });
     const say = (text: string, replyTo?: string) =>
       outbox.add(ROOM, { kind: "post", text, replyTo });
-    return { hosts, outbox, say };
+    return { hosts, outbox, say, lines, close };
   };
   /** A tab's view of the room. It is given its syncs by hand. */
   const storage = memoryStorage();
@@ -64,7 +78,7 @@ function venue(context: TestContext) {
 }
 
 for (const phase of [50, 1_000, 1_950]) {
-  test(`a gateway that loses power ${phase} ms after a probe is left within 6 s`, async (context) => {
+  test(`a gateway that loses power ${phase} ms after a heartbeat is left within 3 s`, async (context) => {
     const { east, west, openTab, pass } = venue(context);
     const tab = openTab();
     tab.say("one");
@@ -73,7 +87,7 @@ for (const phase of [50, 1_000, 1_950]) {
 
     east.power = "off";
     tab.say("two");
-    await pass(6_000);
+    await pass(3_000);
 
     assert.equal(tab.hosts.current.value?.name, "West");
     assert.deepEqual([...west.events.values()], ["one", "two"]);
@@ -105,7 +119,7 @@ function trickle(signal: AbortSignal, stallsAfter = Infinity) {
     async pull(stream) {
       await pause(seconds++ < stallsAfter ? 1_000 : 3_600_000);
       if (signal.aborted) return;
-      stream.enqueue(new TextEncoder().encode(seconds < 100 ? " " : '"whole"'));
+      stream.enqueue(new TextEncoder().encode(seconds < 100 ? " " : '"whole"\n'));
       if (seconds === 100) stream.close();
     },
   });
@@ -117,30 +131,52 @@ const outcomeOf = (request: Promise<unknown>) => {
   return outcome;
 };
 
-for (const probes of ["pass it", "wait behind it"]) {
-  test(`a sync that takes 100 s on a thin line is read to its end, if probes ${probes}`, async (context) => {
+for (const others of ["pass it", "wait behind it"]) {
+  test(`a sync that takes 100 s on a thin line is read to its end, if other requests ${others}`, async (context) => {
     const { east, openTab, pass } = venue(context);
     east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal) : undefined);
-    const { hosts } = openTab();
-    const sync = outcomeOf(hosts.request("GET", "/sync?timeout=25000"));
+    const { lines } = openTab();
     await pass(500);
-    if (probes === "wait behind it")
+    if (others === "wait behind it")
       east.delay = (_, signal) => new Promise((_, fail) => signal.addEventListener("abort", fail));
     await pass(101_000);
 
-    assert.equal(sync.value, "whole");
+    assert.deepEqual(lines, ["whole"]);
   });
 }
 
-test("one that stalls halfway is given up", async (context) => {
+test("an answer that stalls halfway is given up", async (context) => {
   const { east, openTab, pass } = venue(context);
-  east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal, 50) : undefined);
-  const sync = outcomeOf(openTab().hosts.request("GET", "/sync?timeout=25000"));
+  east.stream = (path, signal) => (path.includes("/members") ? trickle(signal, 50) : undefined);
+  const sync = outcomeOf(openTab().hosts.request("GET", "/members"));
   await pass(85_000);
   assert.equal(sync.value, "awaited");
 
   await pass(10_000);
   assert.equal(sync.value, "failed");
+});
+
+test("a stream whose connection has died is opened again, at the same host", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal, 0) : undefined);
+  const { hosts, lines } = openTab();
+  await pass(500);
+  east.stream = () => undefined;
+  await pass(4_000);
+
+  assert.notDeepEqual(lines, []);
+  assert.equal(hosts.current.value?.name, "East");
+});
+
+test("a page that only listens makes no request", async (context) => {
+  const { east, openTab, pass } = venue(context);
+  openTab();
+  await pass(5_000);
+  const paths: string[] = [];
+  east.delay = (path) => void paths.push(path);
+  await pass(60_000);
+
+  assert.deepEqual(paths, []);
 });
 
 test("a host that trickles its answer to a sign-in keeps the page from no other", async (context) => {
@@ -175,7 +211,7 @@ for (const seconds of [3, 4, 5, 6, 7, 8, 9]) {
     const { east, openTab, pass } = venue(context);
     east.stream = (path, signal) => (path.includes("/sync") ? trickle(signal, seconds) : undefined);
     const { hosts } = openTab();
-    outcomeOf(hosts.request("GET", "/sync?timeout=25000"));
+
     await pass(500);
     east.delay = (_, signal) => new Promise((_, fail) => signal.addEventListener("abort", fail));
     await pass(seconds * 1_000 - 500 + 6_000);
@@ -246,7 +282,7 @@ test("a join that has reached the home server is still brought to a gateway that
   await Promise.all([before.hosts.request("POST", `/join/${ROOM}`), pass(500)]);
   await Promise.all([before.hosts.signer.uploader.uploadAll(before.hosts.request), pass(500)]);
   await before.hosts.signer.uploader.messagesAtRisk();
-  before.hosts.stop();
+  before.close();
 
   void openTab().hosts.request("GET", "/status");
   await pass(500);

@@ -5,13 +5,28 @@ import { chooseInterest } from "../../../main/ts/chat/roaming/sharedSettings";
 import { MEMBERS, open, whole } from "./app";
 import { ANA, BEN, editOf, eventAt, idAt, memberAt, memoryStorage, roomSync } from "./fakes";
 
-test("every sync declines the workarounds for stock clients", async () => {
-  const { paths } = await open([]);
-  const syncs = paths.filter((path) => path.startsWith("/sync"));
+test("one stream brings every sync", async () => {
+  const { paths, sync, room } = await open([]);
+  await sync(roomSync([eventAt(10)]));
+  assert.equal(room.messages.value.length, 1);
   assert.deepEqual(
-    syncs.map((path) => path.includes("chat.harbor.extensions=true")),
-    [true, true],
+    paths.filter((path) => path.includes("/sync")),
+    ["/_matrix/client/unstable/chat.harbor/sync?heartbeat=30000"],
   );
+});
+
+test("a new stream goes on from the last cursor, even a heartbeat's", async () => {
+  const { paths, sync, session } = await open([]);
+  await sync(undefined, { next_batch: "later", rooms: undefined, "chat.harbor.status": undefined });
+  session.reconnect();
+  await sync(undefined);
+  assert.match(paths.filter((path) => path.includes("/sync")).at(-1)!, /since=later$/);
+});
+
+test("a whole state that all members share leaves the user in the room", async () => {
+  const { sync, room } = await open([]);
+  await sync(roomSync([], { state: { events: [MEMBERS[1]!], "chat.harbor.whole": true } }));
+  assert.equal(room.membership.value, "join");
 });
 
 test("a message behind the marker is late until it is seen, and one after it is just unread", async () => {
@@ -105,7 +120,7 @@ test("a block holds at once, follows the user to a new host, and its end has the
   await sync(undefined, told({ ignored_users: { [BEN]: {} }, "chat.harbor.changed_at": later }));
   await sync(undefined, told({ ignored_users: {}, "chat.harbor.changed_at": later + 1 }));
   assert.deepEqual([room.messages.value.length, uploads()], [1, 2]);
-  assert.doesNotMatch(paths.filter((path) => path.startsWith("/sync")).at(-1)!, /since=/);
+  assert.doesNotMatch(paths.filter((path) => path.includes("/sync")).at(-1)!, /since=/);
 });
 
 test("an edit counts even if a false clock puts it before its message, or before all that is loaded", async () => {

@@ -467,7 +467,7 @@ class BrowserKeyTest {
     }
   }
 
-  private static Client logIn(Phone host, Device device) {
+  static Client logIn(Phone host, Device device) {
     return host.client(tryToLogIn(host, device, device.key()).ok().path("access_token").asText());
   }
 

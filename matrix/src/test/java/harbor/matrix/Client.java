@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -67,6 +68,14 @@ final class Client {
               else MatrixSpec.checkError(json);
               return new Reply(response.statusCode(), response.headers(), json);
             });
+  }
+
+  HttpResponse<InputStream> openStream(String since) {
+    URI uri =
+        URI.create("http://localhost:" + address.get().getPort() + HARBOR + "/sync?since=" + since);
+    HttpRequest request =
+        HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build();
+    return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()).join();
   }
 
   Reply call(String method, String path, String body) {

@@ -74,7 +74,7 @@ final class Follower {
     return sync.at("/rooms/join").path(room);
   }
 
-  private JsonNode take(JsonNode sync) {
+  JsonNode take(JsonNode sync) {
     since = sync.path("next_batch").asText();
     if (sync.path("chat.harbor.afresh").asBoolean()) rooms.clear();
     sync.at("/rooms/leave").fieldNames().forEachRemaining(rooms::remove);

@@ -11,6 +11,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -70,6 +71,63 @@ class FollowingTest {
       assertThat(state).containsAllEntriesOf(lazy.state(room));
     }
     assertThat(withdrawals).isPositive();
+  }
+
+  /** A message in a second room marks the moment at which the two are compared. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aStreamGivesWhatSyncsGive(int seed) {
+    Random random = new Random(seed);
+    for (int i = 0; i < 5; i++) people.add(new Attendee(i + 1, "Number " + i));
+    Attendee creator = people.get(0);
+    String room = creator.creates(JoinRule.PUBLIC);
+    messages.add(Ids.parseEvent(creator.says(room, "welcome")));
+    creator.does(room, new Action.SetPower(levels(random)));
+    people.forEach(person -> person.hears(creator));
+    try (Phone gateway = Phone.gateway(30)) {
+      creator.tells(gateway);
+      String marks = gateway.owner().createRoom();
+      Map<StreamReader, Follower> readers = new LinkedHashMap<>();
+      for (int i = 0; i < 5; i++) {
+        Client guest = new Browser(i + 1, "Number " + i).signIn(gateway);
+        guest.post("/join/" + marks, "");
+        if (i < 2)
+          guest.put(
+              "/user/" + people.get(i).id() + "/account_data/m.ignored_user_list",
+              "{'ignored_users': {'" + people.get(2).id() + "': {}}}");
+        readers.put(new StreamReader(guest), Follower.lazy(guest, 1_000));
+      }
+      int shared = 0;
+
+      for (int round = 0; round < 60; round++) {
+        for (int step = 0; step < 5; step++) act(any(people, random), room, random);
+        any(people, random).hears(any(people, random));
+        any(people, random).tells(gateway);
+        String mark = gateway.owner().say(marks, "mark");
+
+        for (var each : readers.entrySet()) {
+          for (JsonNode line : each.getKey().linesUntil(mark))
+            if (!line.has("chat.harbor.afresh") && line.at("/rooms/join").has(room)) shared++;
+          Follower streamed = each.getKey().rooms;
+          Follower polled = each.getValue();
+          polled.sync();
+          assertThat(streamed.rooms()).isEqualTo(polled.rooms());
+          if (!polled.rooms().contains(room)) continue;
+          assertThat(ids(streamed.timeline(room))).isEqualTo(ids(polled.timeline(room)));
+          assertThat(unredactedTexts(streamed.timeline(room)))
+              .isEqualTo(unredactedTexts(polled.timeline(room)));
+          Map<String, JsonNode> state = new TreeMap<>();
+          gateway
+              .owner()
+              .get("/rooms/" + room + "/state")
+              .forEach(event -> Follower.putState(state, event));
+          assertThat(state).containsAllEntriesOf(streamed.state(room));
+          state.keySet().removeIf(slot -> slot.startsWith("m.room.member/"));
+          assertThat(streamed.state(room)).containsAllEntriesOf(state);
+        }
+      }
+      assertThat(shared).isPositive();
+    }
   }
 
   private void act(Attendee person, String room, Random random) {

@@ -16,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a gateway or the home server tells the app about itself. Each open page asks every few
- * seconds, to learn whether its host is still there, so the answer never waits for the node.
+ * What a gateway or the home server tells the app about itself. Its fitness goes out on every
+ * page's stream, even while the node hangs, so nothing here waits for the node.
  *
  * @param hosts the addresses at which the venue's other servers serve the app
  */
@@ -51,6 +51,7 @@ public record HostApi(String name, List<URI> hosts, Sessions sessions, Monitor m
         "GET",
         PATH,
         call -> sessions.authenticate(call.accessToken()).thenApply(session -> describe()));
+    routes.describeHostWith(this::condition);
     // Open, so that a page can compare hosts without signing in to them all.
     routes.add("GET", PATH + "/fitness", call -> completedFuture(fitness()));
   }
@@ -60,8 +61,12 @@ public record HostApi(String name, List<URI> hosts, Sessions sessions, Monitor m
     return Json.object().put("fitness", fitness.ordinal());
   }
 
+  private ObjectNode condition() {
+    return fitness().put("users", sessions.userCount());
+  }
+
   private JsonNode describe() {
-    ObjectNode json = fitness().put("name", name).put("users", sessions.userCount());
+    ObjectNode json = condition().put("name", name);
     ArrayNode addresses = json.putArray("hosts");
     for (URI host : hosts) addresses.add(host.toString());
     return json;

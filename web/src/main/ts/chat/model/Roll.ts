@@ -20,12 +20,15 @@ export const badgeOf = (user: string) => user.slice(1).split(":")[0]!;
 export const VENUE_ITSELF = "@u0:harbor";
 
 const TRIES_MAX = 5;
+/** A crowd's list is megabytes, so it may lack its newcomers for this long. */
+const RELOAD_MILLIS = 60_000;
 /** The pages that are read again after a gap name most of those on the screen by then. */
 const REREADING_MILLIS = 1_000;
 
 /**
  * A room's members, as far as they are loaded. Syncs and pages bring those whom they name, and
- * syncs bring every change. The rest are a megabyte in a large room, and wait until they are needed.
+ * syncs bring every change but a crowd's newcomers. The rest are a megabyte in a large room, and
+ * wait until they are needed.
  */
 export class Roll {
   private readonly current = signal<ReadonlyMap<string, StateEvent>>(new Map());
@@ -39,6 +42,8 @@ export class Roll {
   /** Counts whole states. Each voids the answers that are on their way. */
   private readonly edition = signal(0);
   private loadedEdition = -1;
+  private loadedAt = 0;
+  private lacksNewcomers = false;
   private loadingAll = Promise.resolve();
 
   /** Those who are known to have a membership of any kind, by user. */
@@ -96,11 +101,16 @@ export class Roll {
     return this.named.value.get(user)?.staff === true;
   }
 
+  noteNewcomers() {
+    this.lacksNewcomers = true;
+  }
+
   /** In an effect, this keeps everyone loaded. */
   loadAll(): Promise<void> {
     const edition = this.edition.value;
-    if (this.loadedEdition === edition) return this.loadingAll;
-    this.loadedEdition = edition;
+    const isOld = this.lacksNewcomers && Math.abs(Date.now() - this.loadedAt) > RELOAD_MILLIS;
+    if (this.loadedEdition === edition && !isOld) return this.loadingAll;
+    [this.loadedEdition, this.loadedAt, this.lacksNewcomers] = [edition, Date.now(), false];
     return (this.loadingAll = this.load("").then((loaded) => {
       if (!loaded && this.loadedEdition === edition) this.loadedEdition = -1;
     }));

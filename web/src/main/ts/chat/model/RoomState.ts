@@ -3,6 +3,9 @@ import { isBlank } from "../text/scripts";
 import type { RoomEvent, StateEvent } from "./events";
 import { type Roll, VENUE_ITSELF } from "./Roll";
 
+/** Of a larger room's newcomers, the stream tells only how many there are. */
+const CROWD_MEMBERS = 250;
+
 export type Right = "events_default" | "state_default" | "invite" | "redact" | "kick" | "ban";
 
 /** As the node shows them: above every level that can be given. */
@@ -43,6 +46,8 @@ export class RoomState {
   constructor(readonly roll: Roll) {}
 
   apply(events: StateEvent[], whole: boolean, joinedCount?: number) {
+    if (!whole && (joinedCount ?? 0) > Math.max(CROWD_MEMBERS, this.toldCount.peek() ?? 0))
+      this.roll.noteNewcomers();
     if (whole || joinedCount !== undefined) this.toldCount.value = joinedCount;
     const members = events.filter((event) => event.type === "m.room.member");
     const others = events.filter((e) => e.state_key !== undefined && e.type !== "m.room.member");

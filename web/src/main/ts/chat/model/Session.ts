@@ -4,21 +4,20 @@ import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
 import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
-import type { Status, Sync } from "./events";
+import type { RoomEvent, Status, Sync } from "./events";
 import { Mentions } from "./Mentions";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
 import { type Kept, Outbox } from "./Outbox";
-import { LONG_POLL_MILLIS, pauseAfter, type Request } from "./requests";
+import { pauseAfter, type Request } from "./requests";
 import { Roll } from "./Roll";
 import { Room } from "./Room";
 import { Shelf } from "./Shelf";
+import { type Line, SLOW_HEARTBEAT_MILLIS, streamPath, syncOf } from "./stream";
 import { tableOf } from "./Table";
 import { UrgentNews } from "./UrgentNews";
 
-// The first sync is to be quick. Later ones are to be whole: a limited one has the history
-// read again.
-const FIRST_LIMIT = 50;
-const LATER_LIMIT = 1_000;
+/** What the node has taken comes back on the stream within this time, if it ever does. */
+const ECHO_MILLIS = 10_000;
 
 /** Between this page and its node. `refused` is for good: the login no longer holds. */
 export type Connection = "connecting" | "live" | "lost" | "refused";
@@ -48,6 +47,8 @@ export class Session {
   readonly shelf: Shelf;
   private readonly listeners = new Set<MessageListener>();
   private stopped = false;
+  private stream = new AbortController();
+  private since: string | undefined;
   private showsSavedHistory = false;
   private hasSynced = false;
 
@@ -83,20 +84,14 @@ export class Session {
   /** Follows the node until `stop`. */
   async run() {
     this.outbox.reload();
-    let since: string | undefined;
     for (let failures = 0; !this.stopped;) {
+      const { signal } = (this.stream = new AbortController());
       try {
-        if (!since) await this.identify();
-        const settleOutbox = this.outbox.accounted();
-        const sync = await this.request<Sync>("GET", this.syncPath(since));
-        if (this.stopped) return;
-        const unblocked = this.blocked.apply(sync);
-        batch(() => {
-          this.apply(sync);
-          settleOutbox();
-        });
-        [since, failures] = [unblocked ? undefined : sync.next_batch, 0];
+        if (!this.since) await this.identify();
+        if (!signal.aborted) await this.follow(signal, () => (failures = 0));
+        if (!signal.aborted) await pauseAfter(undefined, failures++);
       } catch (failure) {
+        if (signal.aborted) continue;
         const refused = failure instanceof Refusal && failure.status === 401;
         if (refused) this.refusal = failure;
         this.connection.value = refused ? "refused" : "lost";
@@ -107,8 +102,41 @@ export class Session {
     }
   }
 
+  /** Until the stream ends. */
+  private follow(signal: AbortSignal, onSync: () => void): Promise<void> {
+    // The first sync accounts for all that the node had taken before it was asked for.
+    let [settleOutbox, accountedAt] = [this.outbox.accounted(), -Infinity];
+    const take = (line: Line) => {
+      const sync = syncOf(line, {
+        status: this.status.value,
+        ownMembership: (id) =>
+          (this.room(id)?.state.roll.eventsOf([this.user]) ?? []) as RoomEvent[],
+      });
+      if (signal.aborted) return;
+      const unblocked = sync && this.blocked.apply(sync);
+      batch(() => {
+        if (sync) this.apply(sync);
+        if (!line.next_batch || Math.abs(Date.now() - accountedAt) < ECHO_MILLIS) return;
+        settleOutbox();
+        [settleOutbox, accountedAt] = [this.outbox.accounted(), Date.now()];
+      });
+      if (sync) onSync();
+      this.since = unblocked ? undefined : (line.next_batch ?? this.since);
+      if (unblocked) this.reconnect();
+    };
+    const heartbeatMillis = this.hosts?.heartbeatMillis() ?? SLOW_HEARTBEAT_MILLIS;
+    const path = streamPath(this.since, heartbeatMillis);
+    return this.request("GET", path, undefined, { heartbeatMillis, signal, take });
+  }
+
+  /** Opens a new stream, which goes on where this one was. */
+  reconnect() {
+    this.stream.abort();
+  }
+
   stop() {
     this.stopped = true;
+    this.stream.abort();
     this.outbox.stop();
     this.hosts?.stop();
   }
@@ -148,22 +176,6 @@ export class Session {
   private async identify() {
     const me = await this.request<Record<string, unknown>>("GET", "/account/whoami");
     this.hosted.value = me["chat.harbor.hosted"] === true;
-  }
-
-  private syncPath(since: string | undefined): string {
-    const room = {
-      include_leave: true,
-      state: { lazy_load_members: true },
-      timeline: { limit: since ? LATER_LIMIT : FIRST_LIMIT },
-    };
-    const query = new URLSearchParams({
-      filter: JSON.stringify({ room }),
-      "chat.harbor.extensions": "true",
-    });
-    if (since) query.set("since", since);
-    // After a failure the answer is wanted at once, if only to show that the node is back.
-    if (this.connection.value === "live") query.set("timeout", String(LONG_POLL_MILLIS));
-    return `/sync?${query}`;
   }
 
   private apply(sync: Sync) {

@@ -1,13 +1,24 @@
 import { callUnlessSilent, CLIENT, Refusal } from "../../common/api";
+import { type Line, SLOW_HEARTBEAT_MILLIS } from "./stream";
 import { isDatabaseLost } from "./Table";
 
-/** Calls the client API as the user. The path is whole, or what follows `/_matrix/client/v3`. */
-export type Request = <T>(method: string, path: string, body?: unknown) => Promise<T>;
+/** Follows an answer that goes on, until that ends or the signal says so. */
+export interface Follower {
+  heartbeatMillis: number;
+  signal: AbortSignal;
+  take(line: Line): unknown;
+}
 
-export const LONG_POLL_MILLIS = 25_000;
+/** Calls the client API as the user. The path is whole, or what follows `/_matrix/client/v3`. */
+export type Request = <T>(
+  method: string,
+  path: string,
+  body?: unknown,
+  follower?: Follower,
+) => Promise<T>;
 
 // A connection that died with the Wi-Fi never fails by itself. This much silence is taken for that.
-const PATIENCE_MILLIS = LONG_POLL_MILLIS + 15_000;
+const PATIENCE_MILLIS = SLOW_HEARTBEAT_MILLIS + 10_000;
 const PAUSE_MIN_MILLIS = 250;
 const PAUSE_MAX_MILLIS = 4_000;
 
@@ -57,9 +68,10 @@ interface Target {
 /** Requests that fail if nothing of the answer comes for `millis`. */
 export function requestWithin(target: Target): Request {
   const { address = "", token, millis = PATIENCE_MILLIS, abort, onProgress, isShort } = target;
-  return <T>(method: string, path: string, body?: unknown) => {
+  return <T>(method: string, path: string, body?: unknown, follower?: Follower) => {
     const whole = address + (path.startsWith("/_matrix/") ? path : CLIENT + path);
-    const options = { token, body, signal: abort?.signal, onProgress, isShort };
+    const signal = abort?.signal ?? follower?.signal;
+    const options = { token, body, signal, onProgress, isShort, onLine: follower?.take };
     return callUnlessSilent<T>(millis, method, whole, options);
   };
 }

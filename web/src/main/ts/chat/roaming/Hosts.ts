@@ -1,19 +1,20 @@
 import { signal } from "@preact/signals";
 import { HARBOR, Refusal } from "../../common/api";
-import { pause, pauseAfter, type Request, requestWithin } from "../model/requests";
+import { type Follower, pause, pauseAfter, type Request, requestWithin } from "../model/requests";
 import type { Shelf } from "../model/Shelf";
+import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import { BadDraft } from "./drafts";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
 
-// A host that loses power closes no connection. Together these three move a page within 6 s.
-const PROBE_EVERY_MILLIS = 2_000;
-const PROBE_PATIENCE_MILLIS = 3_000;
+// A host that loses power closes no connection. Together these three move a page within 3 s.
+const HEARTBEAT_MILLIS = 1_000;
+const HEARTBEAT_PATIENCE_MILLIS = 1_200;
 /** The host in use is asked first, so that one lost request does not move the page. */
 const HEAD_START_MILLIS = 500;
 const JOIN_PATIENCE_MILLIS = 15_000;
-/** A hidden page still tells of urgent announcements, but should spare the battery. */
-const HIDDEN_PROBE_EVERY_MILLIS = 30_000;
+const ASKING_PATIENCE_MILLIS = 3_000;
+const TEND_EVERY_MILLIS = 2_000;
 
 // A host's fitness, as in docs/client-api.md. Below `ALONE` it takes in nothing at all.
 const [ALONE, WELL] = [2, 4];
@@ -42,7 +43,7 @@ interface Options {
   shelf: Shelf;
   /** The token for the page's own origin, which tabs and the status page share. */
   originToken: { get(): string | undefined; set(token: string): void };
-  /** Whether anyone is looking. If not, the host is probed less often. */
+  /** Whether anyone is looking. If not, heartbeats are rare. */
   isVisible(): boolean;
 }
 
@@ -73,14 +74,16 @@ export class Hosts {
   /** Counts the times that a host was joined. Whatever answers may be another machine each time. */
   visit = 0;
   private readonly tokens = new Map<string, string>();
-  private readonly underway = new Map<AbortController, { isPoll: boolean }>();
+  private readonly underway = new Map<AbortController, { isStream: boolean }>();
   private last: Connection | undefined;
   /** Undefined before the first request. It fails while no host can be reached. */
   private connection: Promise<Connection> | undefined;
   /** The connection for which `tend` is under way. */
   private tended: Connection | undefined;
-  /** Counts the parts of answers that the host in use has sent, other than to probes. */
-  private partsHeard = 0;
+  private tendedAt = 0;
+  /** While a stream is open: how long its host may be silent, and the timer for that. */
+  private silence: { millis: number; timer?: ReturnType<typeof setTimeout> } | undefined;
+  private isSilent = false;
   private searching = false;
   private stopped = false;
   /** Since when the host in use has not been well, or since the others were last asked. */
@@ -93,9 +96,11 @@ export class Hosts {
     this.signer = options.signer;
   }
 
-  readonly request: Request = (method, path, body) =>
+  readonly request: Request = (method, path, body, follower) =>
     this.atOneHost((send) =>
-      method === "GET" ? send(method, path) : this.signer.write(send, method, path, body),
+      method === "GET"
+        ? send(method, path, undefined, follower)
+        : this.signer.write(send, method, path, body),
     );
 
   /** See `Resender.sendAgain`. */
@@ -105,10 +110,7 @@ export class Hosts {
 
   /** One request may be several exchanges, and all must go to the same host. */
   private async atOneHost<T>(exchange: (send: Request) => Promise<T>): Promise<T> {
-    if (!this.connection) {
-      this.search();
-      void this.watch();
-    }
+    if (!this.connection) this.search();
     const connection = await this.connection!;
     try {
       return await exchange((...call) => this.send(connection, ...call));
@@ -125,12 +127,26 @@ export class Hosts {
     this.stopped = true;
   }
 
-  private async send<T>(to: Connection, method: string, path: string, body?: unknown): Promise<T> {
+  /** A hidden page still tells of urgent announcements, but need not notice a dead host at once. */
+  heartbeatMillis(): number {
+    return this.options.isVisible() ? HEARTBEAT_MILLIS : SLOW_HEARTBEAT_MILLIS;
+  }
+
+  private async send<T>(
+    to: Connection,
+    method: string,
+    path: string,
+    body?: unknown,
+    follower?: Follower,
+  ): Promise<T> {
     const abort = new AbortController();
-    this.underway.set(abort, { isPoll: path.includes("timeout=") });
-    const onProgress = () => void (to === this.last && this.partsHeard++);
+    this.underway.set(abort, { isStream: follower !== undefined });
+    const request = requestWithin({ ...to, abort, onProgress: () => this.heard(to) });
     try {
-      return await requestWithin({ ...to, abort, onProgress })<T>(method, path, body);
+      if (!follower) return await request<T>(method, path, body);
+      follower.signal.addEventListener("abort", () => abort.abort());
+      if (!follower.signal.aborted) await this.follow(to, request, path, follower);
+      return undefined as T;
     } catch (failure) {
       if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
@@ -141,30 +157,38 @@ export class Hosts {
     }
   }
 
-  private async watch() {
-    for (let probedAt = 0, isBusy = false; !this.stopped;) {
-      // A busy host may have failed since it was last heard, so it is asked again at once.
-      if (!isBusy) await pause(PROBE_EVERY_MILLIS);
-      isBusy = false;
-      const connection = this.last;
-      if (!connection || this.searching) continue;
-      if (!this.options.isVisible() && since(probedAt) < HIDDEN_PROBE_EVERY_MILLIS) continue;
-      probedAt = Date.now();
-      let partsBefore = this.partsHeard;
-      // Only what comes late counts, so that a host that has just failed is still left at once.
-      void pause(PROBE_PATIENCE_MILLIS / 2).then(() => (partsBefore = this.partsHeard));
-      try {
-        const info = await this.probe(connection.address, connection.token, PROBE_PATIENCE_MILLIS);
-        if (connection !== this.last) continue;
-        this.current.value = info;
-        // That can take seconds, and the next probe must not wait for it.
-        if (this.tended !== connection) void this.tend(connection, info.fitness ?? WELL);
-      } catch (failure) {
-        // On a thin line a probe waits behind a large answer, which a search would throw away.
-        isBusy = !(failure instanceof Refusal) && this.partsHeard > partsBefore;
-        if (connection === this.last && !isBusy) this.search();
-      }
+  private async follow(to: Connection, request: Request, path: string, follower: Follower) {
+    const take = (line: Line) => {
+      if (to === this.last) this.noteCondition(to, line["chat.harbor.host"]);
+      return follower.take(line);
+    };
+    this.silence = { millis: follower.heartbeatMillis + HEARTBEAT_PATIENCE_MILLIS };
+    this.heard(to);
+    try {
+      await request("GET", path, undefined, { ...follower, take });
+    } finally {
+      clearTimeout(this.silence?.timer);
+      this.silence = undefined;
     }
+  }
+
+  /** A part of any answer counts, since on a thin line a heartbeat waits behind those. */
+  private heard(from: Connection) {
+    if (from !== this.last || !this.silence) return;
+    this.isSilent = false;
+    clearTimeout(this.silence.timer);
+    this.silence.timer = setTimeout(() => {
+      this.isSilent = true;
+      this.search();
+    }, this.silence.millis);
+  }
+
+  private noteCondition(connection: Connection, condition: Line["chat.harbor.host"]) {
+    if (condition) this.current.value = { ...this.current.value!, ...condition };
+    if (this.searching || this.tended === connection || since(this.tendedAt) < TEND_EVERY_MILLIS)
+      return;
+    this.tendedAt = Date.now();
+    void this.tend(connection, this.current.value?.fitness ?? WELL);
   }
 
   /** Leaves a host that answers for a fitter one, or else gives it what it has missed. */
@@ -188,7 +212,7 @@ export class Hosts {
   /** A host that answers may still be hung, full or cut off. The address of a better one, if any. */
   private async fitterThan({ address }: Connection, fitness: number): Promise<string | undefined> {
     this.unwellSince = fitness >= WELL ? undefined : (this.unwellSince ?? Date.now());
-    const patience = fitness < ALONE ? PROBE_EVERY_MILLIS : this.cutOffPatience;
+    const patience = fitness < ALONE ? TEND_EVERY_MILLIS : this.cutOffPatience;
     if (this.unwellSince === undefined || since(this.unwellSince) < patience) return undefined;
     this.unwellSince = Date.now();
     const others = this.addresses().filter(
@@ -214,7 +238,7 @@ export class Hosts {
     return [ORIGIN, ...(this.options.shelf.get<string[]>("hosts") ?? [])];
   }
 
-  private async probe(address: string, token: string | undefined, millis: number) {
+  private async describe(address: string, token: string | undefined, millis: number) {
     const info = await shortRequest({ address, token }, millis)<HostInfo>("GET", `${HARBOR}/host`);
     // The page's security policy allows only the hosts that its origin names.
     if (address === ORIGIN) this.options.shelf.put("hosts", info.hosts);
@@ -239,11 +263,11 @@ export class Hosts {
         this.connection = result;
       };
       const tryHost = async (address: string) => {
-        if (address === askedLast && addresses.length > 1) await pause(PROBE_PATIENCE_MILLIS);
+        if (address === askedLast && addresses.length > 1) await pause(ASKING_PATIENCE_MILLIS);
         if (address !== preferred) await pause(HEAD_START_MILLIS);
         for (let failures = 0; !over && !this.stopped; failures++) {
           try {
-            const patience = PROBE_PATIENCE_MILLIS * (1 + (failures % 3));
+            const patience = ASKING_PATIENCE_MILLIS * (1 + (failures % 3));
             const token = await this.knock(address, patience);
             // In turns, so that the page signs in to one host and not to all.
             const attempt = turn.then(async () => {
@@ -257,7 +281,7 @@ export class Hosts {
               this.abort(() => true);
               return end(Promise.reject(new Refusal(401, failure.errcode, failure.message)));
             }
-            if (address === preferred) this.abort(({ isPoll }) => isPoll);
+            if (address === preferred) this.abort(({ isStream }) => isStream);
             untried.delete(address);
             if (untried.size === 0) failed(new Error("No host can be reached."));
             await pauseAfter(undefined, failures);
@@ -273,7 +297,7 @@ export class Hosts {
   private async knock(address: string, millis: number): Promise<string | undefined> {
     const token = address === ORIGIN ? this.options.originToken.get() : this.tokens.get(address);
     try {
-      await this.probe(address, token, millis);
+      await this.describe(address, token, millis);
       return token;
     } catch (failure) {
       if (failure instanceof Refusal && failure.status === 401) return undefined;
@@ -287,17 +311,20 @@ export class Hosts {
       if (address === ORIGIN) this.options.originToken.set(token);
       else this.tokens.set(address, token);
     }
-    const connection = { address, token };
+    // A stream that is still open goes on as this connection's.
+    const connection = token === this.last?.token ? this.last : { address, token };
     // A host with a full disk can still be read from.
     await this.signer.uploader.uploadAll(joining(connection), address).catch(unlessDiskFull);
-    this.current.value = await this.probe(address, token, JOIN_PATIENCE_MILLIS);
+    this.current.value = await this.describe(address, token, JOIN_PATIENCE_MILLIS);
     if (token !== this.last?.token) this.abort(() => true);
+    // The host answers, so it is the stream's connection that has died.
+    else if (this.isSilent) this.abort(({ isStream }) => isStream);
     [this.last, this.searching] = [connection, false];
     this.visit++;
     return connection;
   }
 
-  private abort(which: (request: { isPoll: boolean }) => boolean) {
+  private abort(which: (request: { isStream: boolean }) => boolean) {
     for (const [abort, request] of this.underway) if (which(request)) abort.abort();
   }
 }
@@ -311,7 +338,7 @@ const shortRequest = (host: Host, millis: number) =>
 const joining = (host: Host) => shortRequest(host, JOIN_PATIENCE_MILLIS);
 
 const fitnessAt = (address: string): Promise<number> =>
-  shortRequest({ address }, PROBE_PATIENCE_MILLIS)<{ fitness: number }>(
+  shortRequest({ address }, ASKING_PATIENCE_MILLIS)<{ fitness: number }>(
     "GET",
     `${HARBOR}/host/fitness`,
   ).then(

@@ -32,6 +32,8 @@ export function hostsFor(login: Login, device: DeviceKey): Hosts {
 export function followRoaming(session: Session, hosts: Hosts): () => void {
   const save = () => session.saveHistory();
   const timer = setInterval(save, SAVE_EVERY_MILLIS);
+  const changeHeartbeat = () => session.reconnect();
+  document.addEventListener("visibilitychange", changeHeartbeat);
   document.addEventListener("visibilitychange", save);
   addEventListener("pagehide", save);
   const stopSharing = shareSettings(session);
@@ -54,6 +56,7 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
   return () => {
     stopGreeting();
     clearInterval(timer);
+    document.removeEventListener("visibilitychange", changeHeartbeat);
     document.removeEventListener("visibilitychange", save);
     removeEventListener("pagehide", save);
     stopSharing();

@@ -313,18 +313,23 @@ class RoomsIT extends BrowserTest {
     }
   }
 
-  /** Reloads the page. From then on a long poll is short, since the test waits while it lasts. */
+  /** Reloads the page. From then on each stream is one short sync, which the test can alter. */
   private static void alterSyncs(Tab tab, Consumer<JsonNode> change) {
     tab.page().route(url -> url.contains("/sync?"), route -> alter(route, change));
     tab.page().reload();
   }
 
   private static void alter(Route route, Consumer<JsonNode> change) {
-    String url = route.request().url().replaceFirst("timeout=\\d+", "timeout=100");
+    String url =
+        route
+            .request()
+            .url()
+            .replace(
+                "/unstable/chat.harbor/sync?", "/v3/sync?chat.harbor.extensions=true&timeout=100&");
     try {
       JsonNode sync = JSON.readTree(route.fetch(new Route.FetchOptions().setUrl(url)).text());
       change.accept(sync);
-      route.fulfill(new Route.FulfillOptions().setBody(sync.toString()));
+      route.fulfill(new Route.FulfillOptions().setBody(sync + "\n"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

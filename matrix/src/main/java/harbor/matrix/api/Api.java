@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.account.IgnoreList;
 import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.feed.ReadThrottle;
+import harbor.matrix.feed.Streams;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Routes;
@@ -15,6 +16,7 @@ import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.ReadCache;
 import harbor.node.Answer;
+import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Request;
 import harbor.room.event.RoomEvent;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** The table of endpoints. None is reached without a session, but for those added as open. */
 public final class Api {
@@ -54,6 +57,13 @@ public final class Api {
     api.signing.addTo(api);
     Syncs syncs = new Syncs(node, cache, throttle, timer);
     new SyncApi(syncs, sessions).addTo(api);
+    Streams streams =
+        new Streams(
+            node, syncs, new Streams.Host(sessions, api.routes::describeHost), throttle, timer);
+    api.routes.addStream(CLIENT + "/unstable/chat.harbor/sync", new StreamApi(streams, sessions));
+    LongSupplier nodeDelay = LoadShedder.delayOf(node);
+    LongSupplier delay =
+        () -> Math.max(nodeDelay.getAsLong(), Math.max(syncs.delayMillis(), streams.delayMillis()));
     new AccountApi(new AccountData(node), syncs).addTo(api);
     KeysApi.addTo(api);
     ProfileApi.addTo(api);
@@ -63,7 +73,7 @@ public final class Api {
     new MembershipApi(changes).addTo(api);
     GapApi gaps = new GapApi(timer);
     gaps.addTo(api);
-    TimelineApi.addTo(api, syncs, gaps);
+    TimelineApi.addTo(api, syncs, gaps, new LoadShedder(delay, Clock.SYSTEM));
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);

@@ -31,7 +31,6 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
-import harbor.room.identity.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,29 +40,23 @@ import org.jspecify.annotations.Nullable;
 /** Writing to a room's history, and reading it. */
 final class TimelineApi {
   private static final int USUAL_PAGE = 10;
-  private static final long DELAY_MILLIS_MAX = 1_000;
 
   private record Reading(
       Page page, @Nullable List<ClientEvent> members, boolean catchingUp, @Nullable Gap gap) {}
 
   private TimelineApi() {}
 
-  static void addTo(Api api, Syncs syncs, GapApi gaps) {
-    api.add("PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, syncs));
+  static void addTo(Api api, Syncs syncs, GapApi gaps, LoadShedder shedder) {
+    api.add("PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, shedder));
     api.add("PUT", "/rooms/:room/redact/:event/:transaction", TimelineApi::redact);
     api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs, gaps));
     api.add("GET", "/rooms/:room/event/:event", TimelineApi::event);
     api.add("GET", "/rooms/:room/context/:event", TimelineApi::context);
   }
 
-  /**
-   * More talk than can be passed on would only make all of it later. Organisers still get a word.
-   */
-  private static CompletableFuture<JsonNode> send(Exchange exchange, Syncs syncs) {
-    long delayMillis = syncs.delayMillis();
-    Role role = exchange.session().device().enrolment().badge().role();
-    if (delayMillis > DELAY_MILLIS_MAX && role == Role.ATTENDEE)
-      throw MatrixError.overloaded().retryAfter(delayMillis);
+  private static CompletableFuture<JsonNode> send(Exchange exchange, LoadShedder shedder) {
+    Session session = exchange.session();
+    shedder.admit(session.user(), session.device().enrolment().badge().role());
     String type = exchange.call().path("type");
     Action action = Actions.ofTalk(type, exchange.call().body());
     EventId root = action instanceof Action.Post post ? post.options().thread() : null;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchReader {
   private final Replica replica;
   private final ReadCache cache;
+  private final Resumption resumption;
   private final SyncQuery query;
   private final Map<EventId, List<FeedItem.Touched>> touched = new HashMap<>();
   private final Set<EventId> reset = new HashSet<>();
@@ -31,9 +32,15 @@ final class BatchReader {
   private final Set<FeedItem.Personal> personal = new LinkedHashSet<>();
   private final Map<EventId, Delivery> deliveries = new LinkedHashMap<>();
 
-  BatchReader(Replica replica, ReadCache cache, SyncQuery query, List<FeedItem> news) {
+  BatchReader(
+      Replica replica,
+      ReadCache cache,
+      Resumption resumption,
+      SyncQuery query,
+      List<FeedItem> news) {
     this.replica = replica;
     this.cache = cache;
+    this.resumption = resumption;
     this.query = query;
     for (FeedItem item : news) {
       if (item instanceof FeedItem.Touched each) {
@@ -73,7 +80,7 @@ final class BatchReader {
     isNews.forEach(
         (id, changed) -> {
           RoomBatch room = read(id, changed, position == null, budget);
-          if (changed || !room.isEmpty()) rooms.add(room);
+          if (changed || !room.isEmpty() || room.summary() != null) rooms.add(room);
         });
     return rooms;
   }
@@ -102,6 +109,8 @@ final class BatchReader {
     for (FeedItem.Touched news : touched.getOrDefault(id, List.of())) reader.note(news);
     for (FeedItem.Personal news : personal) reader.note(news);
     if (departed && !afresh) return reader.departure();
+    List<EventId> missed = afresh ? resumption.missed(view, query) : null;
+    if (missed != null) return reader.resume(missed);
     return membershipChanged || reset.contains(id) ? reader.afresh() : reader.changes();
   }
 

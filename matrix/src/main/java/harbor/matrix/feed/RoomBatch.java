@@ -44,7 +44,7 @@ public record RoomBatch(
   public record Missing(@Nullable Gap gap, boolean isNews) {}
 
   public record Summary(
-      EventId stateDigest,
+      @Nullable EventId stateDigest,
       int joinedCount,
       boolean official,
       @Nullable Integer invitedCount,

@@ -39,6 +39,9 @@ final class RoomReader {
   /** Clients call a room that has no name after some of its members. */
   private static final int NAMING_MEMBERS = 6;
 
+  /** To tell each of n members of each newcomer takes n squared kilobytes. */
+  static final int CROWD_MEMBERS = 250;
+
   private final RoomView view;
   private final SyncQuery query;
   private final TimelineBudget budget;
@@ -49,6 +52,7 @@ final class RoomReader {
   private final Set<UserId> people = new LinkedHashSet<>();
   private boolean gapChanged;
   private boolean wholeState;
+  private boolean crowdGrew;
   private boolean followsAReading;
 
   RoomReader(RoomView view, SyncQuery query, TimelineBudget budget) {
@@ -71,6 +75,10 @@ final class RoomReader {
     Entry entry = view.entry(news.id());
     Placed placed = entry.placed();
     Verdict verdict = entry.verdict();
+    if (isNewcomerToCrowd(news, entry)) {
+      crowdGrew = true;
+      return;
+    }
     if (placed.subject() != null) people.add(placed.subject());
     // The levels that a client is shown list the organisers who are in the room.
     if (placed.subject() != null && view.isOrganiser(placed.subject()) && view.mayRead())
@@ -95,6 +103,16 @@ final class RoomReader {
     }
   }
 
+  private boolean isNewcomerToCrowd(FeedItem.Touched news, Entry entry) {
+    if (query.clientKind() != ClientKind.STREAM || entry.placed().kind() != Kind.JOIN) return false;
+    UserId user = requireNonNull(entry.placed().subject());
+    return view.room().joinedCount() > CROWD_MEMBERS
+        && news.before() == null
+        && !user.equals(query.user())
+        && !view.isOrganiser(user)
+        && view.line(entry).previous() == null;
+  }
+
   void note(FeedItem.Personal news) {
     slots.add(StateKey.member(news.user()));
     people.add(news.user());
@@ -113,6 +131,13 @@ final class RoomReader {
         && member.since().kind() != Kind.CREATE) {
       note(new FeedItem.Touched(view.room().id(), member.since().id(), null, true));
     }
+    wholeState = true;
+    return changes();
+  }
+
+  /** For a client that lacks only these events, and what has changed in people's names. */
+  RoomBatch resume(List<EventId> missed) {
+    for (EventId id : missed) note(new FeedItem.Touched(view.room().id(), id, null, false));
     wholeState = true;
     return changes();
   }
@@ -189,7 +214,7 @@ final class RoomReader {
     Map<StateKey, ClientEvent> state = new LinkedHashMap<>();
     for (ClientEvent line : stateFor(membership, lines))
       state.put(requireNonNull(line.slot()), line);
-    boolean stateChanged = !state.isEmpty() && view.mayReadAll();
+    boolean stateChanged = (crowdGrew || !state.isEmpty()) && view.mayReadAll();
 
     // A client takes the last state event that it sees for the truth, and a late one may have lost.
     // So, going backwards, a slot's events stay in the timeline only once its winner has been met.
@@ -252,13 +277,11 @@ final class RoomReader {
     return wanted;
   }
 
-  /**
-   * Counting invitations and choosing heroes takes every member, and Harbor's app needs neither.
-   */
+  /** The digest, the invitations and the heroes each take every member, and the app needs none. */
   private RoomBatch.Summary summary() {
     Room room = view.room();
     return new RoomBatch.Summary(
-        room.stateDigest(),
+        query.clientKind() == ClientKind.STREAM ? null : room.stateDigest(),
         room.joinedCount(),
         view.isOfficial(),
         query.isStock() ? view.invitedCount() : null,

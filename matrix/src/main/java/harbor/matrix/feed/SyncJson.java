@@ -54,6 +54,19 @@ public final class SyncJson {
     return Json.bytes(json);
   }
 
+  /**
+   * A room's part of a line that many streams share, without what is empty.
+   *
+   * @param anyReader has sent none of its events
+   */
+  byte[] writeShared(RoomBatch part, Session anyReader) {
+    ObjectNode json = room(part, Map.of(), anyReader);
+    json.properties()
+        .removeIf(field -> field.getValue().isContainerNode() && field.getValue().isEmpty());
+    if (!part.limited()) json.withObjectProperty("timeline").remove("prev_batch");
+    return Json.bytes(json);
+  }
+
   private static void addUnread(Map<String, UnreadCounter.Counts> counts, ObjectNode room) {
     room.set(
         "unread_notifications",
@@ -129,8 +142,9 @@ public final class SyncJson {
     ObjectNode json =
         Json.object()
             .put("m.joined_member_count", summary.joinedCount())
-            .put("chat.harbor.official", summary.official())
-            .put("chat.harbor.state_digest", summary.stateDigest().toString());
+            .put("chat.harbor.official", summary.official());
+    if (summary.stateDigest() != null)
+      json.put("chat.harbor.state_digest", summary.stateDigest().toString());
     if (summary.invitedCount() == null) return json;
     ArrayNode heroes =
         json.put("m.invited_member_count", summary.invitedCount()).putArray("m.heroes");

@@ -38,6 +38,8 @@ final class SyncNotifier implements Listener {
   private final MembershipTracker memberships;
   private final AccountChanges accounts;
   private final UnreadCounter unread;
+  private final Resumption resumption;
+  private final Publisher publisher;
   private final Audience<Runnable> waiters = new Audience<>();
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
@@ -56,6 +58,8 @@ final class SyncNotifier implements Listener {
     this.memberships = new MembershipTracker(feed);
     this.accounts = new AccountChanges(feed);
     this.unread = new UnreadCounter(replica, cache, feed);
+    this.resumption = new Resumption(replica);
+    this.publisher = new Publisher(replica, cache, feed);
     this.statusWatch = new StatusWatch(replica.status());
     this.banned = replica.history().bannedUsers();
     cache.names().watch(this::notePersonal);
@@ -68,9 +72,9 @@ final class SyncNotifier implements Listener {
     Long position = feed.positionOf(query.since());
     BatchReader reader =
         position == null
-            ? new BatchReader(replica, cache, query.afterABreak(), List.of())
+            ? new BatchReader(replica, cache, resumption, query.afterABreak(), List.of())
             : new BatchReader(
-                replica, cache, query, newsFor(query.user(), rooms.keySet(), position));
+                replica, cache, resumption, query, newsFor(query.user(), rooms.keySet(), position));
     return new Batch(
         feed.token(),
         position == null,
@@ -152,6 +156,18 @@ final class SyncNotifier implements Listener {
     cache.forgetAccount(user);
     unread.note(user, items);
     wake(waiters.of(user));
+    publisher.dismiss(user);
+  }
+
+  Publisher publisher() {
+    return publisher;
+  }
+
+  /**
+   * Gives a stream the answer that was just {@link #read} for it, and from then on its rooms' news.
+   */
+  void subscribe(Subscriber subscriber, Batch batch) {
+    publisher.admit(subscriber, batch, memberships.joinedBy(subscriber.session().user()));
   }
 
   /** Runs {@code wake} once, when there may be more for the user than was just {@link #read}. */
@@ -173,7 +189,7 @@ final class SyncNotifier implements Listener {
   @Override
   public void changed(Change change) {
     Placed placed = change.placed();
-    if (change.before() != null) memberships.doubt(placed.room());
+    if (change.before() != null) noteChangeOfVerdict(placed.room());
     if (placed.room().equals(EventId.VENUE)) {
       if (placed.subject() != null) notePersonal(placed.subject());
       return;
@@ -196,6 +212,11 @@ final class SyncNotifier implements Listener {
     }
   }
 
+  private void noteChangeOfVerdict(EventId room) {
+    memberships.doubt(room);
+    resumption.noteChangeOfVerdict(room);
+  }
+
   private void notePersonal(UserId user) {
     feed.add(new FeedItem.Personal(user));
     usersChanged.add(user);
@@ -203,7 +224,7 @@ final class SyncNotifier implements Listener {
 
   @Override
   public void reset(EventId room) {
-    memberships.doubt(room);
+    noteChangeOfVerdict(room);
     feed.add(new FeedItem.Reset(room));
     roomsTouched.add(room);
   }
@@ -226,12 +247,16 @@ final class SyncNotifier implements Listener {
   @Override
   public void settled() {
     noteVenueBans();
-    Set<UserId> users = memberships.findChanges(replica, user -> !waiters.of(user).isEmpty());
+    Set<UserId> users =
+        memberships.findChanges(
+            replica, user -> !waiters.of(user).isEmpty() || publisher.serves(user));
     users.addAll(sendersDelivered);
-    if (!waiters.all().isEmpty())
+    if (isHeard())
       for (UserId user : usersChanged) roomsTouched.addAll(replica.history().roomsConcerning(user));
     for (UserId user : users) wake(waiters.of(user));
     for (EventId room : roomsTouched) wake(waiters.in(room));
+    users.forEach(publisher::dismiss);
+    publisher.publish(roomsTouched);
     roomsTouched.clear();
     usersChanged.clear();
     sendersDelivered.clear();
@@ -248,15 +273,21 @@ final class SyncNotifier implements Listener {
 
   /** Returns when to look again: a change may have been held back, or come of time alone. */
   long watchStatus() {
-    if (waiters.all().isEmpty()) return Long.MAX_VALUE;
+    if (!isHeard()) return Long.MAX_VALUE;
     refreshStatus();
+    publisher.publishCounts(Clock.SYSTEM.steadyMillis());
     return Clock.SYSTEM.steadyMillis() + StatusWatch.GAP_MILLIS;
+  }
+
+  private boolean isHeard() {
+    return !waiters.all().isEmpty() || !publisher.isIdle();
   }
 
   private void refreshStatus() {
     if (!statusWatch.see(replica.status(), Clock.SYSTEM.steadyMillis())) return;
     statusPosition = feed.mark();
     wake(waiters.all());
+    publisher.publish(statusWatch.status());
   }
 
   private void wake(Set<Runnable> concerned) {

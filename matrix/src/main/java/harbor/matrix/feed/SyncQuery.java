@@ -42,7 +42,7 @@ public record SyncQuery(
    * only back to the first event that it knows, so it would never see the late ones beyond.
    */
   int changesMax() {
-    return isStock() ? Page.LINES_MAX : filter.timelineLimit();
+    return clientKind == ClientKind.HARBOR ? filter.timelineLimit() : Page.LINES_MAX;
   }
 
   SyncQuery from(String next) {
@@ -63,6 +63,6 @@ public record SyncQuery(
   }
 
   boolean isStock() {
-    return clientKind != ClientKind.HARBOR;
+    return clientKind == ClientKind.STOCK || clientKind == ClientKind.NHEKO;
   }
 }

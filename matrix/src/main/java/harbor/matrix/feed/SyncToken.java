@@ -100,6 +100,11 @@ record SyncToken(
     return values;
   }
 
+  /** A stream's token. */
+  static String of(String position, long arrival) {
+    return position + ".n" + arrival;
+  }
+
   static String nameOf(EventId room) {
     return room.toString().substring(0, ROOM_DIGITS);
   }

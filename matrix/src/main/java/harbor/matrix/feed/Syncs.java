@@ -49,7 +49,7 @@ public final class Syncs {
   public static final int AT_ONCE = 16;
 
   /** News without the members is a kilobyte or two, and a turn of the node may wait for a disk. */
-  private static final int SMALL_AT_ONCE = IS_LARGE ? 256 : 64;
+  static final int SMALL_AT_ONCE = IS_LARGE ? 256 : 64;
 
   // Apart, so that a crowd at the door keeps no news from those inside.
   private final FairScheduler arrivals;
@@ -95,6 +95,10 @@ public final class Syncs {
     if (!timeout.isDone()) timeout.thenRun(poll);
     poll.run();
     return poll.answer;
+  }
+
+  CompletableFuture<SyncNotifier> notifier() {
+    return notifier;
   }
 
   /** How long news is waiting for its readers' turns. */

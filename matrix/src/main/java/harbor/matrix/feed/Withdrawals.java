@@ -5,22 +5,21 @@ import harbor.room.Entry;
 import harbor.room.Room;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
-import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Tells a stock client of withdrawn events, by a redaction that says why or by empty state. */
 final class Withdrawals {
   private final StockSync sync;
   private final Set<EventId> withdrawn = new HashSet<>();
-  private @Nullable Long lastVenueSanction;
+  private final Sanctions sanctions;
 
   Withdrawals(StockSync sync) {
     this.sync = sync;
+    this.sanctions = new Sanctions(sync.replica);
   }
 
   void addWithdrawals(RoomBatch news) {
@@ -48,32 +47,8 @@ final class Withdrawals {
 
   /** Whether what has arrived in a room since a number may have changed older verdicts there. */
   boolean mayHaveChanged(EventId room, long from, List<EventId> arrived) {
-    return lastVenueSanction() > from
-        || arrived.stream()
-            .map(id -> sync.placed(id).kind())
-            .anyMatch(kind -> kind.governs() || kind == Kind.KEEP)
-        || lastTipOfACut(sync.history.stateEvents(room)) > from;
-  }
-
-  /** The arrival number of the last event that may have withdrawn talk in every room. */
-  private long lastVenueSanction() {
-    if (lastVenueSanction == null) {
-      List<Placed> sanctions = sync.history.venueSanctions();
-      lastVenueSanction =
-          sync.history.hasOverdrafts()
-              ? sync.arrivals.latestArrival()
-              : sanctions.stream()
-                  .mapToLong(sanction -> sync.arrivals.arrivalOf(sanction.id()))
-                  .reduce(lastTipOfACut(sanctions), Math::max);
-    }
-    return lastVenueSanction;
-  }
-
-  /** A cut can be placed before its tips, and what it keeps changes when they come. */
-  private long lastTipOfACut(List<Placed> events) {
-    return events.stream()
-        .flatMap(each -> each.event().cut().all().stream())
-        .mapToLong(sync.arrivals::arrivalOf)
-        .reduce(ArrivalOrder.START, Math::max);
+    return sanctions.lastInVenue() > from
+        || sanctions.isAmong(arrived)
+        || sanctions.lastTipOfACutIn(room) > from;
   }
 }

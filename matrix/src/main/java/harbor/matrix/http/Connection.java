@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * answer's last byte out, so a client that reads slowly costs one response and delays only itself.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if a close fails.
-final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class Connection extends SimpleChannelInboundHandler<FullHttpRequest>
+    implements StreamedResponse.Carrier {
   private final Channel channel;
   private final InetAddress peer;
   private final Routes routes;
@@ -165,6 +166,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
       CloseReason.NOT_ACTIVE.close(channel);
       return;
     }
+    if (response instanceof StreamedResponse stream) {
+      stream.begin(channel, this);
+      return;
+    }
     if (!keepAlive) response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     List<HttpObject> parts = response instanceof Download file ? file.parts() : List.of(response);
     write(parts.iterator(), keepAlive);
@@ -189,8 +194,14 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
         });
   }
 
+  @Override
+  public boolean mayAnswer() {
+    return routes.mayAnswer();
+  }
+
   /** Bytes that trickle do not move the deadline, but a good part of a large response does. */
-  private void awaitClient() {
+  @Override
+  public void awaitClient() {
     stopWaiting();
     if (!channel.isActive()) return;
     idle.add(channel, peer);
@@ -213,7 +224,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
     return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
   }
 
-  private void stopWaiting() {
+  @Override
+  public void stopWaiting() {
     idle.remove(channel);
     if (deadline != null) deadline.cancel(false);
   }

@@ -31,13 +31,24 @@ public final class RateLimit {
     charge(caller);
   }
 
+  /** Returns false, and spends nothing, if the caller must wait. */
+  public synchronized boolean trySpend(Object caller) {
+    boolean may = waitMillis(caller) <= 0;
+    if (may) charge(caller);
+    return may;
+  }
+
+  private double waitMillis(Object caller) {
+    return restedAfterOneMore(caller) - clock.steadyMillis() - burstMillis;
+  }
+
   /**
    * Spends nothing: for where only failures are charged.
    *
    * @throws MatrixError if the caller must wait
    */
   public synchronized void check(Object caller) {
-    double waitMillis = restedAfterOneMore(caller) - clock.steadyMillis() - burstMillis;
+    double waitMillis = waitMillis(caller);
     if (waitMillis <= 0) return;
     throw MatrixError.tooMany((long) Math.ceil(waitMillis));
   }

@@ -52,17 +52,20 @@ final class Responses {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
-    response
-        .headers()
+    openToAnyOrigin(response.headers())
         .set("Content-Type", "application/json")
-        .setInt("Content-Length", body.length)
+        .setInt("Content-Length", body.length);
+    return response;
+  }
+
+  static HttpHeaders openToAnyOrigin(HttpHeaders headers) {
+    return headers
         .set("Cache-Control", "no-store")
         .set("X-Content-Type-Options", "nosniff")
         .set("Access-Control-Allow-Origin", "*")
         .set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE, OPTIONS")
         .set("Access-Control-Allow-Headers", "X-Requested-With, Content-Type, Authorization")
         .set("Access-Control-Max-Age", "7200");
-    return response;
   }
 
   /** A browser asks each time whether its copy is still good, which costs one small response. */
@@ -95,7 +98,7 @@ final class Responses {
     return response;
   }
 
-  private static boolean takesGzip(HttpHeaders asked) {
+  static boolean takesGzip(HttpHeaders asked) {
     return GZIP.matcher(asked.get("Accept-Encoding", "")).find();
   }
 

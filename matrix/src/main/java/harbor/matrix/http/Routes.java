@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ public final class Routes {
   /** Fails as a {@link Handler} does. */
   public interface DocumentHandler {
     CompletableFuture<Document> handle(Call call);
+  }
+
+  /** Fails as a {@link Handler} does, or else gives what is to write the response's body. */
+  public interface StreamHandler {
+    CompletableFuture<Consumer<Outflow>> handle(Call call);
   }
 
   /** An answer that is still to be put into bytes, on the connection's thread. */
@@ -57,6 +63,7 @@ public final class Routes {
   private BooleanSupplier mayAnswer = () -> true;
   private @Nullable Supplier<MatrixError> refusal;
   private @Nullable String serviceWorker;
+  private Supplier<JsonNode> host = Json::object;
 
   /** Once this is false, a connection is closed instead of being answered, even in a long poll. */
   public void answerOnlyWhile(BooleanSupplier mayAnswer) {
@@ -95,6 +102,25 @@ public final class Routes {
     Answerer answerer =
         call -> handler.handle(call).thenApply(document -> asked -> Responses.of(document, asked));
     routes.add(new Route("GET", parts(pattern), answerer));
+  }
+
+  public void addStream(String pattern, StreamHandler handler) {
+    Answerer answerer =
+        call ->
+            handler
+                .handle(call)
+                .thenApply(
+                    source -> asked -> new StreamedResponse(source, Responses.takesGzip(asked)));
+    routes.add(new Route("GET", parts(pattern), answerer));
+  }
+
+  /** What a host says of itself on every stream. It must not wait for the node, which may hang. */
+  public void describeHostWith(Supplier<JsonNode> description) {
+    host = description;
+  }
+
+  public JsonNode describeHost() {
+    return host.get();
   }
 
   /** For a file of megabytes, which is never changed afterwards. */

@@ -141,7 +141,8 @@ public final class ReadCache implements Listener {
     ignoreLists.remove(user);
   }
 
-  Set<String> ignoredBy(Replica replica, UserId user) {
+  /** The ids of those whom a user ignores. */
+  public Set<String> ignoredBy(Replica replica, UserId user) {
     return ignoreLists.computeIfAbsent(user, same -> ignoreListOf.apply(replica, user));
   }
 

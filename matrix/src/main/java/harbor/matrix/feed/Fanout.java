@@ -1,0 +1,154 @@
+package harbor.matrix.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import harbor.matrix.session.Session;
+import harbor.node.Clock;
+import harbor.room.event.EventId;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams of one event loop. The node's thread hands it each edition once, and it finds the
+ * readers. They are written to in turn and a few at a time, so that requests pass an announcement.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A slice has no result.
+final class Fanout {
+  private static final int WRITES_PER_SLICE = 64;
+  private static final long HOST_GAP_MILLIS = 500;
+
+  /** So many are told of a count or a status at once. More are told with their next write. */
+  private static final int FEW = 64;
+
+  private record Turn(Subscriber subscriber, long sinceMillis) {}
+
+  private final ScheduledExecutorService loop;
+  private final SyncJson json;
+  private final Streams.Host host;
+  private final Audience<Subscriber> audience = new Audience<>();
+  private final Queue<Turn> turns = new ArrayDeque<>();
+  private Edition.@Nullable Cursor cursor;
+  private boolean isWriting;
+  private volatile long delayMillis;
+  private byte[] hostLine = new byte[0];
+  private long hostDueAt = Long.MIN_VALUE;
+
+  Fanout(ScheduledExecutorService loop, SyncJson json, Streams.Host host) {
+    this.loop = loop;
+    this.json = json;
+    this.host = host;
+  }
+
+  // The node's thread calls these three, and the loop keeps their order.
+
+  void admit(Subscriber subscriber, Batch batch, Edition.Cursor at, List<EventId> rooms) {
+    loop.execute(
+        () -> {
+          try {
+            Batch answer = batch.withSynthetics(at.token(), List.of());
+            subscriber.addLine(Edition.line(json.write(answer, subscriber.session())));
+          } catch (RuntimeException fault) {
+            subscriber.end();
+            throw fault;
+          }
+          subscriber.writeSoon();
+          subscriber.setAdmittedAt(at);
+          audience.add(subscriber, subscriber.session().user(), rooms);
+        });
+  }
+
+  void dismiss(Subscriber subscriber) {
+    loop.execute(
+        () -> {
+          subscriber.setAdmittedAt(null);
+          audience.remove(subscriber);
+        });
+  }
+
+  void distribute(Edition edition) {
+    loop.execute(
+        () -> {
+          try {
+            hand(edition);
+          } catch (RuntimeException fault) {
+            // No later cursor may pass over what they have missed.
+            audience.all().forEach(Subscriber::end);
+            throw fault;
+          }
+        });
+  }
+
+  private void hand(Edition edition) {
+    Consumer<Subscriber> write =
+        edition.cursor() != null || audience.all().size() <= FEW
+            ? Subscriber::writeSoon
+            : Subscriber::writeInTime;
+    if (edition.cursor() != null) cursor = edition.cursor();
+    for (Edition.Part part : edition.parts()) {
+      byte[] bytes = null;
+      for (Subscriber each : audience.in(part.room())) {
+        if (bytes == null) bytes = part.bytes(json, each.session());
+        each.addPart(edition, bytes);
+        write.accept(each);
+      }
+    }
+    byte[] notice = edition.notice();
+    if (notice == null) return;
+    for (Subscriber each : audience.all()) {
+      each.addLine(notice);
+      write.accept(each);
+    }
+  }
+
+  /** How long the last stream to be written to had waited for its turn. Any thread may ask. */
+  long delayMillis() {
+    return delayMillis;
+  }
+
+  ScheduledExecutorService loop() {
+    return loop;
+  }
+
+  long nowMillis() {
+    return Clock.SYSTEM.steadyMillis();
+  }
+
+  /** Of the last edition. */
+  Edition.@Nullable Cursor cursor() {
+    return cursor;
+  }
+
+  byte[] hostLine() {
+    if (nowMillis() >= hostDueAt) {
+      hostDueAt = nowMillis() + HOST_GAP_MILLIS;
+      hostLine = Edition.line("chat.harbor.host", host.description().get());
+    }
+    return hostLine;
+  }
+
+  void notePresence(Session session) {
+    host.sessions().notePresence(session);
+  }
+
+  void enqueue(Subscriber subscriber) {
+    turns.add(new Turn(subscriber, nowMillis()));
+    if (!isWriting) loop.execute(this::writeSlice);
+    isWriting = true;
+  }
+
+  private void writeSlice() {
+    try {
+      for (int i = 0; i < WRITES_PER_SLICE && !turns.isEmpty(); i++)
+        turns.remove().subscriber().write();
+    } finally {
+      isWriting = !turns.isEmpty();
+      delayMillis = isWriting ? nowMillis() - turns.element().sinceMillis() : 0;
+      // A timer, since the loop reads its sockets before those, but not between its tasks.
+      if (isWriting) loop.schedule(this::writeSlice, 0, MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package harbor.matrix.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.matrix.view.ClientEvent;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.ReadCache;
+import harbor.matrix.view.RoomView;
+import harbor.node.Replica;
+import harbor.node.Status;
+import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads each room's news once for all the streams that are up to date, with the {@link RoomReader}
+ * that answers a sync. A stream for which that reading would be wrong is <em>dismissed</em> first:
+ * it is then given a sync of its own, and admitted again. So the node's work for a message does not
+ * grow with its readers. On the node's thread.
+ */
+final class Publisher {
+  private static final long COUNTS_GAP_MILLIS = 1_000;
+
+  /** Has sent nothing, and ignores nobody. */
+  private static final SyncQuery ANY_MEMBER = Streams.query(new UserId(Integer.MAX_VALUE), null);
+
+  private final Replica replica;
+  private final ReadCache cache;
+  private final Feed feed;
+  private final Audience<Subscriber> subscribers = new Audience<>();
+  private final Audience<Subscriber> ignorers = new Audience<>();
+  private final Map<Subscriber, Edition.Cursor> admittedAt = new HashMap<>();
+  private final Set<Fanout> fanouts = new LinkedHashSet<>();
+
+  /** The crowded rooms that have only gained members since their last news. */
+  private final Map<EventId, RoomBatch> countsOwed = new LinkedHashMap<>();
+
+  private long countsDueAt = Long.MIN_VALUE;
+  private Edition.Cursor published;
+
+  Publisher(Replica replica, ReadCache cache, Feed feed) {
+    this.replica = replica;
+    this.cache = cache;
+    this.feed = feed;
+    this.published = new Edition.Cursor(feed.end(), feed.token());
+  }
+
+  boolean isIdle() {
+    return admittedAt.isEmpty();
+  }
+
+  boolean serves(UserId user) {
+    return !subscribers.of(user).isEmpty();
+  }
+
+  void admit(Subscriber subscriber, Batch batch, List<EventId> rooms) {
+    UserId user = subscriber.session().user();
+    Edition.Cursor cursor = present();
+    if (isIdle()) published = cursor;
+    admittedAt.put(subscriber, cursor);
+    subscribers.add(subscriber, user, rooms);
+    if (!cache.ignoredBy(replica, user).isEmpty()) ignorers.add(subscriber, user, rooms);
+    fanouts.add(subscriber.fanout());
+    subscriber.fanout().admit(subscriber, batch, cursor, rooms);
+  }
+
+  /** For a stream that has ended. Returns how far it had come, if it was up to date. */
+  Edition.@Nullable Cursor remove(Subscriber subscriber) {
+    Edition.Cursor cursor = admittedAt.remove(subscriber);
+    if (cursor == null) return null;
+    subscribers.remove(subscriber);
+    ignorers.remove(subscriber);
+    subscriber.fanout().dismiss(subscriber);
+    return cursor.orLater(published);
+  }
+
+  /** There is news for this user alone. */
+  void dismiss(UserId user) {
+    dismiss(subscribers.of(user));
+  }
+
+  private void dismiss(Collection<Subscriber> some) {
+    if (some.isEmpty()) return;
+    for (Subscriber each : new ArrayList<>(some))
+      each.catchUp(requireNonNull(remove(each)).token());
+  }
+
+  void publish(Set<EventId> touched) {
+    if (isIdle()) {
+      countsOwed.clear();
+      return;
+    }
+    if (feed.end() == published.position()) return;
+    List<RoomBatch> parts = new ArrayList<>();
+    for (EventId room : touched) {
+      if (subscribers.in(room).isEmpty()) countsOwed.remove(room);
+      // If it cannot be read, only the syncs of those who are in it fail.
+      else if (!replica.readers().run(() -> read(room, parts))) dismiss(subscribers.in(room));
+    }
+    published = present();
+    if (!parts.isEmpty()) distribute(Edition.ofRooms(published, parts));
+  }
+
+  private void read(EventId room, List<RoomBatch> parts) {
+    RoomView view = cache.view(replica, requireNonNull(replica.room(room)), ANY_MEMBER.user());
+    RoomBatch part = readForAll(view.asAnyMember());
+    if (part == null || part.summary() != null) countsOwed.remove(room);
+    if (part == null) {
+      dismiss(subscribers.in(room));
+    } else if (!part.isEmpty()) {
+      for (ClientEvent line : part.timeline()) dismissThoseConcerned(line);
+      for (ClientEvent line : part.superseded()) dismissThoseConcerned(line);
+      parts.add(part);
+    } else if (part.summary() != null) {
+      countsOwed.put(room, part);
+    }
+  }
+
+  /** Null if it may differ for anyone. */
+  private @Nullable RoomBatch readForAll(RoomView view) {
+    RoomReader reader =
+        new RoomReader(view, ANY_MEMBER, new TimelineBudget(Edition.ROOMS_PER_PAGE));
+    for (FeedItem item : feed.about(view.room().id(), published.position())) {
+      if (!(item instanceof FeedItem.Touched news)) return null;
+      reader.note(news);
+    }
+    for (FeedItem item : feed.about(FeedItem.PEOPLE, published.position()))
+      reader.note((FeedItem.Personal) item);
+    RoomBatch part = reader.changes();
+    return part.timeline().stream().anyMatch(line -> line.thread() != null) ? null : part;
+  }
+
+  /** Its sender is told more of it than others are, and whoever ignores the sender is told less. */
+  private void dismissThoseConcerned(ClientEvent line) {
+    UserId sender = line.placed().roomEvent().sender();
+    dismiss(sender);
+    String id = Ids.user(sender);
+    List<Subscriber> deaf = new ArrayList<>(ignorers.in(line.placed().room()));
+    deaf.removeIf(each -> !cache.ignoredBy(replica, each.session().user()).contains(id));
+    dismiss(deaf);
+  }
+
+  void publishCounts(long nowMillis) {
+    if (countsOwed.isEmpty() || nowMillis < countsDueAt) return;
+    countsDueAt = nowMillis + COUNTS_GAP_MILLIS;
+    distribute(Edition.ofRooms(null, countsOwed.values()));
+    countsOwed.clear();
+  }
+
+  void publish(Status status) {
+    if (!isIdle()) distribute(Edition.ofStatus(status));
+  }
+
+  private Edition.Cursor present() {
+    return new Edition.Cursor(
+        feed.end(), SyncToken.of(feed.token(), replica.arrivals().latestArrival()));
+  }
+
+  private void distribute(Edition edition) {
+    for (Fanout fanout : fanouts) fanout.distribute(edition);
+  }
+}

@@ -1,0 +1,56 @@
+package harbor.matrix.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.node.Replica;
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.ArrivalOrder;
+import harbor.room.graph.Placed;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the arrivals that may have changed the verdicts of older events. For one question only. */
+final class Sanctions {
+  private final History history;
+  private final ArrivalOrder arrivals;
+  private @Nullable Long lastInVenue;
+
+  Sanctions(Replica replica) {
+    this.history = replica.history();
+    this.arrivals = replica.arrivals();
+  }
+
+  boolean isAmong(List<EventId> arrived) {
+    return arrived.stream()
+        .map(id -> requireNonNull(history.placed(id)).kind())
+        .anyMatch(kind -> kind.governs() || kind == Kind.KEEP);
+  }
+
+  /** The arrival number of the last event that may have withdrawn talk in every room. */
+  long lastInVenue() {
+    if (lastInVenue == null) {
+      List<Placed> sanctions = history.venueSanctions();
+      lastInVenue =
+          history.hasOverdrafts()
+              ? arrivals.latestArrival()
+              : sanctions.stream()
+                  .mapToLong(sanction -> arrivals.arrivalOf(sanction.id()))
+                  .reduce(lastTipOfACut(sanctions), Math::max);
+    }
+    return lastInVenue;
+  }
+
+  /** A cut can be placed before its tips, and what it keeps changes when they come. */
+  long lastTipOfACutIn(EventId room) {
+    return lastTipOfACut(history.stateEvents(room));
+  }
+
+  private long lastTipOfACut(List<Placed> events) {
+    return events.stream()
+        .flatMap(each -> each.event().cut().all().stream())
+        .mapToLong(arrivals::arrivalOf)
+        .reduce(ArrivalOrder.START, Math::max);
+  }
+}
