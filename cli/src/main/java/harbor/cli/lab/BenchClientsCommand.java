@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     showDefaultValues = true,
     description = {
-      "Put a crowd of Matrix clients on a home server with four gateways, or on a gateway.",
+      "Put a crowd of Matrix clients on a home server with its gateways, or on a gateway.",
       "Fails unless every reader gets every message, once and in order."
     })
 final class BenchClientsCommand implements Callable<Integer> {
@@ -36,6 +36,26 @@ final class BenchClientsCommand implements Callable<Integer> {
 
   @Option(names = "--clients", description = "How many follow the server under test.")
   int clients = 3_000;
+
+  @Option(names = "--talkers", description = "How many of them post, at most.")
+  int talkers = 3_000;
+
+  @Option(names = "--gateways", description = "Around the home server. Half of the talk is theirs.")
+  int gateways = 4;
+
+  @Option(names = "--stored", description = "Messages that every node holds at the start.")
+  int stored;
+
+  @Option(names = "--joins", description = "How many join one room, in a further stage.")
+  int joins;
+
+  @Option(names = "--plain", description = "Use HTTP without TLS.")
+  boolean plain;
+
+  // Shows what the stream gains over long polls, and lets a build without the stream be measured.
+  // It is off because the app reads the stream. See journal/push.md.
+  @Option(names = "--poll", description = "Clients with the extensions poll, and read no stream.")
+  boolean polls;
 
   @Option(names = "--rooms", description = "Session rooms, of very uneven sizes.")
   int rooms = 30;
@@ -86,10 +106,20 @@ final class BenchClientsCommand implements Callable<Integer> {
     if (clients < 1 || rooms < 1 || seconds < 1 || Collections.min(rates) < 1) {
       throw new Failure("--clients, --rooms, --seconds and --rates must be at least 1");
     }
+    if (talkers < 1 || gateways < 0 || stored < 0 || joins < 0 || joins > clients) {
+      throw new Failure(
+          "--talkers must be at least 1, --joins at most --clients, and none negative");
+    }
     Workload workload =
         new Workload(
             gateway,
             clients,
+            Math.min(talkers, clients),
+            gateways,
+            stored,
+            joins,
+            !plain,
+            polls,
             rooms,
             rates,
             seconds,

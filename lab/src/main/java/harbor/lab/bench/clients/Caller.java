@@ -5,23 +5,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LineBasedFrameDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpContentDecompressor;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -29,6 +37,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's HTTP. A request never waits for another, but opens a further connection. Java's own
@@ -39,7 +50,7 @@ import java.util.concurrent.CompletableFuture;
 final class Caller {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int RESPONSE_BYTES_MAX = 64 << 20;
-  private static final int IDLE_MAX = 2;
+
   // Well before the server would close it, perhaps under a request.
   private static final long IDLE_NANOS_MAX = 50_000_000_000L;
 
@@ -74,7 +85,20 @@ final class Caller {
   private final InetSocketAddress server;
   private final Deque<Connection> idle = new ArrayDeque<>();
 
-  Caller(EventLoop loop, InetAddress from, InetSocketAddress server) {
+  private final @Nullable SslContext tls;
+  private final int idleMax;
+
+  /**
+   * @param idleMax how many connections it keeps between requests
+   */
+  Caller(
+      EventLoop loop,
+      InetAddress from,
+      InetSocketAddress server,
+      @Nullable SslContext tls,
+      int idleMax) {
+    this.tls = tls;
+    this.idleMax = idleMax;
     this.loop = loop;
     this.from = new InetSocketAddress(from, 0);
     this.server = server;
@@ -85,6 +109,61 @@ final class Caller {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     loop.execute(() -> connection().send(request(method, path, token, body), reply));
     return reply;
+  }
+
+  /** Gives each line of a stream to the reader, who must not keep it. Completes when that ends. */
+  CompletableFuture<Reply> stream(String path, String token, Consumer<ByteBuf> reader) {
+    CompletableFuture<Reply> end = new CompletableFuture<>();
+    FullHttpRequest request = request("GET", path, token, "");
+    request.headers().set("Accept-Encoding", "gzip");
+    ChannelFuture connected =
+        connect(
+            true,
+            new HttpContentDecompressor(0),
+            new Unwrapper(),
+            new LineBasedFrameDecoder(RESPONSE_BYTES_MAX),
+            new SimpleChannelInboundHandler<ByteBuf>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
+                reader.accept(line);
+              }
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+              }
+            });
+    connected.addListener(done -> connected.channel().writeAndFlush(request));
+    connected.channel().closeFuture().addListener(closed -> end.complete(Reply.LOST));
+    return end;
+  }
+
+  /** Passes on the bytes of a response's body. A refusal closes the connection. */
+  private static final class Unwrapper extends SimpleChannelInboundHandler<HttpObject> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+      if (part instanceof HttpResponse head && head.status().code() != 200) context.close();
+      if (part instanceof HttpContent body) context.fireChannelRead(body.content().retain());
+    }
+  }
+
+  private ChannelFuture connect(boolean reads, ChannelHandler... handlers) {
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, reads)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    // It names no peer, so no session is resumed: each handshake is a whole one.
+                    if (tls != null) channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    channel.pipeline().addLast(new HttpClientCodec()).addLast(handlers);
+                  }
+                });
+    if (!reads) bootstrap.option(ChannelOption.SO_RCVBUF, 4_096);
+    return bootstrap.connect(server, from);
   }
 
   /** Asks, and reads nothing. */
@@ -126,24 +205,7 @@ final class Caller {
     private long idleSinceNanos;
 
     Connection(boolean reads) {
-      Bootstrap bootstrap =
-          new Bootstrap()
-              .group(loop)
-              .channel(NioSocketChannel.class)
-              .option(ChannelOption.AUTO_READ, reads)
-              .handler(
-                  new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                      channel
-                          .pipeline()
-                          .addLast(new HttpClientCodec())
-                          .addLast(new HttpObjectAggregator(RESPONSE_BYTES_MAX))
-                          .addLast(Connection.this);
-                    }
-                  });
-      if (!reads) bootstrap.option(ChannelOption.SO_RCVBUF, 4_096);
-      connected = bootstrap.connect(server, from);
+      connected = connect(reads, new HttpObjectAggregator(RESPONSE_BYTES_MAX), this);
     }
 
     void send(FullHttpRequest request, CompletableFuture<Reply> reply) {
@@ -158,8 +220,14 @@ final class Caller {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
       idleSinceNanos = System.nanoTime();
-      if (idle.size() < IDLE_MAX) idle.push(this);
-      else context.close();
+      idle.push(this);
+      // What follows at once may still use it.
+      loop.schedule(
+          () -> {
+            if (idle.size() > idleMax && idle.remove(this)) context.close();
+          },
+          1,
+          TimeUnit.MILLISECONDS);
       reply.complete(new Reply(response.status().code(), ByteBufUtil.getBytes(response.content())));
     }
 

@@ -1,5 +1,6 @@
 package harbor.lab.bench.clients;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import harbor.lab.bench.ChatText;
@@ -8,6 +9,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -16,17 +19,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of one run, and the loops that carry them. */
 final class Crowd implements AutoCloseable {
   /** A hall may be behind one address. */
   private static final int HALL = 750;
 
-  private static final int ARRIVING_AT_ONCE = 64;
-  private static final int LOOPS = 4;
+  private static final int ARRIVING_AT_ONCE = 256;
+  private static final int LOOPS = Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 4);
   private static final long ANNOUNCEMENT_GAP_NANOS = 5_000_000_000L;
 
   final Ledger ledger = new Ledger();
@@ -39,6 +45,8 @@ final class Crowd implements AutoCloseable {
   private final Guest organiser;
   private final Guest rogue;
   private final Workload workload;
+  private final String keynote;
+  private final @Nullable SslContext tls;
   private final Random random;
   private final List<CompletableFuture<?>> sends = new ArrayList<>();
   private final EventLoopGroup loops =
@@ -50,54 +58,102 @@ final class Crowd implements AutoCloseable {
       throws IOException {
     this.workload = workload;
     this.random = new Random(workload.seed());
+    this.keynote = premises.keynote;
+    this.tls =
+        workload.tls()
+            ? SslContextBuilder.forClient()
+                .trustManager(premises.certificate().toFile())
+                .endpointIdentificationAlgorithm(null)
+                .build()
+            : null;
     for (int i = 0; i < workload.clients(); i++) {
-      here.add(attendee(premises, caller(1 + i / HALL, server), true));
+      here.add(attendee(premises, 1 + i / HALL, server, i < workload.talkers(), true));
     }
     for (Server other : others) {
       for (int i = 0; i < workload.clientsOnEachOther(); i++) {
-        elsewhere.add(attendee(premises, caller(1, other), false));
+        elsewhere.add(attendee(premises, 1, other, true, false));
       }
     }
     int seconds = workload.warmUpSeconds() + workload.rates().size() * workload.stageSeconds();
     for (int i = 0; i <= seconds / Troublemakers.BAN_GAP_SECONDS; i++) {
-      bystanders.add(attendee(premises, caller(0, server), false));
+      bystanders.add(attendee(premises, 0, server, false, false));
     }
     List<String> rooms = List.of(premises.announcements);
-    organiser = new Guest(caller(0, server), premises.organiser, rooms, ledger, () -> tally, false);
-    rogue = attendee(premises, new Caller(troubleLoop, address(255), server.api()), false);
+    organiser =
+        new Guest(
+            caller(0, server, 1),
+            premises.organiser,
+            Guest.Style.STOCK,
+            rooms,
+            ledger,
+            () -> tally,
+            false);
+    Caller apart = new Caller(troubleLoop, address(255), server.api(), tls, 2);
+    rogue =
+        new Guest(
+            apart,
+            premises.issue(Role.ATTENDEE),
+            Guest.Style.STOCK,
+            rooms,
+            ledger,
+            () -> tally,
+            false);
   }
 
-  private Guest attendee(Premises premises, Caller caller, boolean timed) {
+  private Guest attendee(Premises premises, int hall, Server server, boolean talks, boolean timed)
+      throws IOException {
     List<String> rooms = List.of(premises.announcements, premises.drawSession());
-    return new Guest(caller, premises.issue(Role.ATTENDEE), rooms, ledger, () -> tally, timed);
+    Guest.Style style = workload.polls() ? Guest.Style.EXTENDED : Guest.Style.APP;
+    if (random.nextDouble() < workload.stockShare()) style = Guest.Style.STOCK;
+    Caller caller = caller(hall, server, (talks ? 1 : 0) + (style == Guest.Style.APP ? 0 : 1));
+    return new Guest(
+        caller, premises.issue(Role.ATTENDEE), style, rooms, ledger, () -> tally, timed);
   }
 
-  private Caller caller(int hall, Server server) throws IOException {
+  private Caller caller(int hall, Server server, int idleMax) throws IOException {
     EventLoop loop = loops.next();
-    return new Caller(loop.equals(troubleLoop) ? loops.next() : loop, address(hall), server.api());
+    return new Caller(
+        loop.equals(troubleLoop) ? loops.next() : loop, address(hall), server.api(), tls, idleMax);
   }
 
   private static InetAddress address(int hall) throws IOException {
     return InetAddress.getByAddress(new byte[] {127, 1, (byte) hall, 1});
   }
 
-  void arrive() {
+  void signIn() {
+    inTurns(Guest::signIn);
+  }
+
+  void joinRooms() {
+    inTurns(guest -> guest.join(guest.rooms));
+  }
+
+  /** Returns at once. The joins are due evenly over that time. */
+  void joinKeynote(int joins, int seconds) {
+    for (int i = 0; i < joins; i++) {
+      Executor later =
+          CompletableFuture.delayedExecutor(
+              1_000L * seconds * i / joins, MILLISECONDS, here.get(i).caller.loop);
+      sends.add(
+          CompletableFuture.supplyAsync(() -> List.of(keynote), later)
+              .thenCompose(here.get(i)::join));
+    }
+  }
+
+  private void inTurns(Function<Guest, CompletableFuture<?>> step) {
     List<Guest> all = new ArrayList<>(List.of(organiser, rogue));
     Stream.of(elsewhere, bystanders, here).forEach(all::addAll);
     Semaphore door = new Semaphore(ARRIVING_AT_ONCE);
     List<CompletableFuture<?>> arrivals = new ArrayList<>();
     for (Guest guest : all) {
       door.acquireUninterruptibly();
-      arrivals.add(guest.arrive().whenComplete((done, failure) -> door.release()));
+      arrivals.add(step.apply(guest).whenComplete((done, failure) -> door.release()));
     }
     arrivals.forEach(CompletableFuture::join);
   }
 
   void follow() {
-    for (Guest guest : readers()) {
-      boolean stock = random.nextDouble() < workload.stockShare();
-      guest.follow(stock ? Guest.Style.STOCK : Guest.Style.EXTENDED, workload.lazy());
-    }
+    for (Guest guest : readers()) guest.follow(workload.lazy());
   }
 
   void makeTrouble() {
@@ -106,7 +162,7 @@ final class Crowd implements AutoCloseable {
 
   /**
    * An open loop: messages are due at random moments, whatever the server does, and are timed from
-   * then. Half are sent through the other nodes.
+   * then. Half are sent through the other nodes, if there are any. A few people talk most.
    */
   Tally talk(int rate, int seconds) {
     Tally stage = new Tally();
@@ -118,8 +174,14 @@ final class Crowd implements AutoCloseable {
       stage.lateness.addSince(due);
       boolean announces = due - announceAt >= 0;
       if (announces) announceAt += ANNOUNCEMENT_GAP_NANOS;
-      List<Guest> side = random.nextBoolean() ? here : elsewhere;
-      Guest sender = announces ? organiser : side.get(random.nextInt(side.size()));
+      List<Guest> side =
+          elsewhere.isEmpty() || random.nextBoolean()
+              ? here.subList(0, workload.talkers())
+              : elsewhere;
+      Guest sender =
+          announces
+              ? organiser
+              : side.get((int) (side.size() * Math.pow(random.nextDouble(), 1.5)));
       String room = sender.rooms.get(announces ? 0 : 1);
       Latencies latencies = announces ? stage.announcements : stage.talk;
       sends.add(sender.say(ledger.enter(room, ChatText.next(random), due, latencies), stage));

@@ -1,5 +1,6 @@
 package harbor.lab.bench.clients;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,15 +11,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.session.Secrets;
 import harbor.room.event.Enrolment;
 import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.SigningKey;
 import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
 import java.net.URLEncoder;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,10 +31,20 @@ import java.util.function.Supplier;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure is a reply, and is counted.
 final class Guest {
   private static final String HARBOR = "/unstable/chat.harbor";
+  private static final int SIGNATURE_NEEDED = 428;
   private static final long RETRY_MILLIS = 1_000;
 
-  /** The app's own limits; and Element's, of which Harbor heeds only the first. */
+  /** Most lines are the same for a whole room, so each of the crowd's threads parses them once. */
+  private static final ThreadLocal<Map<String, JsonNode>> PARSED =
+      ThreadLocal.withInitial(HashMap::new);
+
+  private static final int PARSED_MAX = 1_024;
+
+  /** How it follows. A stock client has Element's limits, of which Harbor heeds only the first. */
   enum Style {
+    /** As the app: it keeps its own key, and reads the stream. */
+    APP(0, 0, ""),
+    /** It keeps its own key, and polls. */
     EXTENDED(50, 1_000, "&chat.harbor.extensions=true"),
     STOCK(20, 20, "");
 
@@ -54,11 +69,15 @@ final class Guest {
   final Caller caller;
   final PrintedBadge badge;
   final List<String> rooms;
+  private final Style style;
+  private final SigningKey key;
+  private String since = "";
   private final Map<String, Reading> readings = new HashMap<>();
   private final Supplier<Tally> tally;
   private final Ledger ledger;
   private volatile String token = "";
   private boolean hasSynced;
+  private CompletableFuture<?> lastSend = completedFuture(true);
   private volatile CompletableFuture<Integer> afresh = new CompletableFuture<>();
 
   /**
@@ -67,12 +86,15 @@ final class Guest {
   Guest(
       Caller caller,
       PrintedBadge badge,
+      Style style,
       List<String> rooms,
       Ledger ledger,
       Supplier<Tally> tally,
       boolean timed) {
     this.caller = caller;
     this.badge = badge;
+    this.style = style;
+    this.key = SigningKey.generate(new Random(badge.badge().user().number()));
     this.rooms = rooms;
     this.ledger = ledger;
     this.tally = tally;
@@ -83,35 +105,66 @@ final class Guest {
     return token;
   }
 
-  /** Signs in with the badge, and joins its rooms. */
-  CompletableFuture<?> arrive() {
+  CompletableFuture<?> signIn() {
+    return (style == Style.STOCK ? proveBadge() : proveDevice())
+        .thenAccept(grant -> token = grant.path("access_token").asText());
+  }
+
+  private CompletableFuture<JsonNode> proveDevice() {
+    return supplyAsync(
+            () -> Secrets.text(Enrolment.sign(badge, key.verifyingKey()).bytes()), caller.loop)
+        .thenCompose(
+            enrolment ->
+                insist(HARBOR + "/device/challenge", "{\"enrolment\":\"" + enrolment + "\"}")
+                    .thenCompose(
+                        offer -> insist(HARBOR + "/device/login", proof(enrolment, offer, key))));
+  }
+
+  private CompletableFuture<JsonNode> proveBadge() {
     WireWriter publicHalf = new WireWriter();
     badge.badge().write(publicHalf);
     String question = "{\"badge\":\"" + Secrets.text(publicHalf.toBytes()) + "\"}";
-    CompletableFuture<?> done =
-        insist(HARBOR + "/badge/challenge", question)
-            .thenCompose(offer -> insist(HARBOR + "/badge/login", answerTo(offer)))
-            .thenAccept(grant -> token = grant.path("access_token").asText());
-    for (String room : rooms) done = done.thenCompose(before -> insist("/v3/join/" + room, "{}"));
+    return insist(HARBOR + "/badge/challenge", question)
+        .thenCompose(
+            offer -> {
+              VerifyingKey hosted =
+                  new VerifyingKey(Secrets.bytes(offer.path("device_key").asText()));
+              String enrolment = Secrets.text(Enrolment.sign(badge, hosted).bytes());
+              return insist(HARBOR + "/badge/login", proof(enrolment, offer, badge.secret()));
+            });
+  }
+
+  private String proof(String enrolment, JsonNode offer, SigningKey prover) {
+    String challenge = offer.path("challenge").asText();
+    byte[] proof = prover.sign(badge.venue().statement("login", Secrets.bytes(challenge)));
+    return "{\"enrolment\":\"%s\",\"challenge\":\"%s\",\"proof\":\"%s\"}"
+        .formatted(enrolment, challenge, Secrets.text(proof));
+  }
+
+  CompletableFuture<?> join(List<String> wanted) {
+    CompletableFuture<?> done = completedFuture(true);
+    for (String room : wanted) done = done.thenCompose(before -> insist("/v3/join/" + room, "{}"));
     return done;
   }
 
-  private String answerTo(JsonNode offer) {
-    String challenge = offer.path("challenge").asText();
-    VerifyingKey key = new VerifyingKey(Secrets.bytes(offer.path("device_key").asText()));
-    byte[] proof = badge.secret().sign(badge.venue().statement("login", Secrets.bytes(challenge)));
-    return "{\"enrolment\":\"%s\",\"challenge\":\"%s\",\"proof\":\"%s\"}"
-        .formatted(
-            Secrets.text(Enrolment.sign(badge, key).bytes()), challenge, Secrets.text(proof));
+  private String signatureOf(JsonNode draft) {
+    byte[] content = Secrets.bytes(draft.path("signed_content").asText());
+    return Secrets.text(key.sign(badge.venue().statement("event", content)));
   }
 
-  /** Posts again for as long as it is told to come back. */
+  /** Posts again for as long as it is told to come back, and signs what it is asked to. */
   CompletableFuture<JsonNode> insist(String path, String body) {
     return caller
         .call("POST", path, token, body)
         .thenCompose(
             reply -> {
               if (reply.isOk()) return completedFuture(reply.json());
+              if (reply.status() == SIGNATURE_NEEDED) {
+                JsonNode draft = reply.json();
+                return insist(
+                    HARBOR + "/drafts/" + draft.path("draft_id").asText(),
+                    "{\"signature\":\"" + signatureOf(draft) + "\"}");
+              }
               if (reply.retryMillis() == 0)
                 throw new IllegalStateException(path + ": " + reply.complaint());
               Executor later = CompletableFuture.delayedExecutor(reply.retryMillis(), MILLISECONDS);
@@ -119,11 +172,22 @@ final class Guest {
             });
   }
 
-  /** Once only: a refusal is counted, and the next message is due whatever became of this one. */
+  /** As in the app's outbox, a message waits for the one before it. */
   CompletableFuture<?> say(Ledger.Message message, Tally stage) {
+    lastSend = lastSend.thenCompose(before -> send(message, stage));
+    return lastSend;
+  }
+
+  /** Once only: a refusal is counted, and the next message is due whatever became of this one. */
+  private CompletableFuture<Void> send(Ledger.Message message, Tally stage) {
     String path = "/v3/rooms/" + message.room + "/send/m.room.message/" + message.serial;
     return caller
         .call("PUT", path, token, "{\"msgtype\":\"m.text\",\"body\":\"" + message.text + "\"}")
+        .thenCompose(
+            reply ->
+                reply.status() == SIGNATURE_NEEDED
+                    ? upload(reply.json(), message)
+                    : completedFuture(reply))
         .thenAccept(
             reply -> {
               if (reply.isOk()) stage.confirmations.addSince(message.dueNanos);
@@ -133,6 +197,13 @@ final class Guest {
             });
   }
 
+  private CompletableFuture<Caller.Reply> upload(JsonNode draft, Ledger.Message message) {
+    String body =
+        "{\"events\":[{\"draft\":\"%s\",\"signature\":\"%s\",\"transaction_id\":\"%d\"}]}"
+            .formatted(draft.path("draft").asText(), signatureOf(draft), message.serial);
+    return caller.call("POST", HARBOR + "/events", token, body);
+  }
+
   /** Completes with the size of the next sync that starts afresh. */
   CompletableFuture<Integer> nextFirstSync() {
     afresh = new CompletableFuture<>();
@@ -140,29 +211,59 @@ final class Guest {
   }
 
   /** Until its loop is shut down. */
-  void follow(Style style, boolean lazy) {
-    poll(style.syncPath(true, lazy), style.syncPath(false, lazy) + "&timeout=25000&since=");
+  void follow(boolean lazy) {
+    if (style == Style.APP) caller.loop.execute(this::stream);
+    else poll(style.syncPath(true, lazy), style.syncPath(false, lazy) + "&timeout=25000&since=");
+  }
+
+  private void stream() {
+    if (caller.loop.isShuttingDown()) return;
+    caller.stream(HARBOR + "/sync?since=" + since, token, this::takeLine)
+        .thenAccept(
+            end -> {
+              if (caller.loop.isShuttingDown()) return;
+              tally.get().failed("stream", end);
+              long pauseMillis = ThreadLocalRandom.current().nextLong(2 * RETRY_MILLIS);
+              caller.loop.schedule(this::stream, pauseMillis, MILLISECONDS);
+            });
+  }
+
+  private void takeLine(ByteBuf line) {
+    tally.get().bytes.add(line.readableBytes());
+    Map<String, JsonNode> parsed = PARSED.get();
+    if (parsed.size() > PARSED_MAX) parsed.clear();
+    take(
+        parsed.computeIfAbsent(
+            line.toString(ISO_8859_1),
+            text -> new Caller.Reply(200, text.getBytes(ISO_8859_1)).json()),
+        line.readableBytes());
   }
 
   private void poll(String path, String laterPath) {
-    get("sync", path, sync -> poll(laterPath + take(sync), laterPath));
+    get(
+        "sync",
+        path,
+        sync -> {
+          take(sync.json(), sync.body().length);
+          poll(laterPath + since, laterPath);
+        });
   }
 
-  /** Returns the token to go on from. */
-  private String take(Caller.Reply reply) {
-    tally.get().syncs.increment();
-    JsonNode sync = reply.json();
+  private void take(JsonNode sync, int bytes) {
+    if (sync.has("rooms")) tally.get().syncs.increment();
     boolean first = sync.path("chat.harbor.afresh").asBoolean();
     for (Map.Entry<String, JsonNode> room : sync.path("rooms").path("join").properties()) {
       JsonNode timeline = room.getValue().path("timeline");
       boolean limited = timeline.path("limited").asBoolean();
-      requireNonNull(readings.get(room.getKey())).takeTimeline(timeline.path("events"), limited);
+      Reading reading = readings.get(room.getKey());
+      if (reading == null) continue;
+      reading.takeTimeline(timeline.path("events"), limited);
       // Who has only just come has missed nothing, and does not scroll.
       if (limited && (!first || hasSynced)) readBack(room.getKey(), timeline.path("prev_batch"));
     }
-    hasSynced = true;
-    if (first) afresh.complete(reply.body().length);
-    return sync.path("next_batch").asText();
+    hasSynced |= first;
+    if (first) afresh.complete(bytes);
+    since = sync.path("next_batch").asText(since);
   }
 
   /** Fills a gap as clients do: page by page, until one brings nothing new. */

@@ -22,6 +22,10 @@ final class Ledger {
   static final class Message {
     final int serial;
     final String room;
+
+    /** Counts the messages of its room. */
+    final int place;
+
     final String text;
     final long dueNanos;
     final Latencies latencies;
@@ -30,9 +34,11 @@ final class Ledger {
     /** Its order key, as the first reader had it. */
     final AtomicReference<@Nullable String> order = new AtomicReference<>();
 
-    private Message(int serial, String room, String words, long dueNanos, Latencies latencies) {
+    private Message(
+        int serial, String room, int place, String words, long dueNanos, Latencies latencies) {
       this.serial = serial;
       this.room = room;
+      this.place = place;
       this.text = serial + " " + words;
       this.dueNanos = dueNanos;
       this.latencies = latencies;
@@ -46,8 +52,17 @@ final class Ledger {
   private final Map<Integer, Message> messages = new ConcurrentHashMap<>();
   private final Map<String, Integer> faults = new ConcurrentSkipListMap<>();
 
+  private final Map<String, Integer> countByRoom = new HashMap<>();
+
   synchronized Message enter(String room, String words, long dueNanos, Latencies latencies) {
-    Message message = new Message(messages.size(), room, words, dueNanos, latencies);
+    Message message =
+        new Message(
+            messages.size(),
+            room,
+            countByRoom.merge(room, 1, Integer::sum),
+            words,
+            dueNanos,
+            latencies);
     messages.put(message.serial, message);
     return message;
   }
@@ -62,12 +77,12 @@ final class Ledger {
         : null;
   }
 
-  /** By room, the serials that every member must come to have. */
+  /** By room, the places of the messages that every member must come to have. */
   Map<String, BitSet> owed() {
     Map<String, BitSet> owed = new HashMap<>();
     for (Message message : messages.values()) {
       if (message.isOwed())
-        owed.computeIfAbsent(message.room, room -> new BitSet()).set(message.serial);
+        owed.computeIfAbsent(message.room, room -> new BitSet()).set(message.place);
     }
     return owed;
   }

@@ -1,8 +1,13 @@
 package harbor.lab.bench.clients;
 
+import harbor.lab.bench.ChatText;
+import harbor.lab.setup.CredulousNotary;
 import harbor.matrix.view.Ids;
 import harbor.node.folder.Bundle;
+import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
+import harbor.node.store.Sqlite;
+import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -20,20 +25,35 @@ import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 
 /** A venue made for one run, in a folder that is removed at the end. */
 final class Premises implements AutoCloseable {
+  /** What the stored messages begin with. */
+  static final String STORED = "Earlier: ";
+
+  private static final Duration AGE = Duration.ofDays(3);
+  private static final int MESSAGES_PER_PERSON = 100;
+  private static final int MESSAGES_PER_COMMIT = 20_000;
+
   final Path folder;
   final PrintedBadge organiser;
   final String announcements;
   final List<String> sessions = new ArrayList<>();
   final Path events;
+
+  /** Empty until a crowd joins it. */
+  final String keynote;
+
+  private final List<Event> made = new ArrayList<>();
   private final Scratch scratch;
   private final Random random;
   private final SigningKey key;
+  private final long openedAt = System.currentTimeMillis() - AGE.toMillis();
   private int badges;
 
   Premises(Path parent, int rooms, Random random) throws IOException, Refused {
@@ -47,21 +67,76 @@ final class Premises implements AutoCloseable {
         new History(
             device.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
     history.add(device.enrolment());
-    List<Event> made = new ArrayList<>(List.of(device.enrolment()));
+    made.add(device.enrolment());
     Action create = new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL);
-    for (int i = 0; i <= rooms; i++) {
-      Event creation = history.compose(device, EventId.VENUE, create, System.currentTimeMillis());
+    for (int i = 0; i < rooms + 2; i++) {
+      Event creation = history.compose(device, EventId.VENUE, create, openedAt);
       history.add(creation);
       made.add(creation);
       Action name = new Action.Configure(Body.Setting.NAME, "Room " + i);
-      Event naming = history.compose(device, creation.id(), name, System.currentTimeMillis());
+      Event naming = history.compose(device, creation.id(), name, openedAt);
       history.add(naming);
       made.add(naming);
       sessions.add(Ids.room(creation.id()));
     }
     announcements = sessions.remove(0);
+    keynote = sessions.remove(0);
     events = folder.resolve("venue.events");
     new Bundle(device.venue(), made).write(events);
+  }
+
+  /** Writes the same three days of talk into nodes' folders, by people who are not in the crowd. */
+  void fill(List<Path> folders, int messages) throws IOException, Refused {
+    List<DataFolder> open = new ArrayList<>();
+    List<Store> stores = new ArrayList<>();
+    try {
+      for (Path each : folders) open.add(new DataFolder(each));
+      for (DataFolder each : open) stores.add(each.openStore(Sqlite.NO_QUOTA));
+      talk(stores, messages);
+    } finally {
+      stores.forEach(Store::close);
+      for (DataFolder each : open) each.close();
+    }
+  }
+
+  private void talk(List<Store> stores, int messages) throws Refused {
+    List<History> histories = new ArrayList<>();
+    for (Store store : stores)
+      histories.add(
+          new History(
+              organiser.venue(), store.events(), new CredulousNotary(), new History.Observer() {}));
+    Consumer<Event> add = event -> histories.forEach(history -> history.add(event));
+    made.forEach(add);
+    List<Device> people = new ArrayList<>();
+    List<EventId> rooms = new ArrayList<>();
+    for (int i = 0; i <= messages / MESSAGES_PER_PERSON; i++) {
+      people.add(Device.enrol(issue(Role.ATTENDEE), SigningKey.generate(random)));
+      rooms.add(Ids.parseRoom(drawSession()));
+      add.accept(people.get(i).enrolment());
+      add.accept(
+          histories.get(0).compose(people.get(i), rooms.get(i), new Action.Join(), openedAt));
+    }
+    for (int i = 1; i <= messages; i++) {
+      int who = random.nextInt(people.size());
+      Action post = new Action.Post(STORED + ChatText.next(random), null);
+      long at = openedAt + AGE.toMillis() * i / messages;
+      add.accept(histories.get(0).compose(people.get(who), rooms.get(who), post, at));
+      if (i % MESSAGES_PER_COMMIT == 0 || i == messages) stores.forEach(Store::commit);
+    }
+  }
+
+  /** Makes a certificate, and returns the options with which a node serves it. */
+  List<String> certify() throws IOException, InterruptedException {
+    String command =
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+            + " -subj /CN=harbor -keyout key.pem -out certificate.pem";
+    Process openssl = new ProcessBuilder(command.split(" ", -1)).directory(folder.toFile()).start();
+    if (openssl.waitFor() != 0) throw new IOException("openssl made no certificate");
+    return List.of("--https-cert=" + certificate(), "--https-key=" + folder.resolve("key.pem"));
+  }
+
+  Path certificate() {
+    return folder.resolve("certificate.pem");
   }
 
   PrintedBadge issue(Role role) {

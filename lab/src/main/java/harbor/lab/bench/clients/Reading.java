@@ -38,9 +38,9 @@ final class Reading {
       last = order;
       if (limited) continue;
       String before = latestBySender.put(event.path("sender").asText(), order);
-      if (synced.get(message.serial)) ledger.fault("given twice", 1);
+      if (synced.get(message.place)) ledger.fault("given twice", 1);
       else if (before != null && order.compareTo(before) < 0) ledger.fault("overtaken", 1);
-      synced.set(message.serial);
+      synced.set(message.place);
     }
   }
 
@@ -53,7 +53,9 @@ final class Reading {
 
   private Ledger.@Nullable Message hold(JsonNode event) {
     if (!event.path("type").asText().equals("m.room.message")) return null;
-    Ledger.Message message = ledger.find(room, event.path("content").path("body").asText());
+    String text = event.path("content").path("body").asText();
+    if (text.startsWith(Premises.STORED)) return null;
+    Ledger.Message message = ledger.find(room, text);
     if (message == null) {
       ledger.fault("never said", 1);
       return null;
@@ -61,8 +63,8 @@ final class Reading {
     String order = event.path("unsigned").path("chat.harbor.order").asText();
     String first = message.order.compareAndExchange(null, order);
     if (first != null && !first.equals(order)) ledger.fault("in two places", 1);
-    if (timed && !held.get(message.serial)) message.latencies.addSince(message.dueNanos);
-    held.set(message.serial);
+    if (timed && !held.get(message.place)) message.latencies.addSince(message.dueNanos);
+    held.set(message.place);
     return message;
   }
 

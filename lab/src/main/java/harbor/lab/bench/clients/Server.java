@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A node in a process of its own, started as an operator would. */
 final class Server implements AutoCloseable {
   private static final Pattern PEAK = Pattern.compile("VmHWM:\\s*(\\d+) kB");
-  private static final Pattern API = Pattern.compile("http://[^:]*:(\\d+)");
+  private static final Pattern API = Pattern.compile("https?://[^:]*:(\\d+)");
   private static final Pattern LINKS = Pattern.compile("TCP port (\\d+)");
 
   private final List<String> command;
@@ -34,18 +34,21 @@ final class Server implements AutoCloseable {
 
   /**
    * @param launcher the command up to the role
+   * @param options beyond those that every node needs
    * @param home null if it is to be that
    */
   Server(
       List<String> launcher,
       Map<String, String> environment,
       Premises premises,
+      Path folder,
+      List<String> options,
       @Nullable Server home)
       throws IOException {
     this.environment = environment;
     isHome = home == null;
     PrintedBadge badge = premises.issue(isHome ? Role.HOME : Role.GATEWAY);
-    String data = premises.folder.resolve(badge.badge().user().toString()).toString();
+    String data = folder.toString();
     Files.writeString(Path.of(data + ".badge"), badge.code());
     // The kernel kills the node if the benchmark dies, however it dies.
     command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL"));
@@ -53,6 +56,7 @@ final class Server implements AutoCloseable {
     command.addAll(List.of(isHome ? "home" : "gateway", "--no-lan", "--data", data));
     command.addAll(List.of("--badge", data + ".badge", "--import", premises.events.toString()));
     if (home != null) command.addAll(List.of("--home", "127.0.0.1:" + home.linkPort));
+    command.addAll(options);
     process = start();
   }
 

@@ -8,6 +8,11 @@ import java.util.Set;
  *
  * @param gateway whether the server under test is a gateway, and not the home server
  * @param clients on the server under test. Each is in the announcements and in one session room
+ * @param talkers how many of those post. Each keeps a second connection
+ * @param gateways around a home server that is under test
+ * @param stored messages that every node holds at the start
+ * @param joins how many join one more room, in a stage of their own
+ * @param polls whether those with the extensions poll, and do not read the stream
  * @param rooms session rooms. The nth has an nth of the members of the first
  * @param rates messages a second, over all nodes: one stage for each
  * @param stockShare of the clients, those that sync without Harbor's extensions
@@ -16,6 +21,12 @@ import java.util.Set;
 public record Workload(
     boolean gateway,
     int clients,
+    int talkers,
+    int gateways,
+    int stored,
+    int joins,
+    boolean tls,
+    boolean polls,
     int rooms,
     List<Integer> rates,
     int stageSeconds,
@@ -38,12 +49,12 @@ public record Workload(
     RESTART
   }
 
-  /** Four gateways around the home server, or the home server behind a gateway. */
+  /** The gateways around the home server, or the home server behind a gateway. */
   int otherNodes() {
-    return gateway ? 1 : 4;
+    return gateway ? 1 : gateways;
   }
 
   int clientsOnEachOther() {
-    return Math.max(2, clients / 60);
+    return Math.max(2, Math.min(50, clients / 60));
   }
 }
