@@ -25,7 +25,7 @@ export interface CallOptions {
   signal?: AbortSignal;
   /** Called whenever a part of the answer has come. */
   onProgress?: () => void;
-  /** For an answer that goes on: it is given each line's JSON in turn, and the call has no result. */
+  /** For an answer that goes on: it is given each line's JSON in turn, and its end is a failure. */
   onLine?: (line: never) => unknown;
 }
 
@@ -38,7 +38,7 @@ export async function call<T>(method: string, path: string, options: CallOptions
     headers: token === undefined ? {} : { Authorization: `Bearer ${token}` },
     body: body === undefined ? undefined : JSON.stringify(body),
   });
-  if (onLine && response.ok) return (await readLines(response, onLine, onProgress)) as T;
+  if (onLine && response.ok) return readLines(response, onLine, onProgress);
   const json = await jsonOf(response, onProgress);
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
@@ -50,12 +50,12 @@ async function readLines(
   response: Response,
   onLine: (line: never) => unknown,
   onProgress?: () => void,
-) {
+): Promise<never> {
   const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
   for (let unfinished = ""; ;) {
     onProgress?.();
     const { done, value } = await reader.read();
-    if (done) return;
+    if (done) throw new Error("The stream has ended.");
     const lines = decoder.decode(value, { stream: true }).split("\n");
     lines[0] = unfinished + lines[0];
     unfinished = lines.pop()!;

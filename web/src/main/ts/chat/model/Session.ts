@@ -89,7 +89,6 @@ export class Session {
       try {
         if (!this.since) await this.identify();
         if (!signal.aborted) await this.follow(signal, () => (failures = 0));
-        if (!signal.aborted) await pauseAfter(undefined, failures++);
       } catch (failure) {
         if (signal.aborted) continue;
         const refused = failure instanceof Refusal && failure.status === 401;
@@ -102,7 +101,7 @@ export class Session {
     }
   }
 
-  /** Until the stream ends. */
+  /** Fails when the stream ends. */
   private follow(signal: AbortSignal, onSync: () => void): Promise<void> {
     // The first sync accounts for all that the node had taken before it was asked for.
     let [settleOutbox, accountedAt] = [this.outbox.accounted(), -Infinity];
