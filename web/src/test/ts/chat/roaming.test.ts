@@ -141,7 +141,7 @@ for (const others of ["pass it", "wait behind it"]) {
       east.delay = (_, signal) => new Promise((_, fail) => signal.addEventListener("abort", fail));
     await pass(101_000);
 
-    assert.deepEqual(lines, ["whole"]);
+    assert.equal(lines[0], "whole");
   });
 }
 

@@ -54,6 +54,9 @@ export class Rejected extends Refusal {
   }
 }
 
+/** The page has moved to another host meanwhile, where the request can be made at once. */
+export class Moved extends Error {}
+
 interface Target {
   /** Empty for the node that served the page. */
   address?: string;
@@ -87,6 +90,7 @@ export const isFinal = (failure: unknown): failure is Refusal =>
 
 /** Waits before the next try. A hall of browsers loses its gateway at once, so each draws a time. */
 export function pauseAfter(failure: unknown, failures: number): Promise<void> {
+  if (failure instanceof Moved) return Promise.resolve();
   const usual = Math.min(PAUSE_MAX_MILLIS, PAUSE_MIN_MILLIS * 2 ** failures);
   const asked = failure instanceof Refusal ? failure.retryAfterMillis : undefined;
   return pause(asked ?? usual * (0.5 + Math.random() / 2));

@@ -1,6 +1,13 @@
 import { signal } from "@preact/signals";
 import { HARBOR, Refusal } from "../../common/api";
-import { type Follower, pause, pauseAfter, type Request, requestWithin } from "../model/requests";
+import {
+  type Follower,
+  Moved,
+  pause,
+  pauseAfter,
+  type Request,
+  requestWithin,
+} from "../model/requests";
 import type { Shelf } from "../model/Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import { BadDraft } from "./drafts";
@@ -151,7 +158,7 @@ export class Hosts {
       if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
       if (to === this.last && !abort.signal.aborted) this.search();
-      throw new Error("The host is gone.");
+      throw new (to === this.last ? Error : Moved)("The host is gone.");
     } finally {
       this.underway.delete(abort);
     }

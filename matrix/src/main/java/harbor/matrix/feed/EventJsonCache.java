@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts each event into JSON once for all its readers. Any thread may call it. */
 final class EventJsonCache {
-  private static final int BYTES_KEPT = 4 << 20;
+  private static final long BYTES_KEPT = Math.max(4 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   /**
    * All that a line's JSON depends on, unless it is the reader's own or a thread's root. So no copy

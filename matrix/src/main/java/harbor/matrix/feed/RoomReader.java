@@ -262,6 +262,7 @@ final class RoomReader {
    */
   private OrderKey reachOfScrolling(List<ClientEvent> lines) {
     if (!query.isStock() || query.since() == null) return PageTokens.START;
+    if (lines.stream().allMatch(line -> line.slot() == null)) return PageTokens.START;
     Set<EventId> given = new HashSet<>();
     for (ClientEvent line : lines) given.add(line.id());
     for (Entry entry : view.room().pageBefore(null, given.size() + 1))

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * what the store has answered is kept until a change could make it untrue. On the node's thread.
  */
 public final class ReadCache implements Listener {
-  private static final int BYTES_KEPT = 2 << 20;
+  private static final long BYTES_KEPT = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 128);
   private static final int REFERENCE_BYTES = 16;
 
   private record Stretch(boolean backwards, @Nullable OrderKey from, int limit) {}
