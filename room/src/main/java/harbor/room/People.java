@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class People {
   private static final int USERS_KEPT = 8_192;
 
+  /** A server asks for the rooms of each of its readers, with every sync. */
+  private static final int READERS_KEPT = 65_536;
+
   /** A user's last accepted profile, if there is one. */
   private record Latest(@Nullable Placed event) {
     Latest or(Placed other) {
@@ -66,7 +69,7 @@ final class People {
   }
 
   @Nullable Placed profileOf(UserId user) {
-    return requireNonNull(kept(profiles, user, this::readProfile)).event();
+    return requireNonNull(kept(profiles, USERS_KEPT, user, this::readProfile)).event();
   }
 
   @Nullable String nameOf(UserId user) {
@@ -77,11 +80,11 @@ final class People {
   }
 
   @Nullable Badge badgeOf(UserId user) {
-    return kept(badges, user, keyring::badge);
+    return kept(badges, USERS_KEPT, user, keyring::badge);
   }
 
   List<EventId> roomsOf(UserId user) {
-    return List.copyOf(requireNonNull(kept(roomIds, user, this::readRooms)));
+    return List.copyOf(requireNonNull(kept(roomIds, READERS_KEPT, user, this::readRooms)));
   }
 
   private Latest readProfile(UserId user) {
@@ -107,9 +110,9 @@ final class People {
   }
 
   private static <T> @Nullable T kept(
-      Map<UserId, T> answers, UserId user, Function<UserId, @Nullable T> read) {
+      Map<UserId, T> answers, int max, UserId user, Function<UserId, @Nullable T> read) {
     T answer = answers.computeIfAbsent(user, read);
-    if (answers.size() > USERS_KEPT) answers.remove(answers.keySet().iterator().next());
+    if (answers.size() > max) answers.remove(answers.keySet().iterator().next());
     return answer;
   }
 }
