@@ -2,6 +2,7 @@ package harbor.node;
 
 import harbor.room.event.EventId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a browser requires of a draft, and checks before it signs.
@@ -11,5 +12,11 @@ import java.util.List;
  * @param isExact whether the event is to have just that time, and so come before later events of
  *     its device: it was written before those, and could not be sent until now
  * @param tips events that its cut must name
+ * @param share for a post that the browser will seal, the key share that it is to need
  */
-public record DraftTerms(long notBefore, boolean isExact, List<EventId> tips) {}
+public record DraftTerms(
+    long notBefore, boolean isExact, List<EventId> tips, @Nullable EventId share) {
+  public DraftTerms(long notBefore, boolean isExact, List<EventId> tips) {
+    this(notBefore, isExact, tips, null);
+  }
+}

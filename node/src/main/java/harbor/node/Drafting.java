@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
@@ -45,9 +46,7 @@ record Drafting(
               terms.notBefore(), archive.orderClock.timeToSign(request.room(), archive.history()));
       long now = clock.wallMillis();
       RoomEvent event =
-          archive
-              .history()
-              .compose(request.author(), request.room(), request.action(), now, time, null);
+          archive.history().compose(request.author(), request.room(), action(), now, time, null);
       Placed usual = archive.history().placeOf(withTips(event));
       Placed placed =
           terms.isExact() && usual.kind().isPost()
@@ -60,6 +59,13 @@ record Drafting(
     } catch (Refused refusal) {
       throw readiness.qualify(refusal, request.action());
     }
+  }
+
+  private Action action() {
+    Action asked = request.action();
+    return terms.share() != null && asked.isPost()
+        ? Action.Sealed.blank(asked, terms.share())
+        : asked;
   }
 
   private RoomEvent withTips(RoomEvent event) throws Refused {
@@ -131,18 +137,18 @@ record Drafting(
                 time - event.clock(),
                 event.target(),
                 new Citations(
-                    usual.power(), usual.membership(), stateAmong(event.citations().after())),
+                    usual.power(), usual.membership(), stillNeeded(event.citations().after())),
                 List.of(),
                 event.body(),
                 previous == null ? 0 : time - previous.time()));
   }
 
-  /** The rest are talk that the event no longer follows. */
-  private List<EventId> stateAmong(List<EventId> ids) {
+  /** State and the key share. The rest are talk that the event no longer follows. */
+  private List<EventId> stillNeeded(List<EventId> ids) {
     List<EventId> state = new ArrayList<>();
     for (EventId id : ids) {
       Placed cited = placed(id);
-      if (cited != null && cited.kind().isState()) state.add(id);
+      if (id.equals(terms.share()) || (cited != null && cited.kind().isState())) state.add(id);
     }
     return state;
   }

@@ -27,7 +27,7 @@ public final class RoomSetUp {
   public static void requireWhole(Request creation, List<Action> steps, History history)
       throws Refused {
     Action.Create create = (Action.Create) creation.action();
-    Body body = new Body.Create(create.rule(), create.levels());
+    Body body = new Body.Create(create.rule(), create.levels(), create.isSealed());
     Device author = creation.author();
     List<RoomEvent> events = new ArrayList<>();
     try {

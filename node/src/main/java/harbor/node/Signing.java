@@ -11,6 +11,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.seal.Sealer;
 import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,8 @@ record Signing(Archive archive, Readiness readiness, Clock clock) {
   /** Each follows 16 concurrent acts. */
   private static final int LINKING_EVENTS_MAX = 16;
 
-  RoomEvent sign(Request request) throws Refused {
+  RoomEvent sign(Request plain) throws Refused {
+    Request request = sealed(plain);
     for (int links = 0; ; links++) {
       try {
         return store(request, compose(request));
@@ -42,6 +44,22 @@ record Signing(Archive archive, Readiness readiness, Clock clock) {
     Request link =
         new Request(change.author(), room.id(), new Action.SetPower(room.levels()), null);
     store(link, compose(link));
+  }
+
+  /** A post in a sealed room may first need a new epoch, whose key shares are signed here. */
+  private Request sealed(Request plain) throws Refused {
+    Sealer.Publisher publisher =
+        share -> {
+          Request step = new Request(plain.author(), plain.room(), share, null);
+          return store(step, compose(step));
+        };
+    Action action =
+        archive
+            .history()
+            .sealing()
+            .sealer
+            .seal(plain.author(), plain.room(), plain.action(), publisher);
+    return new Request(plain.author(), plain.room(), action, plain.transaction());
   }
 
   private RoomEvent store(Request request, RoomEvent event) {

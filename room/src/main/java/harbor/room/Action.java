@@ -5,16 +5,27 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.MessageOptions;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
 import harbor.room.identity.UserId;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a user wants to do in a room. {@link History#compose} works out what the event must cite.
  */
 public sealed interface Action {
+  /** Whether it is a message, an edit or a reaction, in plain text. */
+  default boolean isPost() {
+    return this instanceof Post || this instanceof Edit || this instanceof React;
+  }
+
   /** In {@link EventId#VENUE}. The new room's id is the event's. */
-  record Create(JoinRule rule, PowerLevels levels) implements Action {}
+  record Create(JoinRule rule, PowerLevels levels, boolean isSealed) implements Action {
+    public Create(JoinRule rule, PowerLevels levels) {
+      this(rule, levels, false);
+    }
+  }
 
   record Join(String reason) implements Action {
     public Join() {
@@ -70,6 +81,23 @@ public sealed interface Action {
   record Edit(EventId target, String text) implements Action {}
 
   record React(EventId target, String key) implements Action {}
+
+  /**
+   * A post as a sealed room takes it.
+   *
+   * @param share the key share that it needs, or the room's id for none
+   * @param body gives the bytes that take the place of the plain event's body
+   */
+  record Sealed(Action post, EventId share, Function<RoomEvent, byte[]> body) implements Action {
+    /** For a browser, which puts in the body itself. */
+    public static Sealed blank(Action post, EventId share) {
+      return new Sealed(post, share, plain -> new byte[0]);
+    }
+
+    boolean isKeyShareIn(EventId room) {
+      return post instanceof React reaction && reaction.target().equals(room);
+    }
+  }
 
   record Redact(EventId target, String reason) implements Action {
     public Redact(EventId target) {

@@ -20,8 +20,10 @@ final class PostingLimits {
 
   static void check(EventStore store, Room room, DeviceId author, Action action, long nowMillis)
       throws Refused {
+    if (action instanceof Action.Sealed sealed && !sealed.isKeyShareIn(room.id()))
+      check(store, room, author, sealed.post(), nowMillis);
     boolean posts = action instanceof Action.Post;
-    if (!posts && !(action instanceof Action.Edit) && !(action instanceof Action.React)) return;
+    if (!action.isPost()) return;
     if ("true".equals(room.setting(Setting.ARCHIVED))) {
       throw new Refused(Refused.Reason.RESTRICTED, "This room is archived.");
     }

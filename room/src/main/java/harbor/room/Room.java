@@ -1,5 +1,6 @@
 package harbor.room;
 
+import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
@@ -17,6 +18,11 @@ public interface Room {
   EventId id();
 
   Placed creation();
+
+  /** Whether its posts are end-to-end encrypted. That never changes. */
+  default boolean isSealed() {
+    return creation().roomEvent().body() instanceof Body.Create create && create.isSealed();
+  }
 
   PowerLevels levels();
 

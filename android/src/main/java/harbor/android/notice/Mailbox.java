@@ -93,8 +93,10 @@ public final class Mailbox implements harbor.node.Listener {
     String interest = preferences.interest();
     if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
     if (IgnoreList.of(replica, owner).contains(Ids.user(sender))) return;
-    Entry message = room.entry(placed);
-    if (mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
+    Entry message =
+        replica.history().sealing().opener.open(replica.device(), room, room.entry(placed));
+    boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
+    if (isDirect || mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
       tell(message, room, Importance.MENTION);
     } else if (interest.equals("everything")) {
       tell(message, room, Importance.USUAL);

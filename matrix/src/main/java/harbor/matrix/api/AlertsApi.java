@@ -9,6 +9,7 @@ import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
 import harbor.matrix.http.Json;
 import harbor.matrix.json.EventJson;
+import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Page;
@@ -73,24 +74,28 @@ final class AlertsApi {
     Page.Query query =
         new Page.Query(
             true, place(exchange, "from"), place(exchange, "to"), Page.LINES_MAX, Page.BYTES_MAX);
-    UserId user = exchange.session().user();
     return exchange.readRoom(
         view -> Page.read(view, query),
         page -> {
           List<ClientEvent> found =
               page.lines().stream()
-                  .filter(line -> mayMention(line.entry(), user))
+                  .filter(line -> mayMention(line, exchange.session()))
                   .collect(Collectors.toList());
           ObjectNode json = Json.object().set("chunk", EventJson.of(found, exchange.session()));
           return page.next() == null ? json : json.put("end", page.next());
         });
   }
 
-  private static boolean mayMention(Entry entry, UserId user) {
+  /** Only a browser itself can tell whom a message that is sealed to it mentions. */
+  private static boolean mayMention(ClientEvent line, Session reader) {
+    Entry entry = line.entry();
+    UserId user = reader.user();
     Placed placed = entry.placed();
     if (placed.kind() != Kind.MESSAGE || entry.redaction() != null) return false;
     return !placed.roomEvent().sender().equals(user)
-        && (Mentions.areForUser(placed, user) || Mentions.mayBeInText(entry));
+        && ((line.isSealed() && reader.keyInBrowser())
+            || Mentions.areForUser(placed, user)
+            || Mentions.mayBeInText(entry));
   }
 
   private static @Nullable OrderKey place(Exchange exchange, String name) {

@@ -40,9 +40,11 @@ public final class Api {
   private final ReadQueue reads;
   private final Sessions sessions;
   private final SigningApi signing;
+  private final KeyGranter granter;
 
-  private Api(ReadQueue reads, Sessions sessions) {
+  private Api(ReadQueue reads, Sessions sessions, KeyGranter granter) {
     this.reads = reads;
+    this.granter = granter;
     this.sessions = sessions;
     this.signing = new SigningApi(reads.node);
   }
@@ -50,7 +52,8 @@ public final class Api {
   public static Routes routes(Node node, Sessions sessions, FairScheduler.Timer timer) {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
-    Api api = new Api(new ReadQueue(node, cache, throttle, timer), sessions);
+    Api api =
+        new Api(new ReadQueue(node, cache, throttle, timer), sessions, new KeyGranter(node, timer));
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
     new LoginApi(sessions, new Reception(node)).addTo(api);
@@ -66,6 +69,8 @@ public final class Api {
         () -> Math.max(nodeDelay.getAsLong(), Math.max(syncs.delayMillis(), streams.delayMillis()));
     new AccountApi(new AccountData(node), syncs).addTo(api);
     KeysApi.addTo(api);
+    SealingApi.addTo(api);
+    UserDirectoryApi.addTo(api);
     ProfileApi.addTo(api);
     DirectoryApi.addTo(api);
     CreationApi.addTo(api);
@@ -116,6 +121,7 @@ public final class Api {
     Function<Exchange.Submitter, CompletableFuture<JsonNode>> run =
         submitter -> endpoint.answer(new Exchange(call, session, reads, submitter));
     if (!sessions.isGuest(session)) return run.apply(this::signHere);
+    if (!session.keyInBrowser()) granter.notice(session.user());
     return inFlight.run(
         session.user(),
         call.content().length,

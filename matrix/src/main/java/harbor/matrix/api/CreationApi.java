@@ -39,6 +39,9 @@ final class CreationApi {
   private static final String PRIVATE = "private_chat";
   private static final String TRUSTED = "trusted_private_chat";
 
+  /** In {@code creation_content}: whether a room by invitation is encrypted. */
+  private static final String SEALED = ContentJson.SEALED;
+
   private final Fields body;
   private final UserId creator;
   private final Set<UserId> invitees = new LinkedHashSet<>();
@@ -96,7 +99,7 @@ final class CreationApi {
     if (!body.objects("invite_3pid").isEmpty())
       throw MatrixError.unsupported("Harbor has no third-party invitations.");
     ObjectNode creation = body.object("creation_content").copy();
-    creation.remove(List.of("creator", "room_version"));
+    creation.remove(List.of("creator", "room_version", SEALED));
     if (creation.path("m.federate").booleanValue()) creation.remove("m.federate");
     if (!creation.isEmpty())
       throw MatrixError.unsupported(
@@ -115,7 +118,7 @@ final class CreationApi {
       throw MatrixError.invalid("A room is in the directory if and only if anyone may join it.");
     }
 
-    List<Action> steps = new ArrayList<>(List.of(new Action.Create(rule, levels)));
+    List<Action> steps = new ArrayList<>(List.of(new Action.Create(rule, levels, isSealed())));
     steps.addAll(settings.values());
     if (body.flag("is_direct") && !invitees.isEmpty()) {
       steps.add(
@@ -125,6 +128,14 @@ final class CreationApi {
     for (UserId user : invitees) steps.add(new Action.Invite(user));
     if (steps.size() > STEPS_MAX) throw MatrixError.tooLarge("That is too much for a new room.");
     return steps;
+  }
+
+  private boolean isSealed() {
+    Fields content = body.object("creation_content");
+    if (!content.has(SEALED)) return false;
+    if (content.flag(SEALED) && rule == JoinRule.PUBLIC)
+      throw MatrixError.invalid("Only a room by invitation can be encrypted.");
+    return content.flag(SEALED);
   }
 
   private void set(StateKey slot, Fields content) {

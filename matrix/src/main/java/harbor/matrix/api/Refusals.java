@@ -58,7 +58,7 @@ final class Refusals {
         why.endsWith(Flaw.TOO_LARGE.name()) ? TOO_LONG : "No event can say that: " + why);
   }
 
-  private static MatrixError forbidden(@Nullable Verdict verdict) {
+  static MatrixError forbidden(@Nullable Verdict verdict) {
     if (verdict == null) return MatrixError.forbidden("Not allowed.");
     return MatrixError.forbidden(inWords(verdict)).with("chat.harbor.verdict", Ids.word(verdict));
   }

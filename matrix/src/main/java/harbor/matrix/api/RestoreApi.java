@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
+import harbor.matrix.json.ContentJson;
+import harbor.matrix.session.Secrets;
+import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
+import harbor.matrix.view.RoomView;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -21,6 +25,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.Right;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.seal.KeyShare;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,15 +81,16 @@ final class RestoreApi implements Listener {
     UserId reader = exchange.session().user();
     return exchange.read(
         replica -> {
-          Room room = exchange.view(replica).room();
+          RoomView view = exchange.view(replica);
+          Room room = view.room();
           List<Placed> all =
               new ArrayList<>(
                   restorableByRoom.computeIfAbsent(room.id(), id -> find(replica, room)));
           if (!mayRestore(room, reader))
             all.removeIf(each -> !each.roomEvent().sender().equals(reader));
-          return firstPage(all, room);
+          return firstPage(all, view);
         },
-        RestoreApi::json);
+        page -> json(page, exchange.session()));
   }
 
   /** What a ban in force withdrew is not offered, nor what was said after the right was lost. */
@@ -95,6 +101,8 @@ final class RestoreApi implements Listener {
       if (room.membership(author) == Membership.BANNED) continue;
       Set<EventId> offered = new HashSet<>();
       for (Placed talk : withdrawn.of(author, false)) {
+        // A key share counts whatever its verdict.
+        if (KeyShare.is(talk)) continue;
         // A message must not come back without its deletion, whenever that was made.
         boolean deletesOffered = talk.kind() == Kind.REDACTION && offered.contains(talk.target());
         if (!deletesOffered && !withdrawn.wasAcceptedBefore(talk, act -> act.time() > talk.time()))
@@ -119,7 +127,7 @@ final class RestoreApi implements Listener {
    * Deletions come first, and the text of what they delete is left out, so that restoring a page
    * never shows what its author took back.
    */
-  private static List<Offer> firstPage(List<Placed> all, Room room) {
+  private static List<Offer> firstPage(List<Placed> all, RoomView view) {
     Set<EventId> deleted = new HashSet<>();
     for (Placed each : all) if (each.kind() == Kind.REDACTION) deleted.add(each.target());
     all.sort(Comparator.comparing(each -> each.kind() != Kind.REDACTION));
@@ -128,13 +136,15 @@ final class RestoreApi implements Listener {
     for (Placed each : all) {
       if (page.size() == PAGE_EVENTS || bytes > PAGE_BYTES) break;
       page.add(
-          new Offer(each, deleted.contains(each.id()) || room.entry(each).redaction() != null));
+          new Offer(
+              view.opened(each),
+              deleted.contains(each.id()) || view.room().entry(each).redaction() != null));
       bytes += each.event().bytes().length;
     }
     return page;
   }
 
-  private static JsonNode json(List<Offer> page) {
+  private static JsonNode json(List<Offer> page, Session reader) {
     ObjectNode json = Json.object();
     ArrayNode chunk = json.putArray("chunk");
     for (Offer offer : page) {
@@ -148,6 +158,11 @@ final class RestoreApi implements Listener {
               .put("kind", Ids.word(talk.kind()));
       Body body = talk.roomEvent().body();
       if (offer.isDeleted()) continue;
+      if (talk.roomEvent().legibility() != null && reader.keyInBrowser()) {
+        item.put("room_id", Ids.room(talk.room()));
+        item.put(ContentJson.SEALED, Secrets.text(talk.event().bytes()));
+        continue;
+      }
       if (body instanceof Body.Message message) item.put("body", message.text());
       if (body instanceof Body.Edit edit) item.put("body", edit.text());
       if (body instanceof Body.Reaction reaction) item.put("body", reaction.key());

@@ -67,6 +67,9 @@ final class SigningApi {
   /** In a request's body: the events that the user had before their eyes, and that it rests on. */
   private static final String SEEN = "chat.harbor.seen";
 
+  /** For a post that the browser will seal: its key share, or the room's creation for none. */
+  private static final String SHARE = "chat.harbor.share";
+
   private static final int SEEN_MAX = 256;
 
   private record Draft(
@@ -408,7 +411,9 @@ final class SigningApi {
 
     private CompletableFuture<Placed> draft(Request request, List<EventId> tips) {
       CompletableFuture<Placed> drafted = new CompletableFuture<>();
-      DraftTerms terms = new DraftTerms(notBefore, isExact, tips);
+      Fields body = call.body();
+      EventId share = body.has(SHARE) ? Ids.parseEvent(body.text(SHARE)) : null;
+      DraftTerms terms = new DraftTerms(notBefore, isExact, tips, share);
       node.tell(replica -> replica.draft(request, terms, drafted));
       return drafted;
     }

@@ -13,6 +13,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Room;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.HashMap;
@@ -82,6 +83,9 @@ final class StateChanges {
       Membership membership = room.membership(kick.user());
       if (membership != Membership.JOINED && membership != Membership.INVITED)
         return "That user is not in the room.";
+    } else if (action instanceof Action.SetJoinRule set) {
+      if (set.rule() == JoinRule.PUBLIC && room.isSealed())
+        return "An encrypted room cannot be made public.";
     } else if (action instanceof Action.Unban unban) {
       if (room.membership(unban.user()) != Membership.BANNED) return "That user is not banned.";
     } else if (action instanceof Action.Invite invite) {

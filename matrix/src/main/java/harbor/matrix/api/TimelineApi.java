@@ -31,6 +31,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.room.seal.KeyShare;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -201,6 +202,7 @@ final class TimelineApi {
     if (placed == null) throw Exchange.missing(replica, Refusals.unknownEvent());
     if (!placed.room().equals(view.room().id())
         || !view.mayRead(placed)
+        || KeyShare.is(placed)
         || placed.kind() == Kind.KEEP) throw Refusals.unknownEvent();
     List<ClientEvent> events = new ArrayList<>(List.of(view.line(view.room().entry(placed))));
     if (placed.kind() == Kind.CREATE && view.mayRead()) {

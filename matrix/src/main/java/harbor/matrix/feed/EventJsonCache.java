@@ -47,7 +47,7 @@ final class EventJsonCache {
     ArrayNode events = Json.array();
     for (ClientEvent line : lines) {
       events.add(
-          line.own() == null && line.thread() == null
+          line.own() == null && line.thread() == null && !line.isSealed()
               ? copyOf(line, reader)
               : EventJson.of(line, reader));
     }

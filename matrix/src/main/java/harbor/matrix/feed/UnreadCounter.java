@@ -260,7 +260,10 @@ final class UnreadCounter {
               || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
       if (eventJson.size() > 2 * EVENTS_MAX) eventJson.clear();
       JsonNode json =
-          eventJson.computeIfAbsent(entry.placed().id(), id -> EventJson.bare(view.line(entry)));
+          room.isSealed()
+              ? EventJson.bare(view.line(entry))
+              : eventJson.computeIfAbsent(
+                  entry.placed().id(), id -> EventJson.bare(view.line(entry)));
       String name = Objects.toString(replica.history().displayName(user), "");
       return new PushEvaluator.Facts(json, room.joinedCount(), name, mayNotifyRoom);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.session.Secrets;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Person;
@@ -13,6 +14,7 @@ import harbor.room.Entry;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Legibility;
 import harbor.room.event.MessageOptions;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
@@ -23,6 +25,9 @@ public final class ContentJson {
   public static final String ROOM_VERSION = "chat.harbor.1";
 
   static final String HISTORY_VISIBILITY = "shared";
+
+  /** In a creation: that the room is encrypted. In a post, for a browser: the event to open. */
+  public static final String SEALED = "chat.harbor.sealed";
 
   private ContentJson() {}
 
@@ -35,6 +40,22 @@ public final class ContentJson {
   }
 
   static ObjectNode ofTalk(Placed placed, MessageOptions.Type type) {
+    ObjectNode content = ofBody(placed, type);
+    Legibility legibility = placed.roomEvent().legibility();
+    if (legibility == null || legibility == Legibility.OPENED) return content;
+    return content.put("chat.harbor.unreadable", Ids.word(legibility));
+  }
+
+  /**
+   * Gives a browser the post to open by itself, and none of what a hosted device has read in it.
+   */
+  static void leaveSealed(ObjectNode content, Placed placed) {
+    if (placed.roomEvent().legibility() == null || content.isEmpty()) return;
+    content.retain("m.relates_to").put(SEALED, Secrets.text(placed.event().bytes()));
+    if (content.path("m.relates_to") instanceof ObjectNode relation) relation.remove("key");
+  }
+
+  private static ObjectNode ofBody(Placed placed, MessageOptions.Type type) {
     Body body = placed.roomEvent().body();
     if (body instanceof Body.Message message) return ofMessage(message, placed);
     if (body instanceof Body.Edit edit) {
@@ -96,8 +117,10 @@ public final class ContentJson {
     Body body = line.placed().roomEvent().body();
     ObjectNode content = Json.object();
     return switch (slot.type()) {
-      case StateKey.CREATE ->
-          content.put("creator", Ids.user(line.creator())).put("room_version", ROOM_VERSION);
+      case StateKey.CREATE -> {
+        content.put("creator", Ids.user(line.creator())).put("room_version", ROOM_VERSION);
+        yield ((Body.Create) body).isSealed() ? content.put(SEALED, true) : content;
+      }
       case StateKey.HISTORY -> content.put("history_visibility", HISTORY_VISIBILITY);
       case StateKey.MEMBER -> withReason(ofMember(requireNonNull(line.subject())), line.placed());
       case StateKey.LEVELS -> LevelsJson.write(requireNonNull(line.levels()), line.creator());

@@ -3,6 +3,7 @@ package harbor.matrix.json;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.http.Json;
+import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.ClientEvent;
 import harbor.matrix.view.Context;
@@ -33,6 +34,8 @@ public final class EventJson {
     Entry entry = line.entry();
     ObjectNode event = bare(line);
     ObjectNode unsigned = (ObjectNode) event.path("unsigned");
+    if (line.isSealed() && reader.keyInBrowser())
+      ContentJson.leaveSealed(event.withObjectProperty("content"), line.placed());
     if (line.own() != null) describeOwn(line.own(), reader, unsigned);
     if (line.previous() != null) {
       unsigned.put("replaces_state", line.previous().matrixId());
@@ -61,7 +64,9 @@ public final class EventJson {
       if (line.placed().roomEvent().body() instanceof Body.Message message
           && line.placed().roomEvent().sender().equals(reader.user())
           && entry.redaction() == null) {
-        unsigned.put("chat.harbor.withdrawn_text", message.text());
+        if (line.isSealed() && reader.keyInBrowser())
+          unsigned.put(ContentJson.SEALED, Secrets.text(line.placed().event().bytes()));
+        else unsigned.put("chat.harbor.withdrawn_text", message.text());
       }
     } else if (entry.redaction() != null) {
       ObjectNode redaction = bundled(entry.redaction(), line);
@@ -71,6 +76,8 @@ public final class EventJson {
       if (entry.edit() != null) {
         // matrix-js-sdk ignores every edit whose time is before this copy's.
         ObjectNode edit = bundled(entry.edit(), line).put("origin_server_ts", line.editMillis());
+        if (reader.keyInBrowser())
+          ContentJson.leaveSealed(edit.withObjectProperty("content"), entry.edit());
         unsigned.withObjectProperty("m.relations").set("m.replace", edit);
       }
       if (line.answered() != null && !line.answered().isAccepted()) {

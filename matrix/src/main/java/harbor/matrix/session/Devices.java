@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * store can sign nothing, and a key is lost together with the chains that it signed: after a lost
  * disk the guest gets a new device, which has no chain to fork.
  */
-final class Devices {
+public final class Devices {
   private static final byte[] PURPOSE = "harbor/1/hosted".getBytes(UTF_8);
 
   /** A key that waits for its enrolment. */
@@ -32,7 +32,7 @@ final class Devices {
 
   private final byte[] saltOfThisRun = Secrets.draw(32);
 
-  static String noteOf(UserId user) {
+  public static String noteOf(UserId user) {
     return "hosted/" + user;
   }
 
@@ -48,7 +48,7 @@ final class Devices {
   }
 
   /** It may have been revoked. */
-  static @Nullable Device of(Replica replica, UserId user) {
+  public static @Nullable Device of(Replica replica, UserId user) {
     Device own = replica.device();
     if (own.user().equals(user)) return own;
     String note = replica.note(noteOf(user));

@@ -74,6 +74,11 @@ public record ClientEvent(
     return entry.placed();
   }
 
+  /** Whether it is a post of a sealed room, which may read differently for each reader. */
+  public boolean isSealed() {
+    return placed().roomEvent().legibility() != null;
+  }
+
   public EventId id() {
     return placed().id();
   }

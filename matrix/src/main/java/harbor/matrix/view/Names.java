@@ -8,8 +8,11 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Badge;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +32,7 @@ public final class Names implements Listener {
   /** A name that imitates a badge's number, as "u5" or "Olga (u5)" does. */
   private static final Pattern NUMBER = Pattern.compile("(?i)\\bu\\P{L}?\\p{N}|\\p{N}\\p{Pe}");
 
-  private record Bearer(UserId user, String name, String skeleton, boolean staff) {}
+  private record Bearer(UserId user, String name, String skeleton, String folded, boolean staff) {}
 
   private final Replica replica;
   private final Map<UserId, Bearer> bearers = new HashMap<>();
@@ -56,6 +60,44 @@ public final class Names implements Listener {
     if (bearer.name().isEmpty()) return new Person(user.toString(), bearer.staff());
     String number = numbered.contains(user) ? " (" + user + ")" : "";
     return new Person(bearer.name() + number, bearer.staff());
+  }
+
+  /**
+   * The people whose name has each word of a term, or whose badge it names. Those whose name begins
+   * so come first.
+   */
+  public List<UserId> find(String term, int limit) {
+    load();
+    String folded = Folding.plain(term).trim();
+    if (folded.isEmpty()) return List.of();
+    List<String> words = List.of(folded.split("\\s+", -1));
+    int number =
+        folded.matches("@?u?[0-9]{1,5}(:harbor)?")
+            ? Integer.parseInt(folded.replaceAll("[^0-9]", ""))
+            : -1;
+    List<Bearer> matches = new ArrayList<>();
+    for (Bearer each : bearers.values())
+      if (each.user().number() == number || words.stream().allMatch(each.folded()::contains))
+        matches.add(each);
+    matches.sort(
+        Comparator.comparing((Bearer each) -> each.user().number() != number)
+            .thenComparing(each -> !each.folded().startsWith(folded))
+            .thenComparing(Bearer::folded)
+            .thenComparing(Bearer::user));
+    return matches.stream()
+        .map(Bearer::user)
+        .filter(this::isReachablePerson)
+        .limit(limit)
+        .collect(Collectors.toList());
+  }
+
+  /** Badge 0 is the venue itself. */
+  private boolean isReachablePerson(UserId user) {
+    Badge badge = replica.history().badgeOf(user);
+    return badge != null
+        && (badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER)
+        && user.number() != 0
+        && !replica.history().isBadgeRevoked(user);
   }
 
   /** The organisers whose badges are valid. */
@@ -101,7 +143,12 @@ public final class Names implements Listener {
     String name = history.displayName(user);
     if (name == null) return;
     Bearer bearer =
-        new Bearer(user, Confusables.tidy(name), Confusables.skeleton(name), history.isStaff(user));
+        new Bearer(
+            user,
+            Confusables.tidy(name),
+            Confusables.skeleton(name),
+            Folding.plain(name),
+            history.isStaff(user));
     bearers.put(user, bearer);
     if (bearer.staff()) staff.add(user);
     else staff.remove(user);

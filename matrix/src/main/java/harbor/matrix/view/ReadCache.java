@@ -2,6 +2,7 @@ package harbor.matrix.view;
 
 import static java.util.Objects.requireNonNull;
 
+import harbor.matrix.session.Devices;
 import harbor.node.Listener;
 import harbor.node.Node;
 import harbor.node.Replica;
@@ -9,6 +10,7 @@ import harbor.room.Change;
 import harbor.room.Entry;
 import harbor.room.History;
 import harbor.room.Room;
+import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,8 @@ public final class ReadCache implements Listener {
   private static final long BYTES_KEPT = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 128);
   private static final int REFERENCE_BYTES = 16;
 
+  private record Hosted(@Nullable String note, @Nullable Device device) {}
+
   private record Stretch(boolean backwards, @Nullable OrderKey from, int limit) {}
 
   private final Map<EventId, Entry> entries = new HashMap<>();
@@ -40,6 +45,7 @@ public final class ReadCache implements Listener {
   private final Map<EventId, Boolean> officialByRoom = new HashMap<>();
   private final Map<EventId, Integer> invitedByRoom = new HashMap<>();
   private final Map<UserId, Set<String>> ignoreLists = new HashMap<>();
+  private final Map<UserId, Hosted> devices = new HashMap<>();
   final StateHistory stateHistory = new StateHistory();
   private @Nullable Names names;
   private final Map<EventId, ThreadIndex> threadsByRoom = new HashMap<>();
@@ -150,6 +156,18 @@ public final class ReadCache implements Listener {
     return threadsByRoom
         .computeIfAbsent(room.id(), id -> new ThreadIndex(history, id))
         .byRoot(history, room);
+  }
+
+  /** As {@link Devices#of}, which takes too long to be asked at each reading. */
+  @Nullable Device deviceOf(Replica replica, UserId user) {
+    if (replica.device().user().equals(user)) return replica.device();
+    String note = replica.note(Devices.noteOf(user));
+    Hosted known = devices.get(user);
+    if (known == null || !Objects.equals(known.note(), note)) {
+      known = new Hosted(note, Devices.of(replica, user));
+      devices.put(user, known);
+    }
+    return known.device();
   }
 
   int invitedCount(Room room) {

@@ -75,7 +75,7 @@ public final class Search {
       }
       at = entry.placed().key();
       bytes += ClientEvent.weightBytes(entry);
-      if (!view.shows(entry.placed()) || !matches.test(entry)) continue;
+      if (!view.shows(entry.placed()) || !matches.test(view.opened(entry))) continue;
       found.put(entry.placed().key(), view.line(entry));
       if (found.size() > limit) found.pollLastEntry();
     }

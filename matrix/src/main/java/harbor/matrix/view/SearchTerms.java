@@ -3,6 +3,7 @@ package harbor.matrix.view;
 import harbor.matrix.http.MatrixError;
 import harbor.room.Entry;
 import harbor.room.event.Body;
+import harbor.room.event.Legibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -43,6 +44,9 @@ public record SearchTerms(List<String> all) {
   /** What was withdrawn, deleted or edited away must not be found. */
   private static @Nullable String shownText(Entry entry) {
     if (!entry.verdict().isAccepted() || entry.redaction() != null) return null;
+    Legibility legibility =
+        (entry.edit() == null ? entry.placed() : entry.edit()).roomEvent().legibility();
+    if (legibility != null && legibility != Legibility.OPENED) return null;
     if (!(entry.placed().roomEvent().body() instanceof Body.Message message)) return null;
     return entry.edit() == null
         ? message.text()

@@ -43,8 +43,20 @@ public sealed interface Body {
     return "";
   }
 
-  /** Founds a room, and counts as its creator's join. */
-  record Create(JoinRule rule, PowerLevels levels) implements Body {
+  /**
+   * Founds a room, and counts as its creator's join.
+   *
+   * @param isSealed whether its posts are end-to-end encrypted. No rule reads it
+   */
+  record Create(JoinRule rule, PowerLevels levels, boolean isSealed) implements Body {
+    public Create(JoinRule rule, PowerLevels levels) {
+      this(rule, levels, false);
+    }
+
+    public Create {
+      Malformed.unless(rule == JoinRule.INVITE || !isSealed, Flaw.BAD_SHAPE);
+    }
+
     @Override
     public Kind kind() {
       return Kind.CREATE;

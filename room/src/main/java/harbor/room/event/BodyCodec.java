@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class BodyCodec {
   private static final String UNREADABLE = "\uFFFD";
 
+  /** In place of a creation's join rule, which is then {@code INVITE}. */
+  private static final int SEALED = 2;
+
   private BodyCodec() {}
 
   static int header(Body body) {
@@ -25,7 +28,7 @@ final class BodyCodec {
     Kind kind = Kind.ofHeader(header);
     int version = Kind.versionOf(header);
     return switch (kind) {
-      case CREATE -> new Body.Create(in.choice(JoinRule.values()), PowerLevels.read(in));
+      case CREATE -> readCreate(in);
       case SET_POWER ->
           new Body.SetPower(PowerLevels.read(in), Cut.read(version, in), readReplaced(version, in));
       case SET_JOIN_RULE ->
@@ -76,7 +79,7 @@ final class BodyCodec {
   static byte[] encode(Body body) {
     WireWriter out = new WireWriter();
     if (body instanceof Body.Create create) {
-      create.levels().write(out.u8(create.rule().ordinal()));
+      create.levels().write(out.u8(create.isSealed() ? SEALED : create.rule().ordinal()));
     } else if (body instanceof Body.SetPower power) {
       power.levels().write(out);
       power.cut().write(out);
@@ -121,6 +124,13 @@ final class BodyCodec {
       for (ByteBuffer content = opaque.content(); content.hasRemaining(); ) out.u8(content.get());
     }
     return out.toBytes();
+  }
+
+  private static Body readCreate(WireReader in) {
+    if (in.peek() != SEALED)
+      return new Body.Create(in.choice(JoinRule.values()), PowerLevels.read(in));
+    in.u8();
+    return new Body.Create(JoinRule.INVITE, PowerLevels.read(in), true);
   }
 
   private static String rest(WireReader in) {

@@ -6,6 +6,7 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
+import harbor.room.wire.WireWriter;
 
 /** An enrolled device with its secret: the one thing that can sign room events. */
 public record Device(Venue venue, Enrolment enrolment, SigningKey key) {
@@ -20,6 +21,11 @@ public record Device(Venue venue, Enrolment enrolment, SigningKey key) {
 
   public UserId user() {
     return id().user();
+  }
+
+  /** Signs a post again, with these bytes in place of its body. */
+  public RoomEvent signWithBody(RoomEvent post, byte[] body) {
+    return (RoomEvent) Event.sign(venue, key, new WireWriter().bytes(post.head()).bytes(body));
   }
 
   public RoomEvent sign(Draft draft) {

@@ -19,8 +19,12 @@ public final class EncryptionKey {
   /** It comes from the device's secret, not the badge's, which anyone who saw the badge knows. */
   public static EncryptionKey of(SigningKey device) {
     byte[] bytes = new byte[X25519.POINT_SIZE];
-    X25519.generatePublicKey(device.derive("encryption", new byte[0]), 0, bytes, 0);
+    X25519.generatePublicKey(secretOf(device), 0, bytes, 0);
     return new EncryptionKey(bytes);
+  }
+
+  public static byte[] secretOf(SigningKey device) {
+    return device.derive("encryption", new byte[0]);
   }
 
   public byte[] bytes() {

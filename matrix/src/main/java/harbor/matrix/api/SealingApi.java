@@ -1,0 +1,163 @@
+package harbor.matrix.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.session.Secrets;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.RoomView;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.Enrolment;
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import harbor.room.seal.Audience;
+import harbor.room.seal.Grants;
+import harbor.room.seal.Invitations;
+import harbor.room.seal.Opener;
+import harbor.room.seal.Sealing;
+import harbor.room.state.Membership;
+import harbor.room.state.Verdict;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** What a browser needs in order to seal and open posts by itself. None of it is secret. */
+final class SealingApi {
+  private static final int SHARES_MAX = 64;
+
+  private SealingApi() {}
+
+  static void addTo(Api api) {
+    api.addExtension("POST", "/rooms/:room/audience", SealingApi::audience);
+    api.addExtension("POST", "/rooms/:room/keys", SealingApi::keys);
+  }
+
+  private static CompletableFuture<JsonNode> audience(Exchange exchange) {
+    Fields body = exchange.call().body();
+    EventId inUse = body.has("share") ? Ids.parseEvent(body.text("share")) : null;
+    DeviceId device = exchange.session().device().id();
+    return exchange.read(
+        replica -> {
+          Room room = sealed(exchange.view(replica));
+          if (room.membership(device.user()) != Membership.JOINED)
+            throw Exchange.missing(replica, notIn(room, device.user()));
+          Sealing sealing = replica.history().sealing();
+          Audience audience = sealing.sealer.audienceOf(room, exclusions(body, replica.history()));
+          if (inUse != null && sealing.sealer.fits(inUse, audience))
+            return Json.object().put("unchanged", true);
+          boolean isKnown = audience.digest().toString().equals(body.text("digest", ""));
+          ObjectNode json =
+              isKnown
+                  ? Json.object().put("unchanged", true)
+                  : describe(audience, device, room, replica.history());
+          return json.set("grants", grants(sealing.grants.dueFrom(device, room)));
+        },
+        json -> json);
+  }
+
+  private static MatrixError notIn(Room room, UserId user) {
+    boolean isBanned = room.membership(user) == Membership.BANNED;
+    return Refusals.forbidden(isBanned ? Verdict.BANNED : Verdict.NOT_JOINED);
+  }
+
+  /** Where this node holds the event by which someone went, it knows what has come of it. */
+  private static Audience.Exclusions exclusions(Fields body, History history) {
+    Set<UserId> users = new HashSet<>();
+    Fields departures = body.object("departures");
+    for (String user : departures.names()) {
+      EventId departure = Ids.eventBehind(departures.text(user));
+      if (departure != null && history.placed(departure) == null && !history.isVoid(departure))
+        users.add(Ids.parseUser(user));
+    }
+    Set<DeviceId> devices = new HashSet<>();
+    for (String device : body.texts("revoked"))
+      devices.add(DeviceId.read(new WireReader(Secrets.bytes(device))));
+    return new Audience.Exclusions(users, devices);
+  }
+
+  private static ObjectNode describe(
+      Audience audience, DeviceId device, Room room, History history) {
+    ObjectNode json = Json.object().put("digest", audience.digest().toString());
+    addAll(audience.devices(), json.putArray("enrolments"));
+    Set<DeviceId> inviters = new LinkedHashSet<>();
+    List<Placed> proof = new Invitations(room, history).proofOf(audience);
+    for (Placed each : proof) inviters.add(each.roomEvent().device());
+    addPlaced(proof, json.putArray("invitations"));
+    ArrayNode former = json.putArray("former_inviters");
+    for (DeviceId each : inviters)
+      if (!audience.includes(each)) addAll(history.enrolments(each), former);
+    ArrayNode invited = json.putArray("invited");
+    for (UserId user : audience.invited()) invited.add(Ids.user(user));
+    ArrayNode revoked = json.putArray("revoked");
+    for (DeviceId each : audience.revoked()) {
+      WireWriter out = new WireWriter();
+      each.write(out);
+      revoked.add(Secrets.text(out.toBytes()));
+    }
+    try {
+      audience.requireWritableBy(device);
+    } catch (Refused refusal) {
+      json.put("obstacle", refusal.getMessage());
+    }
+    ArrayNode epochs = json.putArray("epochs");
+    for (List<Placed> parts : history.sealing().sealer.offersTo(device, audience))
+      addPlaced(parts, epochs.addArray());
+    return json;
+  }
+
+  private static ArrayNode grants(List<Grants.Due> all) {
+    ArrayNode grants = Json.array();
+    for (Grants.Due due : all) {
+      ObjectNode grant = grants.addObject().put("follows", Ids.event(due.follows()));
+      grant.put("source", Secrets.text(due.source().event().bytes()));
+      addAll(due.devices(), grant.putArray("enrolments"));
+    }
+    return grants;
+  }
+
+  private static CompletableFuture<JsonNode> keys(Exchange exchange) {
+    List<String> asked = exchange.call().body().texts("shares");
+    if (asked.size() > SHARES_MAX) throw MatrixError.tooLarge("Ask for fewer.");
+    List<EventId> ids = asked.stream().map(Ids::parseEvent).collect(Collectors.toList());
+    DeviceId device = exchange.session().device().id();
+    return exchange.read(
+        replica -> {
+          Room room = sealed(exchange.view(replica));
+          // Whoever is banned still reads their own events.
+          if (room.member(device.user()) == null) throw notIn(room, device.user());
+          ObjectNode json = Json.object();
+          for (EventId id : ids) {
+            Opener.Given given = replica.history().sealing().opener.givenTo(device, room, id);
+            ObjectNode key = json.putObject(Ids.event(id)).put("awaited", given.isAwaited());
+            addPlaced(given.shares(), key.putArray("shares"));
+          }
+          return json;
+        },
+        json -> json);
+  }
+
+  private static Room sealed(RoomView view) {
+    if (view.room().isSealed()) return view.room();
+    throw MatrixError.invalid("This room is not encrypted.");
+  }
+
+  private static void addPlaced(List<Placed> events, ArrayNode list) {
+    for (Placed each : events) list.add(Secrets.text(each.event().bytes()));
+  }
+
+  private static void addAll(List<Enrolment> events, ArrayNode list) {
+    for (Enrolment each : events) list.add(Secrets.text(each.bytes()));
+  }
+}

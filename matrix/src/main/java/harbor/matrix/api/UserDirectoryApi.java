@@ -1,0 +1,50 @@
+package harbor.matrix.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.Names;
+import harbor.matrix.view.Person;
+import harbor.room.identity.UserId;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds people by name, among all whose badges this node holds. */
+final class UserDirectoryApi {
+  private static final int USUAL_LIMIT = 10;
+  private static final int LIMIT_MAX = 100;
+  private static final int TERM_LENGTH_MAX = 100;
+
+  private UserDirectoryApi() {}
+
+  static void addTo(Api api) {
+    api.addExtension("POST", "/user_directory/search", UserDirectoryApi::search);
+  }
+
+  private static CompletableFuture<JsonNode> search(Exchange exchange) {
+    Fields body = exchange.call().body();
+    String term = body.text("search_term");
+    if (term.length() > TERM_LENGTH_MAX) throw MatrixError.invalid("That is too long for a name.");
+    int limit = Math.max(0, Math.min(LIMIT_MAX, body.number("limit", USUAL_LIMIT)));
+    return exchange.read(
+        replica -> {
+          Names names = exchange.reads().cache.names();
+          List<UserId> found = names.find(term, limit + 1);
+          ObjectNode json = Json.object().put("limited", found.size() > limit);
+          ArrayNode results = json.putArray("results");
+          for (UserId user : found.subList(0, Math.min(limit, found.size()))) {
+            Person person = Objects.requireNonNull(names.of(user));
+            ObjectNode result = results.addObject().put("user_id", Ids.user(user));
+            result.put("display_name", person.name());
+            if (person.staff()) result.put("chat.harbor.staff", true);
+          }
+          return json;
+        },
+        json -> json);
+  }
+}

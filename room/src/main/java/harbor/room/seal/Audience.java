@@ -1,0 +1,93 @@
+package harbor.room.seal;
+
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.Enrolment;
+import harbor.room.event.EventId;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import harbor.room.state.Member;
+import harbor.room.state.Membership;
+import harbor.room.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Those who are to read what is written in a sealed room now: every device, not revoked, of
+ * everyone who has joined it or is invited.
+ *
+ * @param digest differs for any other members, devices or revocations
+ * @param devices by user, and then by id
+ * @param revoked the devices of present and former members that are left out for that reason
+ */
+public record Audience(
+    EventId room,
+    EventId digest,
+    List<Enrolment> devices,
+    List<UserId> invited,
+    List<DeviceId> revoked) {
+  /** Of its devices, and of those who are invited. */
+  public static final int SIZE_MAX = 1_024;
+
+  /** What a browser has learnt at other hosts, and this node may lack. */
+  public record Exclusions(Set<UserId> users, Set<DeviceId> devices) {
+    public static final Exclusions NONE = new Exclusions(Set.of(), Set.of());
+  }
+
+  static Audience of(History history, EventStore store, Room room, Exclusions without) {
+    List<Enrolment> devices = new ArrayList<>();
+    List<UserId> invited = new ArrayList<>();
+    List<DeviceId> revoked = new ArrayList<>();
+    Set<EventId> grounds = new TreeSet<>(List.of(room.id()));
+    Invitations invitations = new Invitations(room, history);
+    for (Member member : room.members()) {
+      boolean isInvited =
+          member.membership() == Membership.INVITED
+              && !history.isBanned(member.since().roomEvent().sender());
+      boolean reads =
+          (isInvited || member.membership() == Membership.JOINED)
+              && invitations.admit(member.user())
+              && !without.users().contains(member.user());
+      if (reads) grounds.add(member.since().id());
+      if (reads && isInvited) invited.add(member.user());
+      for (Enrolment each : store.enrolmentsOf(member.user())) {
+        if (history.isRevoked(each.device()) || without.devices().contains(each.device())) {
+          revoked.add(each.device());
+        } else if (reads && !history.isOverdrawn(each.id())) {
+          devices.add(each);
+          grounds.add(each.id());
+        }
+      }
+    }
+    // A device that this node has never heard of may have been granted the last epoch's secret.
+    for (Placed each : invited.isEmpty() ? List.<Placed>of() : store.revocations())
+      if (invited.contains(each.subject())) grounds.add(each.id());
+    WireWriter all = new WireWriter().list(grounds, EventId::write).list(revoked, DeviceId::write);
+    return new Audience(room.id(), EventId.hashOf(all.toBytes()), devices, invited, revoked);
+  }
+
+  public boolean includes(DeviceId device) {
+    return devices.stream().anyMatch(each -> each.device().equals(device));
+  }
+
+  /** Refuses, in words for the user, if this device of a member cannot seal for it. */
+  public void requireWritableBy(DeviceId author) throws Refused {
+    if (devices.size() > SIZE_MAX || invited.size() > SIZE_MAX) {
+      throw new Refused(
+          Refused.Reason.RESTRICTED,
+          "An encrypted room can have 1,024 devices and as many open invitations."
+              + " Remove some people first.");
+    }
+    if (!includes(author)) {
+      throw new Refused(
+          Refused.Reason.RESTRICTED,
+          "You are in this encrypted room without a valid invitation."
+              + " Leave it, and ask for a new one.");
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package harbor.room.seal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harbor.room.Entry;
+import harbor.room.History;
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.Legibility;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the posts of sealed rooms for a device whose key is on this node. */
+public final class Opener {
+  private static final int KEYS_KEPT = 4_096;
+
+  /**
+   * What a device has been given of one epoch.
+   *
+   * @param shares those that list it
+   * @param isAwaited whether more is to come
+   */
+  public record Given(List<Placed> shares, boolean isAwaited) {}
+
+  private record Use(EventId enrolment, EventId share) {}
+
+  private record Key(@Nullable Epoch epoch, Legibility legibility) {}
+
+  private final History history;
+  private final Shares shares;
+  private final Grants grants;
+  private final Map<EventId, Map<Use, Key>> keysByRoom = new HashMap<>();
+  private int keyCount;
+
+  Opener(History history, Shares shares, Grants grants) {
+    this.history = history;
+    this.shares = shares;
+    this.grants = grants;
+  }
+
+  /** A share or a join may be what a device was waiting for. */
+  void reconsider(EventId room) {
+    Map<Use, Key> keys = keysByRoom.get(room);
+    if (keys != null) keys.values().removeIf(key -> key.epoch() == null);
+  }
+
+  /** As {@link #open(Device, Room, Placed)}, of a line and of its edit. */
+  public Entry open(@Nullable Device reader, Room room, Entry entry) {
+    if (!room.isSealed() || !entry.placed().kind().isPost()) return entry;
+    Placed edit = entry.edit() == null ? null : open(reader, room, entry.edit());
+    return new Entry(open(reader, room, entry.placed()), entry.verdict(), edit, entry.redaction());
+  }
+
+  /**
+   * The event as this device reads it, to be shown and never stored. What it cannot read says why
+   * in place of its text. So does a post that was not sealed, in a room that is.
+   */
+  public Placed open(@Nullable Device reader, Room room, Placed placed) {
+    if (!room.isSealed() || !placed.kind().isPost()) return placed;
+    return new Placed(
+        open(reader, room, placed.roomEvent()),
+        placed.room(),
+        placed.time(),
+        placed.previous(),
+        placed.target(),
+        placed.power(),
+        placed.membership());
+  }
+
+  private RoomEvent open(@Nullable Device reader, Room room, RoomEvent post) {
+    EventId share = SealedBody.shareOf(post);
+    if (share == null) return illegible(post, Legibility.DAMAGED);
+    if (reader == null) return illegible(post, Legibility.NO_KEY);
+    Key key = keyOf(reader, room, share);
+    if (key.epoch() == null) return illegible(post, key.legibility());
+    byte[] plain = key.epoch().open(post);
+    return plain == null
+        ? illegible(post, Legibility.DAMAGED)
+        : post.readAs(plain, Legibility.OPENED);
+  }
+
+  private static RoomEvent illegible(RoomEvent post, Legibility why) {
+    String words =
+        switch (why) {
+          case KEY_AWAITED -> "Waiting for the key to this message.";
+          case NO_KEY -> "This message was not encrypted for this device.";
+          default -> "This message is damaged, and cannot be read.";
+        };
+    String text = post.kind() == Kind.REACTION ? "🔒" : "🔒 " + words;
+    return post.readAs(text.getBytes(UTF_8), why);
+  }
+
+  private Key keyOf(Device reader, Room room, EventId share) {
+    if (keyCount > KEYS_KEPT) {
+      keysByRoom.clear();
+      keyCount = 0;
+    }
+    Map<Use, Key> keys = keysByRoom.computeIfAbsent(room.id(), id -> new HashMap<>());
+    Use use = new Use(reader.enrolment().id(), share);
+    Key key = keys.get(use);
+    if (key != null) return key;
+    key = unwrap(reader, room, share);
+    keys.put(use, key);
+    keyCount++;
+    return key;
+  }
+
+  private Key unwrap(Device reader, Room room, EventId share) {
+    Given given = givenTo(reader.id(), room, share);
+    for (Placed each : given.shares()) {
+      Epoch epoch = Epoch.openedBy(reader, room.id(), Objects.requireNonNull(KeyShare.in(each)));
+      if (epoch != null) return new Key(epoch, Legibility.OPENED);
+    }
+    if (given.isAwaited()) return new Key(null, Legibility.KEY_AWAITED);
+    return new Key(null, given.shares().isEmpty() ? Legibility.NO_KEY : Legibility.DAMAGED);
+  }
+
+  /** Of the epoch whose share a post names. */
+  public Given givenTo(DeviceId reader, Room room, EventId share) {
+    List<Shares.Found> all = shares.partsUpTo(room.id(), share);
+    if (all.isEmpty()) return new Given(List.of(), history.placed(share) == null);
+    Shares.Found first = all.get(0);
+    all.addAll(shares.grantsOf(room.id(), first.share().header().epoch()));
+    List<Placed> listing = new ArrayList<>();
+    Map<UserId, Integer> counts = new HashMap<>();
+    for (Shares.Found each : all) {
+      // Each takes time to try, so nobody gets many turns.
+      if (each.share().lists(reader) && counts.merge(each.author().user(), 1, Integer::sum) <= 4)
+        listing.add(each.placed());
+    }
+    return new Given(listing, grants.isOwed(reader, room, first));
+  }
+}

@@ -1,0 +1,143 @@
+package harbor.room.seal;
+
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.state.Membership;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Seals posts for a device whose key is on this node. */
+public final class Sealer {
+  /** Checking an epoch costs as much as making one, and a member can offer any number. */
+  private static final int CANDIDATES_MAX = 2;
+
+  private static final int ROOMS_KEPT = 4_096;
+
+  /** Signs and adds an event in the room. */
+  public interface Publisher {
+    RoomEvent publish(Action action) throws Refused;
+  }
+
+  private record Writer(EventId enrolment, EventId room) {}
+
+  private record Current(EventId audience, EventId share, Epoch epoch) {}
+
+  private final History history;
+  private final EventStore store;
+  private final Shares shares;
+  private final Map<Writer, Current> current = new HashMap<>();
+
+  Sealer(History history, EventStore store, Shares shares) {
+    this.history = history;
+    this.store = store;
+    this.shares = shares;
+  }
+
+  public Audience audienceOf(Room room, Audience.Exclusions without) {
+    return Audience.of(history, store, room, without);
+  }
+
+  /**
+   * The action as it is to be composed: itself, unless it is a member's post in a sealed room. If
+   * no epoch fits the room's present audience, the shares of a new one are published first.
+   */
+  public Action seal(Device author, EventId roomId, Action action, Publisher publisher)
+      throws Refused {
+    Room room = action.isPost() ? history.sealedRoom(roomId) : null;
+    if (room == null || room.membership(author.user()) != Membership.JOINED) return action;
+    if (history.isRevoked(author.id())) return action;
+    Audience audience = audienceOf(room, Audience.Exclusions.NONE);
+    audience.requireWritableBy(author.id());
+    Writer writer = new Writer(author.enrolment().id(), roomId);
+    Current known = current.get(writer);
+    Current now =
+        known != null && known.audience().equals(audience.digest()) && isSound(known.share())
+            ? known
+            : adoptOrMake(author, audience, publisher);
+    if (current.size() > ROOMS_KEPT) current.clear();
+    current.put(writer, now);
+    return new Action.Sealed(action, now.share(), plain -> now.epoch().seal(plain, now.share()));
+  }
+
+  private boolean isSound(EventId share) {
+    return !history.isOverdrawn(share) && history.placed(share) != null;
+  }
+
+  private Current adoptOrMake(Device author, Audience audience, Publisher publisher)
+      throws Refused {
+    for (List<Shares.Found> parts : candidatesFor(author.id(), audience)) {
+      Epoch epoch = checked(author, audience, parts);
+      if (epoch != null)
+        return new Current(audience.digest(), parts.get(parts.size() - 1).placed().id(), epoch);
+    }
+    Epoch epoch = Epoch.madeBy(author, audience);
+    EventId last = audience.room();
+    for (KeyShare part : epoch.sharesFor(audience))
+      last = publisher.publish(part.asAction(audience.room(), last)).id();
+    return new Current(audience.digest(), last, epoch);
+  }
+
+  /** The epoch, if these shares give it to all of the audience and to nobody else. */
+  private static @Nullable Epoch checked(
+      Device author, Audience audience, List<Shares.Found> parts) {
+    Epoch epoch = Shares.open(author, parts);
+    List<KeyShare> proper = epoch == null ? List.of() : epoch.sharesFor(audience);
+    if (proper.size() != parts.size()) return null;
+    for (int i = 0; i < parts.size(); i++)
+      if (!Arrays.equals(proper.get(i).toBytes(), parts.get(i).share().toBytes())) return null;
+    return epoch;
+  }
+
+  /** Whether this is the last share of an epoch that says that it is for this audience. */
+  public boolean fits(EventId share, Audience audience) {
+    return fits(shares.partsUpTo(audience.room(), share), audience);
+  }
+
+  /** Whoever signed a share may know its secret, and so must be among the audience. */
+  private boolean fits(List<Shares.Found> parts, Audience audience) {
+    int wraps = 0;
+    for (Shares.Found part : parts) {
+      if (!part.share().header().audience().equals(audience.digest())) return false;
+      if (!audience.includes(part.author())) return false;
+      wraps += part.share().wraps().size();
+    }
+    return !parts.isEmpty() && wraps == audience.devices().size();
+  }
+
+  /** The shares of the epochs that a browser may be able to use. It must check them. */
+  public List<List<Placed>> offersTo(DeviceId browser, Audience audience) {
+    List<List<Placed>> offers = new ArrayList<>();
+    for (List<Shares.Found> parts : candidatesFor(browser, audience))
+      offers.add(parts.stream().map(Shares.Found::placed).collect(Collectors.toList()));
+    return offers;
+  }
+
+  /** The device's own come first, so that others' bad ones cannot make it publish again. */
+  private List<List<Shares.Found>> candidatesFor(DeviceId author, Audience audience) {
+    List<Shares.Found> all =
+        shares.in(audience.room(), each -> each.audience().equals(audience.digest()));
+    all.sort(Comparator.comparing(each -> !each.author().equals(author)));
+    List<List<Shares.Found>> candidates = new ArrayList<>();
+    for (Shares.Found last : all) {
+      if (!audience.includes(last.author())) continue;
+      List<Shares.Found> parts = shares.partsUpTo(audience.room(), last.placed().id());
+      if (fits(parts, audience)) candidates.add(parts);
+      if (candidates.size() == CANDIDATES_MAX) break;
+    }
+    return candidates;
+  }
+}
