@@ -54,8 +54,10 @@ public final class Invitations {
   /** What shows a browser that its host has slipped nobody in. An inviter's own comes earlier. */
   public List<Placed> proofOf(Audience audience) {
     Set<UserId> needed = new HashSet<>();
-    for (Enrolment each : audience.devices()) {
-      UserId user = each.author();
+    List<UserId> users = new ArrayList<>(audience.invited());
+    for (Enrolment each : audience.devices()) users.add(each.author());
+    for (UserId each : users) {
+      UserId user = each;
       while (needed.add(user)) user = requireNonNull(reached.get(user)).roomEvent().sender();
     }
     List<Placed> proof = new ArrayList<>(reached.values());
