@@ -8,10 +8,21 @@ import java.util.Set;
  * A room as the set-up makes it.
  *
  * @param followed only the creator and the moderators post, and the other members read
+ * @param sealed it is end-to-end encrypted, and the set-up invites all who will ever join it
  */
 public record RoomSpec(
-    String id, String creator, List<String> moderators, List<String> members, boolean followed) {
+    String id,
+    String creator,
+    List<String> moderators,
+    List<String> members,
+    boolean followed,
+    boolean sealed) {
   public static final int MODERATOR_LEVEL = 50;
+
+  public RoomSpec(
+      String id, String creator, List<String> moderators, List<String> members, boolean followed) {
+    this(id, creator, moderators, members, followed, false);
+  }
 
   public RoomSpec {
     moderators = List.copyOf(moderators);

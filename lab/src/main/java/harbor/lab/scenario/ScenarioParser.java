@@ -99,7 +99,8 @@ final class ScenarioParser {
         nodes.one(fields, "creator"),
         fields.has("moderators") ? nodes.all(fields, "moderators") : List.of(),
         nodes.all(fields, "members"),
-        fields.flag("followed"));
+        fields.flag("followed"),
+        fields.flag("sealed"));
   }
 
   private List<Step> steps() {

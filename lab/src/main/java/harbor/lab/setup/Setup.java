@@ -70,7 +70,7 @@ public final class Setup {
         scenario.steps(Step.Chat.class).stream().filter(step -> step.at() < 0).toList();
     // An hour before anyone talks, and a second apart: two rooms must not be the same event.
     double founded = (steps.isEmpty() ? 0 : steps.get(0).at()) - 3_600 - scenario.rooms().size();
-    for (RoomSpec room : scenario.rooms()) found(room, founded++);
+    for (RoomSpec room : scenario.rooms()) found(room, scenario, founded++);
     eventsBefore.put(Double.NEGATIVE_INFINITY, 0);
     steps.forEach(this::perform);
     eventsBefore.put(0.0, events.size());
@@ -134,7 +134,7 @@ public final class Setup {
     return (unixMillis - zeroMillis) / 1000.0;
   }
 
-  private void found(RoomSpec room, double at) {
+  private void found(RoomSpec room, Scenario scenario, double at) {
     PowerLevels levels = PowerLevels.USUAL;
     // Harbor has no following yet, so a reader joins the room, and lacks only the right to post.
     if (room.followed()) levels = levels.requiring(Right.POST, RoomSpec.MODERATOR_LEVEL);
@@ -142,12 +142,25 @@ public final class Setup {
       if (moderator.equals(room.creator())) continue;
       levels = levels.with(cast.user(moderator), RoomSpec.MODERATOR_LEVEL);
     }
-    Action create = new Action.Create(JoinRule.PUBLIC, levels);
+    Action create =
+        new Action.Create(room.sealed() ? JoinRule.INVITE : JoinRule.PUBLIC, levels, room.sealed());
     EventId id = add(room.creator(), EventId.VENUE, create, at).id();
     rooms.put(room.id(), id);
+    if (room.sealed()) inviteAll(room, scenario, at);
     for (String member : room.founders()) {
       if (!member.equals(room.creator())) add(member, id, new Action.Join(), at + 1);
       involve(member, id);
+    }
+  }
+
+  private void inviteAll(RoomSpec room, Scenario scenario, double at) {
+    Set<String> guests = room.founders();
+    for (Step.Chat step : scenario.steps(Step.Chat.class))
+      if (step.room().equals(room.id())) guests.add(step.node());
+    guests.remove(room.creator());
+    for (String guest : guests) {
+      keep(cast.device(guest).enrolment());
+      add(room.creator(), room(room.id()), new Action.Invite(cast.user(guest)), at);
     }
   }
 
@@ -186,8 +199,10 @@ public final class Setup {
     Device device = cast.device(node);
     keep(device.enrolment());
     try {
+      Action sealed =
+          history.sealing().sealer.seal(device, room, action, share -> add(node, room, share, at));
       RoomEvent event =
-          history.compose(device, room, action, wallAtZeroMillis(node) + Math.round(at * 1000));
+          history.compose(device, room, sealed, wallAtZeroMillis(node) + Math.round(at * 1000));
       keep(event);
       return event;
     } catch (Refused e) {

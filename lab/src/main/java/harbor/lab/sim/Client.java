@@ -121,10 +121,11 @@ final class Client implements Listener {
   private void display(Placed message, Delivery delivery) {
     if (delivery == Delivery.ONLY_ON_THIS_DEVICE) return;
     outbox.execute(() -> audit.showsLeft(message.id()));
-    outbox.execute(() -> screen.showsLeft(textOf(message)));
+    String text = textOf(message);
+    outbox.execute(() -> screen.showsLeft(text));
   }
 
-  private static RoomSight sightOf(Room room) {
+  private RoomSight sightOf(Room room) {
     return new RoomSight(
         room.id(),
         messagesOf(room).stream()
@@ -150,7 +151,12 @@ final class Client implements Listener {
     return messages;
   }
 
-  private static String textOf(Placed message) {
-    return ((Body.Message) message.roomEvent().body()).text();
+  private String textOf(Placed message) {
+    Room sealed = replica.history().sealedRoom(message.room());
+    Placed opened =
+        sealed == null
+            ? message
+            : replica.history().sealing().opener.open(replica.device(), sealed, message);
+    return ((Body.Message) opened.roomEvent().body()).text();
   }
 }
