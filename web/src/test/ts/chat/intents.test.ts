@@ -120,8 +120,8 @@ const cases: [path: string, request: unknown, right: Fields, wrong: Partial<Fiel
   [
     "/createRoom",
     { preset: "private_chat" },
-    { kind: KIND.create, room: VENUE, body: [1, ...USUAL, 0] },
-    [{ body: [0, ...USUAL, 0] }, { body: [1, ...USUAL, 1, 2, 100] }],
+    { kind: KIND.create, room: VENUE, body: [2, ...USUAL, 0] },
+    [{ body: [0, ...USUAL, 0] }, { body: [1, ...USUAL, 0] }, { body: [2, ...USUAL, 1, 2, 100] }],
   ],
 ];
 

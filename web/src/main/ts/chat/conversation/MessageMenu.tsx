@@ -41,7 +41,13 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, 
       onClose={onClose}
       items={[
         mayPost && { label: "Reply", icon: "reply", onSelect: () => room.draft.reply(message.id) },
-        mayPost && own && { label: "Edit", icon: "edit", onSelect: () => room.draft.edit(message) },
+        mayPost &&
+          own &&
+          !message.isLocked && {
+            label: "Edit",
+            icon: "edit",
+            onSelect: () => room.draft.edit(message),
+          },
         { label: "Copy text", icon: "copy", onSelect: () => copy(message.text) },
         !own && { label: "About the sender", icon: "person", onSelect: onPerson },
         mayPin(room) && { label: pinned ? "Unpin" : "Pin", icon: "pin", onSelect: togglePin },

@@ -44,7 +44,13 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
     event.preventDefault();
     openMenu((event.target as Element).querySelector(".bubble"));
   };
-  const traits = { own, continued, gone: !readable, mentioning: room.mentionsUser(message) };
+  const traits = {
+    own,
+    continued,
+    gone: !readable,
+    unreadable: message.isLocked,
+    mentioning: room.mentionsUser(message),
+  };
   const isNamed = !own && !continued;
   // A keyboard or a screen reader gets there through the message's menu.
   const opensCard = { class: "person", onClick: () => onPerson(sender) };

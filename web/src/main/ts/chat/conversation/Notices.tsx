@@ -13,9 +13,10 @@ export function Start({ room }: { room: Room }) {
   if (!room.timeline.complete.value) return <p class="notice">Loading earlier messages…</p>;
   return (
     <div class="start">
-      <Avatar id={room.id} name={name} size="large" />
+      <Avatar id={room.state.partner.value ?? room.id} name={name} size="large" />
       <p>
         {room.session.status.value?.catching_up ? "Still catching up on " : "This is the start of "}
+        {room.state.partner.value && "your conversation with "}
         <bdi>{name}</bdi>.
       </p>
     </div>

@@ -1,8 +1,9 @@
 import { sha256 } from "@noble/hashes/sha2.js";
-import { Reader } from "../roaming/drafts";
+import { expect, Reader } from "../roaming/drafts";
 import {
   type DeviceKey,
   drawKey,
+  encryptionKeyOf,
   fromBase64,
   getPublicKey,
   join,
@@ -17,7 +18,6 @@ import {
 const CODE = /harbor:badge\/(\d+)\/([\w-]*)/;
 const CHALLENGE_BYTES = 32;
 const ENROLMENT_HEADER = 0x60;
-const NO_ENCRYPTION_KEY = 0;
 const [NAME_HASH_BYTES, SALT_BYTES] = [20, 8];
 /** A badge's second field. Below the first of these it is an old badge's role. */
 const [BY_VENUE, BY_DESK] = [0x10, 0x20];
@@ -62,9 +62,15 @@ export class Badge {
     return toBase64(join(this.issued, this.label));
   }
 
-  enrol(deviceKey: string): string {
+  /** A hosted device enrols no encryption key, which is how others know it for one. */
+  enrol(deviceKey: string, encryptionKey?: Uint8Array): string {
     const key = exactly(KEY_BYTES, deviceKey);
-    const content = join([ENROLMENT_HEADER], this.issued, key, [NO_ENCRYPTION_KEY]);
+    const content = join(
+      [ENROLMENT_HEADER],
+      this.issued,
+      key,
+      encryptionKey ? [1, ...encryptionKey] : [0],
+    );
     return toBase64(
       join(content, this.label, sign(statement("event", this.venue, content), this.seed)),
     );
@@ -73,7 +79,7 @@ export class Badge {
   /** Makes this browser a device of the badge. */
   enrolBrowser(): DeviceKey {
     const { seed, publicKey } = drawKey();
-    const enrolment = this.enrol(publicKey);
+    const enrolment = this.enrol(publicKey, encryptionKeyOf(fromBase64(seed)));
     return { venue: toBase64(this.venue), badge: this.publicPart(), enrolment, seed };
   }
 
@@ -84,29 +90,44 @@ export class Badge {
   }
 }
 
+/** Reads a badge, up to its label. */
+export function readBadge(from: Reader) {
+  const signed = (purpose: "badge" | "desk", start: number) => {
+    const [claims, signature] = [from.since(start), from.bytes(SIGNATURE_BYTES)];
+    return (venue: Uint8Array, by: Uint8Array) =>
+      verify(signature, statement(purpose, venue, claims), by);
+  };
+  const readDesk = () => {
+    const [start, first, last, key] = [
+      from.at,
+      from.varint(),
+      from.varint(),
+      from.bytes(KEY_BYTES),
+    ];
+    return { key, mayIssue: first <= user && user <= last, isSigned: signed("desk", start) };
+  };
+  const [start, user, form] = [from.at, from.varint(), from.u8()];
+  const isOld = form < ROLES;
+  expect(isOld || form === BY_DESK || (form >= BY_VENUE && form < BY_VENUE + ROLES), "badge");
+  const nameOrHash = from.bytes(isOld ? from.varint() : NAME_HASH_BYTES);
+  const key = from.bytes(KEY_BYTES);
+  const desk = form === BY_DESK ? readDesk() : undefined;
+  const isSigned = signed("badge", start);
+  const isIssuedBy = (venue: Uint8Array) =>
+    (!desk || (desk.mayIssue && desk.isSigned(venue, venue))) &&
+    isSigned(venue, desk?.key ?? venue);
+  return { user, key, nameHash: isOld ? undefined : nameOrHash, isIssuedBy };
+}
+
 /** How much of a named badge comes before its label. 0 unless it is the venue's, for this key. */
 function checkedLength(named: Uint8Array, venue: Uint8Array, key: Uint8Array): number {
   const from = new Reader(named);
-  const isSigned = (purpose: "badge" | "desk", start: number, by: Uint8Array) => {
-    const claims = statement(purpose, venue, named.subarray(start, from.at));
-    return verify(from.bytes(SIGNATURE_BYTES), claims, by);
-  };
-  const [user, form] = [from.varint(), from.u8()];
-  const isOld = form < ROLES;
-  if (!isOld && form !== BY_DESK && (form < BY_VENUE || form >= BY_VENUE + ROLES)) return 0;
-  const nameOrHash = from.bytes(isOld ? from.varint() : NAME_HASH_BYTES);
-  if (!same(from.bytes(KEY_BYTES), key)) return 0;
-  let issuer = venue;
-  if (form === BY_DESK) {
-    const [start, first, last] = [from.at, from.varint(), from.varint()];
-    issuer = from.bytes(KEY_BYTES);
-    if (!isSigned("desk", start, venue) || user < first || user > last) return 0;
-  }
-  if (!isSigned("badge", 0, issuer)) return 0;
+  const badge = readBadge(from);
+  if (!same(badge.key, key) || !badge.isIssuedBy(venue)) return 0;
   const length = from.at;
-  if (!isOld) {
+  if (badge.nameHash) {
     const hash = sha256(join(from.bytes(SALT_BYTES), from.bytes(from.varint())));
-    if (!same(hash.subarray(0, NAME_HASH_BYTES), nameOrHash)) return 0;
+    if (!same(hash.subarray(0, NAME_HASH_BYTES), badge.nameHash)) return 0;
   }
   return from.rest().length === 0 ? length : 0;
 }

@@ -2,7 +2,7 @@ import { useSignal, useSignalEffect } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
+import { badgeOf, VENUE_ITSELF } from "../model/Roll";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
@@ -10,6 +10,7 @@ import { Mistake, onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
 import { matching } from "./MemberList";
 import { StaffMark } from "./StaffMark";
+import { type Person, usePeople } from "../people/usePeople";
 
 const SHOWN_MAX = 6;
 
@@ -30,7 +31,8 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
       if (each.membership.value === "join") void each.state.roll.loadAll();
     }
   });
-  const found = candidates(room, term.value);
+  const inVenue = usePeople(room.session, term.value)?.people ?? [];
+  const found = candidates(room, term.value, inVenue);
   return (
     <Dialog title="Invite people" onClose={onClose}>
       <SearchBox label="Name or badge number" term={term} focused />
@@ -38,6 +40,9 @@ export function Invite({ room, onClose }: { room: Room; onClose(): void }) {
         <p class="problem" role="alert">
           {problem.value}
         </p>
+      )}
+      {room.readers.isSealed.value && (
+        <p class="quiet">They can read what is written from their invitation on.</p>
       )}
       <ul class="rows candidates">
         {found.length === 0 && (
@@ -79,15 +84,15 @@ async function requirePerson({ session }: Room, user: string) {
     throw new Mistake(`Badge ${badge} is one of the venue’s servers, and not a person.`);
 }
 
-/** People from the user's other rooms. Anyone else is known only by the number on their badge. */
-function candidates(room: Room, term: string): Member[] {
+/** People from the user's other rooms come first. */
+function candidates(room: Room, term: string, inVenue: Person[]): Person[] {
   const known = new Map(room.session.rooms.value.flatMap(({ state }) => [...state.members.value]));
   const number = /^u?([1-9]\d{0,8})$/.exec(term.trim())?.[1];
   const user = `@u${number}:harbor`;
-  const found: Member[] = number
-    ? [known.get(user) ?? { user, name: `Badge ${badgeOf(user)}`, membership: "leave" }]
-    : matching([...known.values()], term);
-  const isOut = ({ user }: Member) =>
+  const found: Person[] = number
+    ? [known.get(user) ?? { user, name: `Badge ${badgeOf(user)}` }]
+    : [...matching([...known.values()], term), ...inVenue.filter(({ user }) => !known.has(user))];
+  const isOut = ({ user }: Person) =>
     !["join", "ban"].includes(room.state.members.value.get(user)?.membership ?? "");
   return found.filter((each) => isOut(each) && each.user !== VENUE_ITSELF).slice(0, SHOWN_MAX);
 }

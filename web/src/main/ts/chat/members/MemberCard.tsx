@@ -1,6 +1,6 @@
 import { useSignal } from "@preact/signals";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member } from "../model/Roll";
+import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
@@ -9,6 +9,8 @@ import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
 import { StaffMark } from "./StaffMark";
 import { useAnyway } from "./useAnyway";
 import { mayBanFromVenue, VenueBan } from "./VenueBan";
+import { openDirect } from "../people/direct";
+import { ActionButton } from "../ui/ActionButton";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
   return {
@@ -58,6 +60,11 @@ export function MemberCard({ room, member, onClose }: Props) {
         Badge {badgeOf(member.user)} · {standingOf(room, member) ?? "Member"}
         {member.staff && <StaffMark />}
       </p>
+      {member.user !== session.user && member.user !== VENUE_ITSELF && (
+        <ActionButton class="action" act={() => openDirect(session, member.user).then(onClose)}>
+          <Icon name="lock" /> Write privately
+        </ActionButton>
+      )}
       {[...deedsUpon(room, member), ...blocking].map((deed) => (
         <button
           key={deed.label}

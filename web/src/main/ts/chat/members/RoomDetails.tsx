@@ -10,6 +10,7 @@ import { Icon, type IconName } from "../ui/Icon";
 import { counted } from "../ui/words";
 import { Invite } from "./Invite";
 import { MemberList } from "./MemberList";
+import { WhoCanRead } from "../sealing/Privacy";
 
 interface DialogProps {
   room: Room;
@@ -40,6 +41,7 @@ export function RoomDetails({ room }: { room: Room }) {
             <p class="quiet">
               {counted(state.peopleCount.value, "member")} ·{" "}
               {state.joinRule.value === "public" ? "Anyone may join" : "By invitation"}
+              {room.readers.isSealed.value ? " · End-to-end encrypted" : " · Not encrypted"}
               {room.official.value && " · Made by the organisers"}
             </p>
           </div>
@@ -47,6 +49,7 @@ export function RoomDetails({ room }: { room: Room }) {
             {state.may(session.user, "invite") && offer(Invite, "invite", "Invite")}
             {state.may(session.user, "state_default") && offer(Edit, "edit", "Edit room")}
             {linkTo(room) && offer(DoorSign, "code", "QR code")}
+            {room.readers.isSealed.value && offer(WhoCanRead, "lock", "Devices")}
             {offer(Leave, "leave", "Leave")}
           </div>
           <MemberList room={room} />

@@ -1,7 +1,7 @@
 import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import type { Named } from "../text/names";
-import type { RoomEvent } from "./events";
+import { type RoomEvent, SEALED } from "./events";
 import {
   BEHIND,
   isFinal,
@@ -55,6 +55,8 @@ export interface Outgoing {
   deed: Deed;
   /** The state events that let the user write it. A host that lacks one cannot refuse for good. */
   seen?: string[];
+  /** Whether this browser is to encrypt it. It is settled as it is written, so no host has a say. */
+  isSealed?: true;
   /** The time in the order of the last event that the user had seen. */
   after?: number;
   /** For a reply whose place is kept while later messages go ahead: since when. */
@@ -101,6 +103,7 @@ interface Options {
   durable?: Table<Kept>;
   /** Whether another node may take what this one has no room for. */
   roams?: boolean;
+  sealsIn?(room: string): boolean;
   mentionedIn?(room: string, text: string, picked?: Named[]): Promise<string[]>;
 }
 
@@ -153,6 +156,7 @@ export class Outbox {
     const turn = Math.max(time, ...last.map((entry) => parseInt(entry?.id ?? "0") + 1));
     const id = `${String(turn).padStart(15, "0")}-${crypto.getRandomValues(new Uint32Array(2)).join("-")}`;
     const entry: Outgoing = { id, room, time, deed, seen, after, tentative: true };
+    if (deed.kind !== "redact" && this.options.sealsIn?.(room)) entry.isSealed = true;
     // At once, since a page that is closed now would not see the durable write through.
     if (!this.shelf.put(id, entry)) return false;
     return this.inTurn(async () => {
@@ -443,7 +447,11 @@ export class Outbox {
     this.options.signer?.noteSeen(room, after);
     const send = (deed: Deed) => {
       const { path, body } = requestOf(room, id, deed);
-      return this.request<{ event_id: string }>("PUT", path, { ...body, [SEEN]: seen });
+      return this.request<{ event_id: string }>("PUT", path, {
+        ...body,
+        [SEEN]: seen,
+        ...(entry.isSealed && { [SEALED]: true }),
+      });
     };
     try {
       const receipt = await send(deed);

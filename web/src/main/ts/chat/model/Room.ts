@@ -22,6 +22,7 @@ import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
 import { tableOf } from "./Table";
 import { Timeline, UNEXPLAINED } from "./Timeline";
+import type { Readers } from "../sealing/Readers";
 
 const WATCHED_MAX = 200;
 
@@ -35,6 +36,7 @@ export class Room {
   /** Whether an organiser made it. */
   readonly official = signal(false);
   readonly state: RoomState;
+  readonly readers: Readers;
   readonly timeline: Timeline;
   readonly reading: Reading;
   readonly draft: Draft;
@@ -90,7 +92,8 @@ export class Room {
         counts: (id) => this.counts(id),
       },
     );
-    this.state = new RoomState(new Roll(id, session.request));
+    this.state = new RoomState(new Roll(id, session.request), session.user);
+    this.readers = session.readersOf(id);
     this.mentions = new Mentions(session.user, this.state.roll);
     this.timeline = new Timeline(id, session.request, {
       named: (members) => this.state.roll.fill(members),
@@ -159,13 +162,23 @@ export class Room {
       ...withdrawn.flatMap((id) => this.timeline.get(id) ?? []),
       ...sync.timeline.events.filter((event) => event.sender === user),
     ]);
+    this.followReaders([...sync.state.events, ...sync.timeline.events]);
     return this.arrivals;
+  }
+
+  private followReaders(events: StateEvent[]) {
+    if (this.state.saysSealed) this.readers.noteSealed();
+    const members = events.filter(({ type }) => type === "m.room.member") as RoomEvent[];
+    if (!this.readers.isSealed.peek() || members.length === 0) return;
+    this.readers.noteMembers(members);
+    void this.readers.refresh();
   }
 
   invite(state: StateEvent[]) {
     this.state.apply(state, true);
     this.inviter.value = state.find((event) => event.state_key === this.session.user)?.sender ?? "";
     this.membership.value = "invite";
+    this.followReaders([]);
   }
 
   /** False if the browser could not store it. */

@@ -1,6 +1,6 @@
 import { computed, signal } from "@preact/signals";
 import { isBlank } from "../text/scripts";
-import type { RoomEvent, StateEvent } from "./events";
+import { type RoomEvent, SEALED, type StateEvent } from "./events";
 import { type Roll, VENUE_ITSELF } from "./Roll";
 
 /** Of a larger room's newcomers, the stream tells only how many there are. */
@@ -24,7 +24,20 @@ export class RoomState {
   private readonly settings = signal(new Map<string, StateEvent>());
   private readonly toldCount = signal<number | undefined>(undefined);
 
-  readonly name = computed(() => roomName(this.text("m.room.name", "", "name")));
+  readonly name = computed(() => {
+    const partner = this.partner.value;
+    if (!partner) return roomName(this.text("m.room.name", "", "name"));
+    return this.nameOf(partner) + (this.joinedCount.value > 2 ? " and others" : "");
+  });
+  /** The other person, if it is a direct conversation that nobody has given a name. */
+  readonly partner = computed(() => {
+    if (this.text("m.room.name", "", "name")) return undefined;
+    const [creator, invitees] = [this.text("m.room.create", "", "creator"), this.setting("direct")];
+    if (creator === this.user) return /^@u\d+:harbor$/.test(invitees ?? "") ? invitees : undefined;
+    const isInvited =
+      this.members.value.has(this.user) && this.roll.eventsOf([this.user])[0]!.content.is_direct;
+    return isInvited || invitees === this.user ? creator : undefined;
+  });
   readonly topic = computed(() => this.text("m.room.topic", "", "topic"));
   readonly archived = computed(() => this.setting("archived") === "true");
   readonly slowModeSeconds = computed(() => Number(this.setting("slow_mode")) || 0);
@@ -43,7 +56,15 @@ export class RoomState {
     return this.joinedCount.value - Number(creator === VENUE_ITSELF);
   });
 
-  constructor(readonly roll: Roll) {}
+  constructor(
+    readonly roll: Roll,
+    private readonly user = "",
+  ) {}
+
+  /** By the present host's word. `Readers` remembers it. */
+  get saysSealed(): boolean {
+    return this.content("m.room.create", "")?.[SEALED] === true;
+  }
 
   apply(events: StateEvent[], whole: boolean, joinedCount?: number) {
     if (!whole && (joinedCount ?? 0) > Math.max(CROWD_MEMBERS, this.toldCount.peek() ?? 0))

@@ -15,6 +15,8 @@ import { Shelf } from "./Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS, streamPath, syncOf } from "./stream";
 import { tableOf } from "./Table";
 import { UrgentNews } from "./UrgentNews";
+import { openAll } from "../sealing/opening";
+import { Readers } from "../sealing/Readers";
 
 /** What the node has taken comes back on the stream within this time, if it ever does. */
 const ECHO_MILLIS = 10_000;
@@ -37,6 +39,8 @@ export class Session {
   readonly hosted = signal(false);
   /** With any membership: a room stays after a leave or a ban. */
   readonly rooms = signal<readonly Room[]>([]);
+  /** Its answers have plain text in place of what was sealed to this browser. */
+  readonly request: Request;
   readonly blocked: BlockList;
   readonly deliveries: Deliveries;
   /** Why the login no longer holds. */
@@ -46,6 +50,7 @@ export class Session {
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
   private readonly listeners = new Set<MessageListener>();
+  private readonly readers = new Map<string, Readers>();
   private stopped = false;
   private stream = new AbortController();
   private since: string | undefined;
@@ -54,11 +59,15 @@ export class Session {
 
   constructor(
     readonly user: string,
-    readonly request: Request,
+    request: Request,
     storage: Storage,
     /** Only for a browser that keeps its own key, and so can use any host. */
     readonly hosts?: Hosts,
   ) {
+    this.request = hosts
+      ? async <T>(...call: Parameters<Request>) => this.unseal(await request<T>(...call))
+      : request;
+    if (hosts) hosts.signer.sealer.witnessOf = (room) => this.readersOf(room);
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.blocked = new BlockList(user, request, this.shelf);
@@ -67,12 +76,34 @@ export class Session {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
       signer: hosts?.signer,
       roams: hosts !== undefined,
+      sealsIn: (room) => hosts !== undefined && this.readersOf(room).isSealed.peek(),
       mentionedIn: (room, text, picked) => this.mentionsOf(room).listFor(text, picked),
     });
   }
 
   room(id: string): Room | undefined {
     return this.rooms.value.find((room) => room.id === id);
+  }
+
+  /** The outbox may need these before any sync has told of the room. */
+  readersOf(room: string): Readers {
+    if (!this.readers.has(room))
+      this.readers.set(room, new Readers(room, this, this.shelf.within(room)));
+    return this.readers.get(room)!;
+  }
+
+  get isStopped(): boolean {
+    return this.stopped;
+  }
+
+  /** Decrypts what a host's answer has for this browser. */
+  private async unseal<T>(answer: T): Promise<T> {
+    if (!this.hosts) return answer;
+    await openAll(answer, this.hosts.signer.sealer.keys, this.hosts.request, {
+      has: (room) => this.readersOf(room).isSealed.peek(),
+      add: (room) => this.readersOf(room).noteSealed(),
+    });
+    return answer;
   }
 
   /** Tells of each message that someone else sends from now on. Returns the way to stop that. */
@@ -160,6 +191,7 @@ export class Session {
   reload() {
     this.blocked.reload();
     this.urgent.reload();
+    for (const readers of this.readers.values()) readers.reload();
     this.outbox.reload();
     for (const room of this.rooms.value) {
       room.reading.reload();

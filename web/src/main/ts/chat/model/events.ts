@@ -3,6 +3,12 @@
 export type Delivery = "only_on_this_device" | "left_this_device" | "reached_home";
 export type Membership = "join" | "invite" | "leave" | "ban";
 
+/** In a creation, that its room is encrypted. In a post, the event to open. In a request, to seal it. */
+export const SEALED = "chat.harbor.sealed";
+/** In a post of such a room whose text only says why it cannot be read. */
+export const UNREADABLE = "chat.harbor.unreadable";
+export type Unreadable = "key_awaited" | "no_key" | "damaged";
+
 export interface RoomEvent {
   event_id: string;
   type: string;
@@ -30,6 +36,7 @@ export interface RoomEvent {
     "chat.harbor.delivery"?: Delivery;
     "chat.harbor.withdrawn"?: string;
     "chat.harbor.withdrawn_text"?: string;
+    [SEALED]?: string;
     "chat.harbor.edits"?: string;
     /** Set by the page, on a message that it has shown and that its present host lacks. */
     "chat.harbor.absent"?: boolean;

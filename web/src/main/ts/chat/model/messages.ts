@@ -1,4 +1,4 @@
-import { isEdit, orderOf, verdictOf, type RoomEvent } from "./events";
+import { isEdit, orderOf, UNREADABLE, verdictOf, type RoomEvent } from "./events";
 
 /** A message as it reads now, after its edits, reactions and deletion. */
 export interface Message {
@@ -21,6 +21,8 @@ export interface Message {
   isAbsent?: boolean;
   /** Whether it was withdrawn, and has been brought back. It then notifies nobody. */
   isRestored?: boolean;
+  /** Whether its text only says why this device cannot decrypt it. */
+  isLocked?: boolean;
   reactions?: RoomEvent[];
 }
 
@@ -49,7 +51,7 @@ export function messagesIn(events: readonly RoomEvent[]): Message[] {
     const target = messages.get(event.content["m.relates_to"]?.event_id ?? "");
     if (!target || !isReadable(target) || deletion || verdictOf(event)) continue;
     if (isEdit(event)) revise(target, event);
-    else (target.reactions ??= []).push(event);
+    else if (!event.content[UNREADABLE]) (target.reactions ??= []).push(event);
   }
   return [...messages.values()];
 }
@@ -80,6 +82,7 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
     mentioned: mentions && (mentions.user_ids ?? []),
     deletion,
     withdrawn,
+    isLocked: UNREADABLE in content,
     isAbsent: event.unsigned["chat.harbor.absent"],
     isRestored: event.unsigned["chat.harbor.restored"],
   };
@@ -88,4 +91,5 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
 function revise(message: Message, edit: RoomEvent) {
   message.text = edit.content["m.new_content"]?.body ?? message.text;
   message.edit = edit;
+  message.isLocked = UNREADABLE in edit.content;
 }

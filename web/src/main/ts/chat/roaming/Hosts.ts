@@ -13,6 +13,7 @@ import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import { BadDraft } from "./drafts";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
+import type { Told } from "../sealing/Auditor";
 
 // A host that loses power closes no connection. Together these three move a page within 3 s.
 const HEARTBEAT_MILLIS = 1_000;
@@ -113,6 +114,11 @@ export class Hosts {
   /** See `Resender.sendAgain`. */
   sendAgain() {
     return this.atOneHost((send) => this.signer.resender.sendAgain(send));
+  }
+
+  /** See `Sealer.grant`. */
+  grant(room: string, grants: Told["grants"]) {
+    return this.atOneHost((send) => this.signer.sealer.grant(send, room, grants));
   }
 
   /** One request may be several exchanges, and all must go to the same host. */

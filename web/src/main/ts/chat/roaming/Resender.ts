@@ -7,6 +7,7 @@ import { asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from "./places"
 import { draftOf, isInOrder, type Signed, type SignedLog } from "./SignedLog";
 import type { Signer } from "./Signer";
 import type { Uploader } from "./Uploader";
+import { readShare, shareOf } from "../sealing/Epoch";
 
 /** See `catchHostUp`. */
 const ORDER_PATIENCE_MILLIS = 120_000;
@@ -20,7 +21,7 @@ export class Resender {
   constructor(
     private readonly log: SignedLog,
     private readonly uploader: Uploader,
-    private readonly signer: Pick<Signer, "writeOnce" | "writeSuspended" | "signed">,
+    private readonly signer: Pick<Signer, "writeOnce" | "writeSuspended" | "signed" | "sealer">,
   ) {}
 
   /**
@@ -116,15 +117,21 @@ export class Resender {
     place: Place,
   ): Promise<Signed | undefined> {
     const [draft, name] = [draftOf(event), copyName(event.eventId)];
-    const request = requestFor(draft, event.room, name, target);
+    // The copy of a sealed post gets a key share of its own, if it needs one.
+    if (readShare(draft.body)) return undefined;
+    const { sealer } = this.signer;
+    const plain = shareOf(draft) && (await sealer.reopen(send, event.room, draft));
+    const request = requestFor({ ...draft, body: plain || draft.body }, event.room, name, target);
     if (!request) return undefined;
     const { path, body } = request;
-    const [intent] = intentsOf("PUT", path, body);
+    const asked = intentsOf("PUT", path, body)[0]!;
+    const [ask, intent] = plain
+      ? await sealer.prepare(send, name, asked, { ...body })
+      : [asking(send, "PUT", path, body), asked];
     // A deletion has no place among the messages.
     const where = draft.kind === "redaction" ? { notBefore: place.notBefore } : place;
-    const ask = asking(send, "PUT", path, body);
     try {
-      return await this.signer.writeOnce(send, ask, intent!, name, where);
+      return await this.signer.writeOnce(send, ask, intent, name, where);
     } catch (failure) {
       if (!target || !(failure instanceof Refusal) || failure.status !== 404) throw failure;
       return draft.kind === "message" ? this.copy(send, event, undefined, place) : undefined;

@@ -1,6 +1,6 @@
 import { HARBOR, Refusal } from "../../common/api";
 import { BEHIND, isFinal, Rejected, type Request, Unconfirmed } from "../model/requests";
-import { chainOf, expect, hashOf, idOf, parse, type Parsed } from "./drafts";
+import { chainOf, expect, hashOf, idOf, parse, type Parsed, withBody } from "./drafts";
 import { check, hexOf, type Intent, intentsOf, numberOf } from "./intents";
 import { type NeedsPage, newNeeds } from "./needs";
 import { type Ask, asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from "./places";
@@ -8,6 +8,7 @@ import { Resender } from "./Resender";
 import { draftOf, type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
 import { type DeviceKey, fromBase64, publicKeyOf, signAs, toBase64 } from "./signing";
 import { Uploader } from "./Uploader";
+import { Sealer, wantsSealing } from "../sealing/Sealer";
 
 const FROM_OUTBOX = /^\/rooms\/[^/]+\/(?:send|redact)\/[^/]+\/([^/]+)$/;
 /** No event's clock and advance add up to this. A host could not even be asked to follow it. */
@@ -37,6 +38,7 @@ export class Signer {
   readonly log: SignedLog;
   readonly uploader: Uploader;
   readonly resender: Resender;
+  readonly sealer: Sealer;
   /** For each room, the latest time in the order that the user has seen. */
   private readonly seenTimes = new Map<string, number>();
   private readonly deviceTag: string;
@@ -49,6 +51,7 @@ export class Signer {
     this.log = new SignedLog(tables);
     this.uploader = new Uploader(this.log);
     this.resender = new Resender(this.log, this.uploader, this);
+    this.sealer = new Sealer(device, this);
     this.deviceTag = hashOf(publicKeyOf(device)).slice(0, 6);
   }
 
@@ -78,12 +81,13 @@ export class Signer {
     const intents = intentsOf(method, path, body);
     if (intents.length === 0) return send<T>(method, path, body);
     if (this.uploader.owesUpload) await this.uploader.uploadAll(send);
-    const ask = asking<T>(send, method, path, body);
-    const [intent, events] = [intents[0]!, await this.log.events()];
+    const name = decodeURIComponent(FROM_OUTBOX.exec(path)?.[1] ?? "");
+    const [ask, intent] = wantsSealing(body)
+      ? await this.sealer.prepare(send, name, intents[0]!, body)
+      : [asking(send, method, path, body), intents[0]!];
+    const events = await this.log.events();
     const notBefore = intent.kind === "create" ? 0 : await this.notBefore(intent.room!, events);
-    const encodedName = FROM_OUTBOX.exec(path)?.[1];
-    if (!encodedName) return this.writeSuspended(send, ask, intents, { notBefore });
-    const name = decodeURIComponent(encodedName);
+    if (!name) return this.writeSuspended(send, ask as Ask<T>, intents, { notBefore });
     const kept = await this.log.placeOf(name);
     const place = kept ? placeAt(kept, events) : { notBefore };
     return { event_id: (await this.writeOnce(send, ask, intent, name, place)).eventId } as T;
@@ -198,7 +202,7 @@ export class Signer {
     }
     this.resender.noteTimelyDraft(room);
 
-    const signed = this.signed(bytes, room, time);
+    const signed = this.signed(intent.fill ? withBody(draft, intent.fill) : bytes, room, time);
     // The enrolment is kept with the events, since signing out deletes the login's copy.
     const first = { ...offered, needs: [this.device.enrolment, ...(offered.needs ?? [])] };
     const held = await this.log.needsIn(signed.room);

@@ -75,6 +75,7 @@ export class Reader {
   hex = (length: number) => bytesToHex(this.bytes(length));
   id = () => this.hex(ID_BYTES);
   optionalId = () => (this.u8() ? this.id() : undefined);
+  since = (start: number) => this.all.subarray(start, this.at);
   rest = () => this.bytes(this.all.length - this.at);
 
   varint = (): number => {
@@ -122,6 +123,8 @@ export interface Parsed extends Ties {
   after: string[];
   /** Its clock and its advance. Talk is ordered then, and an act no earlier. */
   declaredTime: number;
+  /** All before its body, the salt included. */
+  head: Uint8Array;
   /** Without its salt. */
   body: Uint8Array;
   /** What the signature covers: the event, with a hash in place of its text. */
@@ -162,10 +165,33 @@ export function parse(event: Uint8Array): Parsed {
   const after = flags & HAS_AFTER ? from.list(from.id) : [];
   from.bytes(((flags >> 4) & 3) * HINT_BYTES);
   const isSalted = POSTS.includes(kind) || kind === (version === VERSION ? "profile" : "opaque");
-  const signedContent = isSalted ? withHashedBody(unsigned, from.at, version) : unsigned;
+  const saltAt = from.at;
   if (isSalted) from.bytes(SALT_BYTES);
-  const header = { version, kind, user, device, clock, target, after };
-  return { ...header, ...ties, declaredTime, body: from.rest(), signedContent };
+  const [head, body] = [from.since(0), from.rest()];
+  return {
+    version,
+    kind,
+    user,
+    device,
+    clock,
+    target,
+    after,
+    declaredTime,
+    head,
+    body,
+    // A post that is only being opened needs no hash.
+    get signedContent() {
+      return isSalted ? withHashedBody(unsigned, saltAt, version) : unsigned;
+    },
+    ...ties,
+  };
+}
+
+/** A post's draft with another body, and with a salt that no host has chosen. */
+export function withBody(draft: Parsed, bodyFor: (salted: Parsed) => Uint8Array): Uint8Array {
+  const head = draft.head.slice();
+  crypto.getRandomValues(head.subarray(-SALT_BYTES));
+  return join(head, bodyFor({ ...draft, head }), new Uint8Array(SIGNATURE_BYTES));
 }
 
 function tiesOfAct(from: Reader, sequence: number): Ties {
@@ -224,12 +250,15 @@ export function deletionOf(message: Known, copy: Known): Uint8Array {
   );
 }
 
-const varint = (value: number): number[] =>
+export const varint = (value: number): number[] =>
   value < 128 ? [value] : [(value % 128) + 128, ...varint(Math.floor(value / 128))];
 
 export function idOf({ signedContent, user }: Parsed, signature: Uint8Array): string {
   const hash = sha256(join(signedContent, signature)).subarray(0, ID_HASH_BYTES);
   return bytesToHex(join(hash, [(user >> 8) & 255, user & 255]));
 }
+
+export const idOfSigned = (event: Uint8Array) =>
+  idOf(parse(event), event.subarray(-SIGNATURE_BYTES));
 
 export const hashOf = (bytes: Uint8Array) => bytesToHex(sha256(bytes));

@@ -9,6 +9,7 @@ import { MEMBER, SEEN } from "../model/requests";
 import type { Levels } from "../model/RoomState";
 import { TALK_MARK } from "../model/SeenEvents";
 import { chainOf, expect, ID_BYTES, type Kind, type Parsed, Reader, VERSION } from "./drafts";
+import { SEALED } from "../model/events";
 
 /** The room of names, creations, and bans from the whole venue. */
 export const VENUE = `!${"00".repeat(ID_BYTES)}:harbor`;
@@ -23,6 +24,8 @@ export interface Intent {
   target?: string;
   /** Reads the whole body, and throws if it says anything else. */
   checkBody(body: Reader): void;
+  /** For a sealed post, whose draft is blank: the body that is signed. */
+  fill?(draft: Parsed): Uint8Array;
 }
 
 /** As the node shows it. The creator is in no event's list. */
@@ -43,6 +46,7 @@ const USUAL_LEVELS: Levels = {
 /** The hex in an id of a room or an event. */
 export const hexOf = (id: string) => id.slice(1, 1 + 2 * ID_BYTES);
 
+export const userOf = (number: number) => `@u${number}:harbor`;
 export const numberOf = (user: string) => parseInt(user.slice("@u".length));
 
 /** The events that a request of the app makes, in order. Any other request makes none. */
@@ -110,13 +114,20 @@ const keeping = (room: string, ids: string[]): Intent => ({
   checkBody: (body) => expect(`${body.list(body.id)}` === `${ids.map(hexOf).sort()}`, "list"),
 });
 
-function post(room: string, content: any): Intent {
-  const { rel_type, event_id, key, "m.in_reply_to": answered } = content["m.relates_to"] ?? {};
-  if (rel_type === "m.annotation") return saying(room, "reaction", key, event_id);
-  if (rel_type === "m.replace")
-    return saying(room, "edit", content["m.new_content"].body, event_id);
+/** The text of a message or an edit, or the key of a reaction. */
+export function wordsIn(content: any): string {
+  const { rel_type, key, "m.in_reply_to": answered } = content["m.relates_to"] ?? {};
+  if (rel_type === "m.annotation") return key;
+  if (rel_type === "m.replace") return content["m.new_content"].body;
   // A node takes off the copy of what is answered, which older Matrix clients put first.
-  const text = answered ? content.body.replace(/^> (\* )?<@.*?\n\n/s, "") : content.body;
+  return answered ? content.body.replace(/^> (\* )?<@.*?\n\n/s, "") : content.body;
+}
+
+function post(room: string, content: any): Intent {
+  const text = wordsIn(content);
+  const { rel_type, event_id, "m.in_reply_to": answered } = content["m.relates_to"] ?? {};
+  if (rel_type === "m.annotation") return saying(room, "reaction", text, event_id);
+  if (rel_type === "m.replace") return saying(room, "edit", text, event_id);
   const asked: string[] = content["m.mentions"]?.user_ids ?? [];
   const checkBody = (body: Reader) => {
     const { mentioned, text: drafted } = readMessage(body.rest());
@@ -127,7 +138,7 @@ function post(room: string, content: any): Intent {
 }
 
 /** No text begins with this byte. */
-const HAS_OPTIONS = 0xff;
+export const HAS_OPTIONS = 0xff;
 
 /** Of a message's options the app asks for mentions alone: no type, thread or call to the room. */
 function readMessage(
@@ -138,12 +149,12 @@ function readMessage(
   const body = new Reader(bytes.subarray(1));
   // In version 2 the root of a thread came next.
   expect(body.u8() === 0 && (version === VERSION || body.optionalId() === undefined), "options");
-  const mentioned = body.list(body.varint).map((number) => `@u${number}:harbor`);
+  const mentioned = body.list(body.varint).map(userOf);
   expect(mentioned.length > 0 && body.u8() === 0, "options");
   return { mentioned, text: body.rest() };
 }
 
-const change = (room: string, kind: Kind, request: any): Intent => ({
+const change = (room: string | undefined, kind: Kind, request: any): Intent => ({
   room,
   kind,
   checkBody(body) {
@@ -192,13 +203,17 @@ function state(room: string, type: string | undefined, key: string, content: any
 
 function creation(request: any): Intent[] {
   const checkBody = (body: Reader) => {
-    expect(body.u8() === (request.preset === "public_chat" ? 0 : 1), "join rule");
+    const isSealed = request.creation_content?.[SEALED] ?? true;
+    expect(body.u8() === (request.preset === "public_chat" ? 0 : isSealed ? 2 : 1), "join rule");
     expectLevels(body, USUAL_LEVELS);
   };
+  const invitees: string[] = request.invite ?? [];
   const settings = ["name", "topic"].filter((key) => request[key] !== undefined);
   return [
     { room: VENUE, kind: "create", checkBody },
     ...settings.map((key) => setting(undefined, key, request[key])),
+    ...(request.is_direct ? [setting(undefined, "direct", invitees.join(" "))] : []),
+    ...invitees.map((user_id) => change(undefined, "invite", { user_id })),
   ];
 }
 

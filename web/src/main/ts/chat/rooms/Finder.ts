@@ -3,6 +3,7 @@ import type { Gap, RoomEvent } from "../model/events";
 import { loneMessage, type Message } from "../model/messages";
 import type { Request } from "../model/requests";
 import type { Room } from "../model/Room";
+import { plain } from "../ui/SearchBox";
 
 export interface Hit {
   room: string;
@@ -26,12 +27,17 @@ export class Finder {
   /** By room, what the node lacked when it searched there. */
   readonly gaps = signal<Record<string, Gap>>({});
   private next: string | undefined;
+  private isAtEnd = false;
+  /** The hits in `sealed` that are not shown yet, the latest first. */
+  private own: Hit[] | undefined;
   private stopped = false;
 
   constructor(
     private readonly request: Request,
     private readonly term: string,
     private readonly room?: string,
+    /** The rooms that only this browser can read, and so must search itself. */
+    private readonly sealed: Room[] = [],
   ) {}
 
   async findMore() {
@@ -39,9 +45,13 @@ export class Finder {
     this.phase.value = "searching";
     this.failure.value = undefined;
     try {
-      do await this.ask(wanted - this.hits.value.length);
-      while (this.next && this.hits.value.length < wanted && !this.stopped);
-      this.phase.value = this.next ? "paused" : "done";
+      this.own ??= await this.findInSealed();
+      // The words that are sought in a sealed room are no business of its host.
+      this.isAtEnd ||= this.sealed.some(({ id }) => id === this.room);
+      while (!this.isAtEnd && this.hits.value.length < wanted && !this.stopped)
+        await this.ask(wanted - this.hits.value.length);
+      if (this.isAtEnd) this.show(this.own.splice(0, wanted - this.hits.value.length));
+      this.phase.value = this.isAtEnd && this.own.length === 0 ? "done" : "paused";
     } catch (failure) {
       batch(() => {
         this.failure.value = failure;
@@ -84,8 +94,39 @@ export class Finder {
       room: result.room_id,
       message: loneMessage(result),
     }));
-    this.hits.value = [...this.hits.value, ...hits];
     this.gaps.value = { ...answer["chat.harbor.gaps"], ...this.gaps.value };
-    this.next = next_batch;
+    const reached = hits[hits.length - 1]?.message.order ?? "~";
+    const passed = this.own!.filter(({ message }) => message.order >= reached).length;
+    const plainHits = hits.filter((hit) => !this.sealed.some(({ id }) => id === hit.room));
+    this.show([...plainHits, ...this.own!.splice(0, passed)]);
+    [this.next, this.isAtEnd] = [next_batch, !next_batch];
+  }
+
+  private show(hits: Hit[]) {
+    this.hits.value = [...this.hits.value, ...hits.sort(latestFirst)];
+  }
+
+  private async findInSealed(): Promise<Hit[]> {
+    const words = wordsOf(this.term);
+    const hits: Hit[] = [];
+    for (const room of this.sealed) {
+      await room.timeline.loadAll();
+      for (const message of room.messages.value) {
+        const text = spaced(message.text);
+        if (!message.isLocked && text && words.every((word) => text.includes(word)))
+          hits.push({ room: room.id, message });
+      }
+    }
+    return hits.sort(latestFirst);
   }
 }
+
+const latestFirst = (a: Hit, b: Hit) => (a.message.order < b.message.order ? 1 : -1);
+
+const spaced = (text: string) => plain(text).replace(/\s+/g, " ");
+
+/** As the node's `SearchTerms`: a phrase in quotes is one word. */
+const wordsOf = (term: string) =>
+  [...spaced(term).matchAll(/["“”„«»]([^"“”„«»]+)["“”„«»]?|[^ ]+/g)].map(([word, phrase]) =>
+    (phrase ?? word).trim(),
+  );

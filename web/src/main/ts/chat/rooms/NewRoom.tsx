@@ -1,11 +1,15 @@
 import type { Session } from "../model/Session";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog, mustShow } from "../ui/FormDialog";
-import { NO_SECRET } from "../ui/words";
+import { useSignal } from "@preact/signals";
+import { createSealedRoom } from "../people/direct";
+import { ENCRYPTED, NOT_ENCRYPTED } from "../sealing/Privacy";
 
 export function NewRoom({ session, onClose }: { session: Session; onClose(): void }) {
+  const isPrivate = useSignal(false);
   const create = async ({ name, topic, preset }: Record<string, string>) => {
     const body = { name: mustShow(name, "The name"), topic: topic?.trim() || undefined, preset };
+    if (isPrivate.value) return replaceRoute(hrefOf("room", await createSealedRoom(session, body)));
     const made = await session.request<{ room_id: string }>("POST", "/createRoom", body);
     replaceRoute(hrefOf("room", made.room_id));
   };
@@ -20,14 +24,28 @@ export function NewRoom({ session, onClose }: { session: Session; onClose(): voi
         <input name="topic" maxLength={500} autoComplete="off" />
       </label>
       <label class="choice">
-        <input type="radio" name="preset" value="public_chat" defaultChecked />
+        <input
+          type="radio"
+          name="preset"
+          value="public_chat"
+          checked={!isPrivate.value}
+          onChange={() => (isPrivate.value = false)}
+        />
         Anyone at the conference may join
       </label>
       <label class="choice">
-        <input type="radio" name="preset" value="private_chat" />
+        <input
+          type="radio"
+          name="preset"
+          value="private_chat"
+          checked={isPrivate.value}
+          onChange={() => (isPrivate.value = true)}
+        />
         Only those who are invited
       </label>
-      <p class="quiet">{NO_SECRET}</p>
+      <p class="quiet" role="status">
+        {isPrivate.value ? ENCRYPTED : NOT_ENCRYPTED}
+      </p>
     </FormDialog>
   );
 }

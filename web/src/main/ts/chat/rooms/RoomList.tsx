@@ -9,6 +9,7 @@ import { briefTime, counted } from "../ui/words";
 import { UNREAD_SHOWN_MAX, unsentIn } from "./counts";
 import { listedRooms, venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
+import { Lock } from "../sealing/Privacy";
 
 const PREVIEW_MAX = 120;
 
@@ -33,6 +34,12 @@ export function RoomList({ session }: { session: Session }) {
             <Icon name="plus" />
           </span>
           Browse rooms
+        </a>
+        <a class="row browse" href={hrefOf("people")}>
+          <span class="avatar">
+            <Icon name="chat" />
+          </span>
+          Write to someone
         </a>
         {past.length > 0 && (
           <details class="past" open={past.some((room) => room.id === openRoomId())}>
@@ -71,6 +78,7 @@ function Row({ room }: { room: Room }) {
         <RoomAvatar room={room} />
         <span class="lines">
           <span class="line">
+            <Lock room={room} />
             <bdi class="name">{room.state.name.value}</bdi>
             {latest && <time>{briefTime(latest.time)}</time>}
           </span>

@@ -49,6 +49,13 @@ export function Search({ session, room }: { session: Session; room?: Room }) {
                 Looks through {hasGap ? "what this device has so far" : "the whole history"} of{" "}
                 {room ? "this room" : "your rooms"}. It needs no internet.
               </p>
+              {sealedAmong(session, room).length > 0 && (
+                <p class="quiet">
+                  {room
+                    ? "This room is searched in your browser, so the gateway does not see the words."
+                    : "The gateway sees these words. To keep them from it, search from inside an encrypted room."}
+                </p>
+              )}
             </Blank>
           )}
         </div>
@@ -68,7 +75,8 @@ function Results({ session, term, room }: { session: Session; term: string; room
     [term],
   );
   const finder = useMemo(
-    () => resumed?.finder ?? new Finder(session.request, term, room?.id),
+    () =>
+      resumed?.finder ?? new Finder(session.request, term, room?.id, sealedAmong(session, room)),
     [term],
   );
   useLayoutEffect(() => {
@@ -107,6 +115,12 @@ function Results({ session, term, room }: { session: Session; term: string; room
     </>
   );
 }
+
+/** The rooms of a search that the host cannot read. */
+const sealedAmong = (session: Session, room?: Room) =>
+  (room ? [room] : session.rooms.value).filter(
+    (each) => session.hosts && each.readers.isSealed.value && each.membership.value === "join",
+  );
 
 interface ResultProps {
   session: Session;

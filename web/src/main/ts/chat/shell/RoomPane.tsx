@@ -8,7 +8,7 @@ import type { Session } from "../model/Session";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
-import { counted, NO_SECRET } from "../ui/words";
+import { counted } from "../ui/words";
 import { Welcome } from "../rooms/Directory";
 import { listedRooms } from "../rooms/order";
 import { Votes } from "../rooms/Votes";
@@ -17,6 +17,7 @@ import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
 import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
+import { ENCRYPTED, NOT_ENCRYPTED, PrivacyNotes } from "../sealing/Privacy";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
 const wide = signal(roomForThree.matches);
@@ -47,6 +48,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
           {isAnnouncements(room) && listedRooms(session).present.length === 1 && (
             <Welcome session={session} />
           )}
+          <PrivacyNotes room={room} />
           <Conversation room={room} focus={part === "event" ? eventId : undefined} />
         </section>
       )}
@@ -56,7 +58,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
 }
 
 function Heading({ room }: { room: Room }) {
-  const { name, topic, peopleCount, joinRule } = room.state;
+  const { name, topic, peopleCount, joinRule, partner } = room.state;
   const joined = room.membership.value === "join";
   return (
     <Bar>
@@ -65,7 +67,9 @@ function Heading({ room }: { room: Room }) {
         <h1 dir="auto">{name.value}</h1>
         {joined && (
           <p class="preview">
-            {[counted(peopleCount.value, "member"), topic.value].filter(Boolean).join(" · ")}
+            {[partner.value ? "Direct message" : counted(peopleCount.value, "member"), topic.value]
+              .filter(Boolean)
+              .join(" · ")}
           </p>
         )}
       </div>
@@ -77,7 +81,7 @@ function Heading({ room }: { room: Room }) {
           Join
         </ActionButton>
       )}
-      {joined && !isAnnouncements(room) && (
+      {joined && !isAnnouncements(room) && !partner.value && (
         <IconLink icon="votes" label="By votes" href={hrefOf("room", room.id, "votes")} />
       )}
       <UrgentButton room={room} />
@@ -120,11 +124,13 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
         {invited && host && (
           <p>
             <bdi>{host.name}</bdi> {host.staff && <StaffMark />} invites you to{" "}
-            <bdi>{invited.name.value}</bdi>.
+            {invited.partner.value ? "a direct conversation" : <bdi>{invited.name.value}</bdi>}.
           </p>
         )}
         {invited?.topic.value && <p>{invited.topic.value}</p>}
-        {invited && <p class="quiet">{NO_SECRET}</p>}
+        {invited && (
+          <p class="quiet">{session.readersOf(id).isSealed.value ? ENCRYPTED : NOT_ENCRYPTED}</p>
+        )}
         <div class="sheet-buttons">
           {invited && (
             <ActionButton act={() => ask("leave").then(() => replaceRoute(hrefOf()))}>

@@ -164,6 +164,12 @@ function SignOut({ session, signOut }: { session: Session; signOut(): void }) {
             You will need your {session.hosted.value ? "badge" : "password"} to sign in again. What
             you have sent stays.
           </p>
+          {session.hosts && session.rooms.value.some((room) => room.readers.isSealed.value) && (
+            <p class="problem">
+              This browser’s key is deleted. After signing in again you cannot read the encrypted
+              messages that you have now.
+            </p>
+          )}
           {waiting > 0 && (
             <p class="problem">{counted(waiting, "message")} will not be sent until you do.</p>
           )}

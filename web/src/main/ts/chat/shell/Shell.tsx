@@ -14,6 +14,7 @@ import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
 import { Settings } from "./Settings";
 import { UrgentBanners } from "./Urgent";
+import { People } from "../people/People";
 
 interface Props {
   session: Session;
@@ -50,6 +51,7 @@ function Page({ session, signOut }: Props) {
   if (page === "settings") return <Settings session={session} signOut={signOut} />;
   if (!session.ready.value) return null;
   if (page === "browse") return <Directory session={session} />;
+  if (page === "people") return <People session={session} />;
   if (page === "search") return <Search session={session} />;
   if (page === "room" && id) return <RoomPane key={id} session={session} id={id} rest={rest} />;
   return (

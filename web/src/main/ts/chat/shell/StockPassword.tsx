@@ -42,6 +42,12 @@ export function StockPassword({ session }: { session: Session }) {
           ? "Enter these in that app now. The password is not shown again."
           : "It signs in here with a password. A new one replaces the last."}
       </p>
+      {session.hosted.value && (
+        <p class="quiet">
+          The gateway keeps that app’s key, and can then read your encrypted rooms. Their members
+          are told so.
+        </p>
+      )}
       <ActionButton class="action" act={begin}>
         <Icon name="key" /> {password.value ? "Get another password" : "Get a password"}
       </ActionButton>

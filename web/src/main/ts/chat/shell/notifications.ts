@@ -37,7 +37,8 @@ export function notify(session: Session): () => void {
     if (performance.now() - (toldAt.get(matter) ?? -Infinity) < GAP_MILLIS) return;
     toldAt.set(matter, performance.now());
     tell(
-      `${room.state.nameOf(message.sender)} in ${room.state.name.value}`,
+      room.state.nameOf(message.sender) +
+        (room.state.partner.value ? "" : ` in ${room.state.name.value}`),
       message.text,
       room,
       hrefOf("room", room.id, "event", message.id),
@@ -55,7 +56,7 @@ export function notify(session: Session): () => void {
 
 function isWanted(interest: Interest, room: Room, message: Message): boolean {
   if (interest !== "mentions") return interest === "everything";
-  return room.mentionsUser(message) || isAnnouncements(room);
+  return room.mentionsUser(message) || isAnnouncements(room) || !!room.state.partner.value;
 }
 
 /** Tells of an invitation, a kick or a ban that comes while the page is open. */

@@ -9,6 +9,3 @@ export function briefTime(millis: number): string {
     ? date.toLocaleTimeString([], { hour: "numeric", minute: "2-digit" })
     : date.toLocaleDateString([], { day: "numeric", month: "short" });
 }
-
-export const NO_SECRET =
-  "No room is secret. Every device carries its messages, unencrypted, so anyone in range can read them.";

@@ -57,6 +57,8 @@ public final class ExportCommand implements Callable<Integer> {
                   .map(each -> history.room(each.id()))
                   .filter(Objects::nonNull)
                   .toList());
+      if (room.isSealed())
+        throw new IOException("that room is end-to-end encrypted, so only its members can read it");
       List<String> warnings = new ArrayList<>();
       boolean isStopped = lag == LagFile.Lag.STOPPED;
       if (lag == LagFile.Lag.BEHIND || (isStopped && node.wasRecovering())) {

@@ -118,6 +118,10 @@ abstract class BrowserTest {
     return closedLater(new Cable(SmallVenue.portOf(home.node())));
   }
 
+  final String overheardOnAir() {
+    return hall.overheard();
+  }
+
   /** Opens the app as the node's owner. */
   final Tab signIn(Host host) throws Exception {
     return browsers.open(host.localAddress() + "/#token=" + host.node().password());

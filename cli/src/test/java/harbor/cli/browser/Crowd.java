@@ -11,6 +11,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.MemoryEventStore;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +42,15 @@ final class Crowd {
   private int badges = FIRST_BADGE;
 
   Crowd(Path folder) throws IOException, Refused {
+    this(folder, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+  }
+
+  Crowd(Path folder, Action.Create creation) throws IOException, Refused {
     file = folder.resolve("crowd.events");
     byte[] seed = PrivateFiles.readSecret(folder.resolve("v/keys/organiser"));
     organiser = new SigningKey(Arrays.copyOf(seed, SigningKey.SEED_BYTES));
     host = new Person("Mo Haddad", null, false);
-    room = host.sign(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+    room = host.sign(EventId.VENUE, creation);
     host.does(new Action.Configure("name", "Main stage"));
   }
 
@@ -103,7 +109,15 @@ final class Crowd {
     }
 
     EventId does(Action action) throws Refused {
-      return sign(room, action);
+      return sign(room, history.sealing().sealer.seal(device, room, action, this::publishShare));
+    }
+
+    private RoomEvent publishShare(Action share) throws Refused {
+      return Objects.requireNonNull(history.placed(sign(room, share))).roomEvent();
+    }
+
+    void hears(Event event) {
+      history.add(event);
     }
 
     void returns() throws IOException {

@@ -50,7 +50,7 @@ class DraftsIT extends BrowserTest {
     olga.button("Invite Ben").click();
     goTo(ben, "");
     ben.find(LINK, "Panel.*invited").click();
-    assertThat(ben.page().getByText("No room is secret")).isVisible();
+    assertThat(ben.page().getByText("Messages are end-to-end encrypted")).isVisible();
     ben.photograph("invited");
     ben.button("Accept").click();
     new Chat(ben).send("Hello");

@@ -1,5 +1,7 @@
 package harbor.cli.browser;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import harbor.node.link.radio.AirDatagram;
 import harbor.node.link.radio.AirDatagram.Attach;
 import harbor.node.link.radio.AirDatagram.Neighbours;
@@ -24,6 +26,7 @@ final class Hall implements AutoCloseable {
   private final DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
   private final Map<Integer, Radio> radios = new HashMap<>();
   private final Set<Integer> away = new HashSet<>();
+  private final StringBuilder overheard = new StringBuilder();
   private long version;
 
   Hall() throws IOException {
@@ -45,6 +48,11 @@ final class Hall implements AutoCloseable {
   synchronized void enter(int station) throws IOException {
     away.remove(station);
     tellAll();
+  }
+
+  /** Every frame so far, a character for each byte. */
+  synchronized String overheard() {
+    return overheard.toString();
   }
 
   private void listen() {
@@ -71,6 +79,7 @@ final class Hall implements AutoCloseable {
     } else if (datagram instanceof Transmit transmit) {
       Radio from = radios.get(transmit.station());
       if (from == null) return;
+      overheard.append(new String(transmit.frame(), ISO_8859_1));
       for (Radio to : neighboursOf(from)) {
         if (to.peer() == transmit.peer()) send(to, new Receive(from.peer(), transmit.frame()));
       }

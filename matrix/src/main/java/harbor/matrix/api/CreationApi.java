@@ -132,7 +132,7 @@ final class CreationApi {
 
   private boolean isSealed() {
     Fields content = body.object("creation_content");
-    if (!content.has(SEALED)) return false;
+    if (!content.has(SEALED)) return rule == JoinRule.INVITE;
     if (content.flag(SEALED) && rule == JoinRule.PUBLIC)
       throw MatrixError.invalid("Only a room by invitation can be encrypted.");
     return content.flag(SEALED);

@@ -12,6 +12,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.MessageOptions;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.wire.WireReader;
 import java.io.IOException;
@@ -76,6 +77,8 @@ class SealedVectorsTest {
     for (Enrolment each : audience.devices())
       whom.withArrayProperty("enrolments").add(hex(each.bytes()));
     whom.putArray("invited").add(late.user().number());
+    for (Placed each : new Invitations(hall.room(), hall.history).proofOf(audience))
+      whom.withArrayProperty("invitations").add(hex(each.event().bytes()));
     json.put("share", hex(hall.shares().get(0).bytes()));
     json.put("grant", hex(hall.shares().get(1).bytes()));
     for (RoomEvent each : posts) {

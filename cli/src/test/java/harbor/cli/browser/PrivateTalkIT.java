@@ -1,0 +1,311 @@
+package harbor.cli.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.DIALOG;
+import static com.microsoft.playwright.options.AriaRole.LINK;
+import static com.microsoft.playwright.options.AriaRole.SEARCHBOX;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.microsoft.playwright.APIResponse;
+import com.microsoft.playwright.Route;
+import harbor.cli.role.RunningNode;
+import harbor.cli.role.Shell;
+import harbor.cli.role.SmallVenue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Direct messages and rooms by invitation, over plain HTTP and with no internet. */
+class PrivateTalkIT extends BrowserTest {
+  /** Every private message has this word. */
+  private static final String PLANTED = "walrus";
+
+  private static final String NO_KEY = "not encrypted for this device";
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private Host east;
+  private Host west;
+
+  @BeforeEach
+  void startBoth() throws Exception {
+    List<Host> gateways = startGateways();
+    east = gateways.get(0);
+    west = gateways.get(1);
+  }
+
+  @Test
+  void aDirectMessageIsOneTapFromANameAndNoCarrierHasItsWords() throws Exception {
+    Host home = startHome();
+    Cable internet = internetTo(home);
+    internet.cut();
+    Host stranger = start(SmallVenue.CY + " --home 127.0.0.1:" + internet.port());
+    stranger.node().join(venue.room);
+    Chat ana = arrive(east, "u3");
+    Chat ben = arrive(west, "u4");
+    ben.send("A public penguin");
+
+    ana.message("penguin").getByText("Ben").click();
+    ana.tab().audit("private-card");
+    ana.tab().button("Write privately").click();
+    assertThat(ana.tab().button("End-to-end encrypted")).isVisible();
+    ana.send("The walrus waits");
+    assertThat(ana.message("walrus waits")).isVisible();
+    accept(ben, "Ana");
+    ben.choose(ben.message("walrus waits"), "Reply");
+    ben.send("Which walrus, @Ana?");
+    ana.choose(ana.message("walrus waits").first(), "Edit");
+    ana.composer().fill("The walrus wàves");
+    ana.tab().button("^Save$").click();
+    ana.openMenuOf(ana.message("Which walrus"));
+    ana.tab().button("^👍$").click();
+
+    assertThat(ana.message("Which walrus")).containsClass("mentioning");
+    assertThat(ben.message("Which walrus")).containsText("walrus wàves");
+    assertThat(ben.tab().button("👍 1")).isVisible();
+    ben.tab().audit("private-direct");
+    ben.page().reload();
+    ben.tab().find(LINK, "Search this room").click();
+    ben.tab().find(SEARCHBOX, "Search").fill("WAVES walrus");
+    assertThat(ben.page().getByText("1 result")).isVisible();
+    goTo(ben, "");
+    ana.send("One more walrus");
+    ben.tab().awaitNotice("One more walrus");
+    ben.tab().audit("private-list");
+
+    internet.mend();
+    assertThat(ana.row("One more walrus")).hasAttribute("data-delivery", "reached_home");
+    assertThat(filesWith("public penguin")).anyMatch(file -> file.startsWith("home"));
+    assertThat(filesWith(PLANTED)).isEmpty();
+    assertThat(overheardOnAir()).contains("public penguin").doesNotContain(PLANTED);
+    assertThat(west.toBrowsers().overheard()).contains("public penguin");
+    for (Host each : List.of(east, west))
+      assertThat(each.toBrowsers().overheard()).doesNotContain(PLANTED);
+  }
+
+  @Test
+  void aPhoneFindsSomeoneByNameAndIsToldOfEachNewDevice() throws Exception {
+    Chat ana = enter(start(SmallVenue.ANA), venue.room);
+    Chat ben = arrive(east, "u4");
+    ben.send("Here");
+    assertThat(ana.message("Here")).isVisible();
+    writeTo(ana, "Ben");
+    ana.send("First walrus");
+    accept(ben, "Ana");
+    assertThat(ben.message("First walrus")).isVisible();
+    String conversation = ana.page().url();
+    writeTo(ana, "Ben");
+    assertThat(ana.page()).hasURL(conversation);
+
+    Chat laptop = new Chat(browsers.open(linkOf(west, "u4")));
+    laptop.tab().button("Start chatting").click();
+    laptop.tab().find(LINK, "Encrypted Ana").click();
+    assertThat(ana.page().getByText("has a new device")).isVisible();
+    assertThat(ben.page().getByText("Your badge has a new device")).isVisible();
+    ana.send("Second walrus");
+    assertThat(laptop.message("Second walrus")).isVisible();
+    assertThat(laptop.message(NO_KEY)).hasCount(1);
+    assertThat(laptop.tab().button("cannot read what was written before")).isVisible();
+    laptop.tab().audit("private-new-device");
+    laptop.send("Third walrus");
+    assertThat(ana.message("Third walrus")).isVisible();
+
+    goTo(laptop, "settings");
+    laptop.tab().button("Get a password").click();
+    laptop.tab().button("Paste the code").click();
+    laptop
+        .page()
+        .getByLabel("Badge code")
+        .fill(Files.readString(folder.resolve("v/badges/u4.badge")));
+    laptop.tab().button("Continue").click();
+    assertThat(ana.tab().button("a gateway may hold a key for .Ben")).isVisible();
+    ana.tab().audit("private-stock-client");
+    ana.tab().button("Who can read").click();
+    assertThat(ana.tab().find(DIALOG, "Who can read").locator("li")).hasCount(4);
+    ana.tab().audit("private-devices");
+  }
+
+  @Test
+  void aBrowserGrantsTheKeyToAnInviteeWhoJoinsByADeviceThatItDidNotKnow() throws Exception {
+    Chat ana = arrive(east, "u3");
+    arrive(east, "u4").page().navigate("about:blank");
+    writeTo(ana, "Ben");
+    ana.send("Early walrus");
+    assertThat(ana.row("Early walrus")).hasAttribute("data-delivery", "left_this_device");
+    String conversation = ana.page().url();
+    ana.page().navigate("about:blank");
+
+    Chat ben = new Chat(browsers.open(linkOf(west, "u4")));
+    ben.tab().button("Start chatting").click();
+    ben.tab().find(LINK, "Ana.*invited").click();
+    ben.tab().audit("private-invitation");
+    ben.tab().button("Accept").click();
+    assertThat(ben.message("Waiting for the key")).isVisible();
+    ana.page().navigate(conversation);
+
+    assertThat(ben.message("Early walrus")).isVisible();
+  }
+
+  @Test
+  void someoneSeenRemovedGetsNoKeyAtAGatewayThatHasNotHeardOfIt() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Host cy = start(SmallVenue.CY);
+    Chat ana = arrive(east, "u3");
+    String room =
+        createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor", "@u5:harbor")));
+    cy.node().join(room);
+    accept(ana, "Crew");
+    cy.say(room, "Cy's walrus");
+    assertThat(ana.message("Cy's walrus")).isVisible();
+    ana.send("With Cy");
+    cy.awaitText(room, "With Cy");
+    Shell.await("West has it all", () -> eventsAt(west) == eventsAt(east));
+    west.leaveHall();
+    cy.leaveHall();
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/ban", Map.of("user_id", "@u5:harbor"));
+    assertThat(ana.row("banned")).isVisible();
+    east.leaveHall();
+    ben.dropRadio();
+    west.enterHall();
+    cy.enterHall();
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+
+    ana.send("Without Cy");
+
+    cy.awaitText(room, "🔒 This message was " + NO_KEY + ".");
+    ben.enterHall();
+    ben.awaitText(room, "Without Cy");
+  }
+
+  @Test
+  void aSealedMessageThatAHostSpoiltIsSentAgain() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Chat ana = arrive(east, "u3");
+    String room = createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor")));
+    accept(ana, "Crew");
+    Shell.await(
+        "all have her join",
+        () -> eventsAt(west) == eventsAt(east) && eventsAt(ben) == eventsAt(east));
+    west.leaveHall();
+    ben.say(room, "A question");
+    assertThat(ana.message("A question")).isVisible();
+    falsifyAtEast(ana, "/send/", draft -> draft.remove("needs"));
+    ana.send("An answer");
+    assertThat(ana.message("An answer")).isVisible();
+    east.toBrowsers().cut();
+    ana.tab().awaitNotice("Now connected through West.");
+
+    ana.tab().button("^Send again$").click();
+    ana.tab().find(DIALOG, ".").locator(ana.tab().button("^Send again$")).click();
+
+    assertThat(ana.tab().button("^Send again$")).hasCount(0);
+    west.enterHall();
+    ana.send("The end");
+    ben.node().awaitTexts(room, "A question", "An answer", "The end");
+  }
+
+  @Test
+  void aGatewayThatSlipsInAReaderIsLeft() throws Exception {
+    Chat cy = arrive(east, "u5");
+    String outsider =
+        (String) cy.page().evaluate("JSON.parse(localStorage['harbor.login']).device.enrolment");
+    Chat ben = arrive(east, "u4");
+    Chat ana = arrive(east, "u3");
+    falsifyAtEast(ana, "/audience", told -> told.withArrayProperty("enrolments").add(outsider));
+    writeTo(ana, "Ben");
+
+    ana.send("Only for Ben");
+
+    ana.tab().awaitNotice("Now connected through West.");
+    accept(ben, "Ana");
+    assertThat(ben.message("Only for Ben")).isVisible();
+    assertThat(east.toBrowsers().overheard()).doesNotContain("chat.harbor.share");
+  }
+
+  @Test
+  void aRoomByInvitationThatIsNotEncryptedSaysSo() throws Exception {
+    Chat ana = arrive(east, "u3");
+    Map<String, Boolean> plain = Map.of("chat.harbor.sealed", false);
+    createRoom(
+        east, Map.of("name", "Old", "invite", List.of("@u3:harbor"), "creation_content", plain));
+
+    accept(ana, "Old");
+
+    assertThat(ana.page().getByText("Not private")).isVisible();
+    ana.tab().audit("private-not");
+  }
+
+  private static String createRoom(Host host, Map<String, ?> request) throws Exception {
+    return host.call("POST", "createRoom", request)
+        .path("room_id")
+        .asText()
+        .replaceAll("!|:harbor", "");
+  }
+
+  private static int eventsAt(Host host) throws Exception {
+    return host.node().status().path("events_held").asInt();
+  }
+
+  private static void goTo(Chat chat, String page) {
+    chat.page().evaluate("page => { location.hash = `#/${page}` }", page);
+  }
+
+  private static void writeTo(Chat writer, String name) throws IOException {
+    goTo(writer, "");
+    writer.tab().find(LINK, "Write to someone").click();
+    writer.tab().find(SEARCHBOX, "Name or badge").fill(name.substring(0, 2));
+    assertThat(writer.tab().button("^" + name)).isVisible();
+    writer.tab().audit("private-people");
+    writer.tab().button("^" + name).click();
+    writer.composer().waitFor();
+  }
+
+  private static void accept(Chat invitee, String room) {
+    goTo(invitee, "");
+    invitee.tab().find(LINK, room + ".*invited").click();
+    invitee.tab().button("Accept").click();
+    invitee.composer().waitFor();
+  }
+
+  /** Among all nodes' folders and logs. */
+  private List<String> filesWith(String words) throws IOException {
+    List<String> found = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList())
+        if (Files.readString(file, ISO_8859_1).contains(words))
+          found.add(folder.relativize(file).toString());
+    }
+    return found;
+  }
+
+  private void falsifyAtEast(Chat chat, String path, Consumer<ObjectNode> lie) throws Exception {
+    String atEast = east.publicAddress();
+    String direct = "//127.0.0.1:" + east.apiPort();
+    chat.page()
+        .route(
+            url -> url.startsWith(atEast) && url.contains(path),
+            route -> {
+              String url = route.request().url().replaceFirst("//[^/]+", direct);
+              APIResponse truth = route.fetch(new Route.FetchOptions().setUrl(url));
+              try {
+                ObjectNode answer = (ObjectNode) JSON.readTree(truth.text());
+                lie.accept(answer);
+                route.fulfill(
+                    new Route.FulfillOptions().setResponse(truth).setBody(answer.toString()));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+}

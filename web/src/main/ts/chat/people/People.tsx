@@ -1,0 +1,56 @@
+import { useSignal } from "@preact/signals";
+import { StaffMark } from "../members/StaffMark";
+import { badgeOf } from "../model/Roll";
+import type { Session } from "../model/Session";
+import { ActionButton } from "../ui/ActionButton";
+import { Avatar } from "../ui/Avatar";
+import { reasonOf } from "../ui/FormDialog";
+import { Bar, Blank } from "../ui/Pane";
+import { SearchBox } from "../ui/SearchBox";
+import { openDirect } from "./direct";
+import { usePeople } from "./usePeople";
+
+/** Finds anyone in the venue. A tap opens the private conversation with them. */
+export function People({ session }: { session: Session }) {
+  const term = useSignal("");
+  const found = usePeople(session, term.value);
+  return (
+    <section class="pane" aria-label="Find people">
+      <Bar>
+        <SearchBox label="Name or badge number" term={term} focused />
+      </Bar>
+      <div class="scroll">
+        <div class="column">
+          <ul class="rows" aria-label="People">
+            {found?.people.map(({ user, name, staff }) => (
+              <li key={user}>
+                <ActionButton class="row" act={() => openDirect(session, user)}>
+                  <Avatar id={user} name={name} size="small" />
+                  <bdi class="name">{name}</bdi>
+                  {staff && <StaffMark />}
+                  <span class="tag">{badgeOf(user)}</span>
+                </ActionButton>
+              </li>
+            ))}
+          </ul>
+          {term.value.trim() ? (
+            <p class="footnote" role="status">
+              {remarkOn(found)}
+            </p>
+          ) : (
+            <Blank icon="lock" title="Write to someone privately">
+              <p>Direct messages are end-to-end encrypted, and need no internet.</p>
+            </Blank>
+          )}
+        </div>
+      </div>
+    </section>
+  );
+}
+
+function remarkOn(found: ReturnType<typeof usePeople>): string {
+  if (!found) return "Searching…";
+  if (found.failure) return reasonOf(found.failure);
+  if (found.limited) return "There are more. Type more of the name.";
+  return found.people.length > 0 ? "" : "Nobody of that name is known to have signed in.";
+}

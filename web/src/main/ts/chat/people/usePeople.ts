@@ -1,0 +1,51 @@
+import { useEffect, useState } from "preact/hooks";
+import { HARBOR } from "../../common/api";
+import type { Member } from "../model/Roll";
+import type { Session } from "../model/Session";
+
+const TYPING_MILLIS = 150;
+const FOUND_MAX = 30;
+
+export type Person = Pick<Member, "user" | "name" | "staff">;
+
+interface Answer {
+  results: { user_id: string; display_name: string; "chat.harbor.staff"?: boolean }[];
+  limited: boolean;
+}
+
+interface Found {
+  term: string;
+  people: Person[];
+  limited?: boolean;
+  failure?: unknown;
+}
+
+/** The others in the venue whose name or badge's number fits. Undefined until the node has said. */
+export function usePeople(session: Session, term: string): Found | undefined {
+  const [found, setFound] = useState<Found>();
+  useEffect(() => {
+    if (!term.trim()) return undefined;
+    let isWanted = true;
+    const search = async (): Promise<Found> => {
+      const body = { search_term: term, limit: FOUND_MAX };
+      const answer = await session.request<Answer>("POST", `${HARBOR}/user_directory/search`, body);
+      const people = answer.results
+        .filter(({ user_id }) => user_id !== session.user)
+        .map((each) => ({
+          user: each.user_id,
+          name: each.display_name,
+          staff: each["chat.harbor.staff"],
+        }));
+      return { term, people, limited: answer.limited };
+    };
+    const timer = setTimeout(async () => {
+      const result = await search().catch((failure) => ({ term, people: [], failure }));
+      if (isWanted) setFound(result);
+    }, TYPING_MILLIS);
+    return () => {
+      isWanted = false;
+      clearTimeout(timer);
+    };
+  }, [term]);
+  return found?.term === term ? found : undefined;
+}

@@ -1,0 +1,74 @@
+import { expect, idOfSigned, parse, type Parsed, Reader } from "../roaming/drafts";
+import { hexOf, numberOf } from "../roaming/intents";
+import { fromBase64, SIGNATURE_BYTES, statement, verify } from "../roaming/signing";
+import { type Enrolled, isSameDevice, readEnrolment } from "./devices";
+import type { Audience } from "./Epoch";
+
+/** A host's answer to `audience`: see docs/client-api.md. Events are in base64url. */
+export interface Told {
+  unchanged?: boolean;
+  digest: string;
+  enrolments: string[];
+  invited: string[];
+  revoked: string[];
+  invitations: string[];
+  former_inviters: string[];
+  obstacle?: string;
+  epochs: string[][];
+  grants: { source: string; follows: string; enrolments: string[] }[];
+}
+
+/** Checks the signatures in what a host tells of an audience, so that it can slip nobody in. */
+export class Auditor {
+  private readonly devices = new Map<string, Enrolled>();
+  private readonly verified = new Set<string>();
+
+  constructor(private readonly venue: string) {}
+
+  readonly genuine = (enrolment: string): Enrolled => {
+    const device = this.devices.get(enrolment) ?? readEnrolment(enrolment, fromBase64(this.venue));
+    this.devices.set(enrolment, device);
+    return device;
+  };
+
+  /** Throws unless invitations lead from the room's creator to the user of each device. */
+  audienceIn(told: Told, room: string): Audience {
+    const devices = told.enrolments.map(this.genuine);
+    const signers = [...devices, ...told.former_inviters.map(this.genuine)];
+    const admitted = new Set<number>();
+    for (const text of told.invitations) {
+      const event = this.signedByOneOf(signers, text);
+      if (event?.kind === "create") {
+        expect(idOfSigned(fromBase64(text)) === hexOf(room), "room");
+        admitted.add(event.user);
+      } else {
+        expect(event?.kind === "invite" && admitted.has(event.user), "invitation");
+        expect(hexOf(room).startsWith(event.roomPrefix), "room");
+        admitted.add(new Reader(event.body).varint());
+      }
+    }
+    const invited = told.invited.map(numberOf);
+    const users = [...invited, ...devices.map(({ user }) => user)];
+    expect(
+      users.every((user) => admitted.has(user)),
+      "members",
+    );
+    expect(/^[0-9a-f]{40}$/.test(told.digest), "digest");
+    return { digest: told.digest, invited, devices };
+  }
+
+  signedByOneOf(devices: Enrolled[], text: string): Parsed | undefined {
+    const bytes = fromBase64(text);
+    const event = parse(bytes);
+    const isBy = ({ signingKey }: Enrolled) =>
+      this.verified.has(text) ||
+      verify(
+        bytes.subarray(-SIGNATURE_BYTES),
+        statement("event", fromBase64(this.venue), event.signedContent),
+        signingKey,
+      );
+    if (!devices.some((each) => isSameDevice(each, event) && isBy(each))) return undefined;
+    this.verified.add(text);
+    return event;
+  }
+}

@@ -1,0 +1,60 @@
+import { HARBOR } from "../../common/api";
+import type { Unreadable } from "../model/events";
+import { isFinal, type Request, roomPath } from "../model/requests";
+import { parse } from "../roaming/drafts";
+import { type DeviceKey, fromBase64 } from "../roaming/signing";
+import { type OwnDevice, ownDevice } from "./devices";
+import { Epoch, readShare, unlessDamaged } from "./Epoch";
+
+const ASKED_MAX = 64;
+
+type Given = Record<string, { shares: string[]; awaited: boolean } | undefined>;
+
+/** The epoch keys that this browser has opened. It stores none, since any host has their shares. */
+export class Keys {
+  /** By room and share. */
+  private readonly opened = new Map<string, Epoch>();
+  private own: OwnDevice | undefined;
+
+  constructor(private readonly key: DeviceKey) {}
+
+  get device(): OwnDevice {
+    return (this.own ??= ownDevice(this.key));
+  }
+
+  /** For each share, its epoch, or why this device lacks that. */
+  async find(
+    send: Request,
+    room: string,
+    shares: string[],
+  ): Promise<Map<string, Epoch | Unreadable>> {
+    const found = new Map<string, Epoch | Unreadable>();
+    for (const id of shares) found.set(id, this.opened.get(room + id) ?? "key_awaited");
+    const lacking = [...found.keys()].filter((id) => found.get(id) === "key_awaited");
+    while (lacking.length > 0) {
+      const asked = lacking.splice(0, ASKED_MAX);
+      const given = await send<Given>("POST", HARBOR + roomPath(room, "keys"), {
+        shares: asked,
+      }).catch((failure): Given | Promise<never> =>
+        isFinal(failure) ? {} : Promise.reject(failure),
+      );
+      for (const id of asked) {
+        const { shares = [], awaited = true } = given[id] ?? {};
+        const epoch = this.openAny(room, shares);
+        if (epoch) this.opened.set(room + id, epoch);
+        found.set(id, epoch ?? (awaited ? "key_awaited" : shares.length ? "damaged" : "no_key"));
+      }
+    }
+    return found;
+  }
+
+  /** The epoch of the first of these events that is a share for this device. */
+  openAny(room: string, events: string[]): Epoch | undefined {
+    for (const event of events) {
+      const share = unlessDamaged(() => readShare(parse(fromBase64(event)).body));
+      const epoch = share && Epoch.openedBy(this.device, room, share);
+      if (epoch) return epoch;
+    }
+    return undefined;
+  }
+}

@@ -1,0 +1,128 @@
+/** What the app says of who can read a room. */
+import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import { UNREADABLE } from "../model/events";
+import type { Room } from "../model/Room";
+import { Dialog } from "../ui/Dialog";
+import { Icon, IconButton } from "../ui/Icon";
+import { counted } from "../ui/words";
+import type { Arrival } from "./Readers";
+
+/** No sync tells of a new device. */
+const ASK_EVERY_MILLIS = 5_000;
+const NAMED_MAX = 3;
+
+export const ENCRYPTED =
+  "Messages are end-to-end encrypted: only those in the room can read them. Its name, its topic and who is in it are not secret.";
+export const NOT_ENCRYPTED =
+  "Not private: messages here are not encrypted, so anyone in range can read them.";
+
+export function Lock({ room }: { room: Room }) {
+  if (!room.readers.isSealed.value) return null;
+  return (
+    <span class="lock" role="img" aria-label="Encrypted" title="End-to-end encrypted">
+      <Icon name="lock" size={15} />
+    </span>
+  );
+}
+
+/** The lines above a timeline. A public room has none. */
+export function PrivacyNotes({ room }: { room: Room }) {
+  const { readers, state } = room;
+  const isSealed = readers.isSealed.value;
+  const isListing = useSignal(false);
+  useEffect(() => {
+    if (!isSealed) return undefined;
+    void readers.refresh();
+    const timer = setInterval(() => document.hidden || void readers.refresh(), ASK_EVERY_MILLIS);
+    return () => clearInterval(timer);
+  }, [isSealed]);
+  if (room.membership.value !== "join") return null;
+  if (!isSealed) {
+    return state.joinRule.value !== "invite" ? null : (
+      <p class="privacy-note warning">
+        <Icon name="warning" size={16} />
+        <span>{NOT_ENCRYPTED}</span>
+      </p>
+    );
+  }
+  const hosted = readers.devices.value.filter((each) => each.mayBeHosted).map(({ user }) => user);
+  return (
+    <>
+      <button type="button" class="privacy-note" onClick={() => (isListing.value = true)}>
+        <Icon name="lock" size={16} />
+        <span>
+          {hosted.length > 0
+            ? `Encrypted, but a gateway may hold a key for ${namesOf(room, hosted)}, as it does for other Matrix apps.`
+            : "End-to-end encrypted."}{" "}
+          {hasGaps(room) && "This device cannot read what was written before it was here. "}
+          <u>Who can read</u>
+        </span>
+      </button>
+      {readers.news.value.length > 0 && (
+        <div class="privacy-note warning" role="status">
+          <Icon name="key" size={16} />
+          <span>{newsIn(room, readers.news.value)}</span>
+          <IconButton icon="close" label="Dismiss" onClick={() => readers.dismissNews()} />
+        </div>
+      )}
+      {isListing.value && <WhoCanRead room={room} onClose={() => (isListing.value = false)} />}
+    </>
+  );
+}
+
+const hasGaps = (room: Room) =>
+  room.timeline.events.value.some((event) => event.content[UNREADABLE] === "no_key");
+
+function namesOf(room: Room, users: string[]): string {
+  const all = [...new Set(users)];
+  const names = all
+    .slice(0, NAMED_MAX)
+    .map((user) => (user === room.session.user ? "you" : `\u2068${room.state.nameOf(user)}\u2069`));
+  if (all.length > NAMED_MAX) names.push(counted(all.length - NAMED_MAX, "other"));
+  return [names.slice(0, -1).join(", "), ...names.slice(-1)].filter(Boolean).join(" and ");
+}
+
+function newsIn(room: Room, news: Arrival[]): string {
+  const others = news.filter(({ user }) => user !== room.session.user);
+  const [members, devices] = [true, false].map((isNew) => [
+    ...new Set(others.filter((each) => each.isOfNewMember === isNew).map(({ user }) => user)),
+  ]) as [string[], string[]];
+  return [
+    others.length < news.length &&
+      "Your badge has a new device. If that was not you, tell the organiser.",
+    devices.length > 0 &&
+      `${namesOf(room, devices)} ${devices.length > 1 ? "each have" : "has"} a new device, which can read what is written from now on.`,
+    members.length > 0 && `${namesOf(room, members)} can now read what is written here.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+export function WhoCanRead({ room, onClose }: { room: Room; onClose(): void }) {
+  const devices = room.readers.devices.value;
+  useEffect(() => void room.state.roll.loadAll(), []);
+  return (
+    <Dialog title="Who can read" onClose={onClose}>
+      <p>{ENCRYPTED}</p>
+      <ul class="reading-devices" aria-label="Devices" tabIndex={0}>
+        {devices.map(({ user, fingerprint, mayBeHosted }) => (
+          <li key={user + fingerprint}>
+            <bdi>{room.state.nameOf(user)}</bdi>{" "}
+            <code>{fingerprint.replace(/.{4}\B/g, "$& ")}</code>
+            {mayBeHosted && (
+              <p class="quiet">
+                Another Matrix app, whose gateway holds this key and can read along. Or a browser
+                that signed in with an older Harbor.
+              </p>
+            )}
+          </li>
+        ))}
+      </ul>
+      <p class="quiet">
+        Each line is one device. Every sign-in with a badge makes a new one, which cannot read
+        earlier messages.
+      </p>
+    </Dialog>
+  );
+}

@@ -1,0 +1,149 @@
+import { computed, signal } from "@preact/signals";
+import { HARBOR } from "../../common/api";
+import { orderOf, type RoomEvent } from "../model/events";
+import { isFinal, pauseAfter, roomPath } from "../model/requests";
+import type { Session } from "../model/Session";
+import type { Shelf } from "../model/Shelf";
+import { hashOf } from "../roaming/drafts";
+import { userOf } from "../roaming/intents";
+import type { Told } from "./Auditor";
+import { readEnrolment } from "./devices";
+import type { Witness } from "./Sealer";
+
+const TRIES_MAX = 8;
+
+export interface ReadingDevice {
+  user: string;
+  /** Of the key that is sealed to. */
+  fingerprint: string;
+  mayBeHosted: boolean;
+}
+
+/** A device that has come since the user first saw the room. */
+export type Arrival = ReadingDevice & { isOfNewMember: boolean };
+
+interface Known {
+  isSealed?: boolean;
+  digest?: string;
+  devices: ReadingDevice[];
+  /** The devices seen of each present member, at any host. */
+  seen: Record<string, string[]>;
+  news: Arrival[];
+  /** For each user who was seen to go, the id and the order key of that event. */
+  departures: Record<string, [id: string, order: string]>;
+  revoked: string[];
+}
+
+const NOTHING: Known = { devices: [], seen: {}, news: [], departures: {}, revoked: [] };
+
+/** Whether a room is sealed, and who reads it. It is kept, so that no later host can take it back. */
+export class Readers implements Witness {
+  private readonly known = signal(NOTHING);
+  readonly isSealed = computed(() => this.known.value.isSealed === true);
+  readonly devices = computed(() => this.known.value.devices);
+  readonly news = computed(() => this.known.value.news);
+  private asking: "no" | "yes" | "again" = "no";
+
+  constructor(
+    private readonly room: string,
+    private readonly session: Session,
+    private readonly shelf: Shelf,
+  ) {
+    this.reload();
+  }
+
+  /** Another tab may have changed the shelf. */
+  reload() {
+    this.known.value = this.shelf.get<Known>("readers") ?? this.known.peek();
+  }
+
+  noteSealed() {
+    if (!this.known.peek().isSealed) this.change({ isSealed: true });
+  }
+
+  noteMembers(events: RoomEvent[]) {
+    const departures = { ...this.known.peek().departures };
+    const seen = { ...this.known.peek().seen };
+    for (const event of events) {
+      const user = event.state_key!;
+      if (!event.unsigned || orderOf(event) < (departures[user]?.[1] ?? "")) continue;
+      if (isGone(event.content.membership)) {
+        departures[user] = [event.event_id, orderOf(event)];
+        delete seen[user];
+      } else delete departures[user];
+    }
+    this.change({ departures, seen });
+  }
+
+  exclusions() {
+    // Syncs do not tell of all whom the list of members has shown.
+    const roll = this.session.room(this.room)?.state.roll;
+    if (roll) this.noteMembers(roll.eventsOf([...roll.members.peek().keys()]) as RoomEvent[]);
+    const { departures, revoked } = this.known.peek();
+    const ids = Object.entries(departures).map(([user, [id]]) => [user, id]);
+    return { departures: Object.fromEntries(ids), revoked };
+  }
+
+  showsAsGone(user: string): boolean {
+    return isGone(this.session.room(this.room)?.state.members.peek().get(user)?.membership);
+  }
+
+  take(told: Told) {
+    const before = this.known.peek();
+    const devices = told.enrolments.map((each): ReadingDevice => {
+      const { user, publicKey, mayBeHosted } = readEnrolment(each);
+      return { user: userOf(user), fingerprint: hashOf(publicKey).slice(0, 24), mayBeHosted };
+    });
+    const seen = { ...before.seen };
+    const news = [...before.news];
+    for (const device of devices) {
+      const { user, fingerprint } = device;
+      if (seen[user]?.includes(fingerprint)) continue;
+      seen[user] = [...(seen[user] ?? []), fingerprint];
+      if (before.digest) news.push({ ...device, isOfNewMember: !before.seen[user] });
+    }
+    const revoked = [...new Set([...before.revoked, ...told.revoked])];
+    this.change({ digest: told.digest, devices, seen, news, revoked });
+  }
+
+  dismissNews() {
+    this.change({ news: [] });
+  }
+
+  /** Asks the node who reads the room now, and signs the grants that this browser owes. */
+  async refresh() {
+    if (this.asking !== "no") return void (this.asking = "again");
+    for (let failures = 0; failures < TRIES_MAX && this.isMember();) {
+      this.asking = "yes";
+      try {
+        await this.ask();
+        if (this.asking === "yes") break;
+      } catch (failure) {
+        if (isFinal(failure) && failure.status !== 409) break;
+        await pauseAfter(failure, failures++);
+      }
+    }
+    this.asking = "no";
+  }
+
+  private isMember(): boolean {
+    return !this.session.isStopped && this.session.room(this.room)?.membership.peek() === "join";
+  }
+
+  private async ask() {
+    const question = { ...this.exclusions(), digest: this.known.peek().digest };
+    const path = HARBOR + roomPath(this.room, "audience");
+    const told = await this.session.request<Told>("POST", path, question);
+    if (!told.unchanged) this.take(told);
+    if (told.grants.length > 0) await this.session.hosts?.grant(this.room, told.grants);
+  }
+
+  private change(change: Partial<Known>) {
+    const next = { ...this.known.peek(), ...change };
+    if (JSON.stringify(next) === JSON.stringify(this.known.peek())) return;
+    this.known.value = next;
+    this.shelf.put("readers", next);
+  }
+}
+
+const isGone = (membership: unknown) => membership === "leave" || membership === "ban";

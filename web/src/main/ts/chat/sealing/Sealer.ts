@@ -1,0 +1,196 @@
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { HARBOR, Refusal } from "../../common/api";
+import { type RoomEvent, SEALED } from "../model/events";
+import { type Deed, requestOf } from "../model/Outbox";
+import { BEHIND, type Request, roomPath, SEEN } from "../model/requests";
+import { expect, hashOf, idOfSigned, parse, type Parsed } from "../roaming/drafts";
+import { hexOf, type Intent, intentsOf, userOf } from "../roaming/intents";
+import { type Ask, asking } from "../roaming/places";
+import type { Signer } from "../roaming/Signer";
+import { derive, type DeviceKey, fromBase64, toBase64 } from "../roaming/signing";
+import { Auditor, type Told } from "./Auditor";
+import { bodyOf } from "./bodies";
+import { isSameDevice } from "./devices";
+import { type Audience, Epoch, readShare, SECRET_BYTES, shareOf } from "./Epoch";
+import { Keys } from "./Keys";
+
+/** In a request for a draft: the key share that it is to need, or the room's creation for none. */
+const SHARE = "chat.harbor.share";
+
+/** What the page knows of a room's readers, whatever its present host does. */
+export interface Witness {
+  /** The `departures` and `revoked` of a request for the audience. */
+  exclusions(): object;
+  showsAsGone(user: string): boolean;
+  take(told: Told): void;
+}
+
+interface Current {
+  epoch: Epoch;
+  share: string;
+  exclusions: string;
+}
+
+/**
+ * Encrypts this browser's posts. A host drafts each with no text, and the body is put in here.
+ * Before the first post to a new audience, it signs the shares of a new epoch, unless a member has.
+ */
+export class Sealer {
+  readonly keys: Keys;
+  /** The session sets this. */
+  witnessOf!: (room: string) => Witness;
+  private readonly auditor: Auditor;
+  private readonly current = new Map<string, Current>();
+
+  constructor(
+    private readonly device: DeviceKey,
+    private readonly signer: Pick<Signer, "writeOnce" | "log">,
+  ) {
+    this.keys = new Keys(device);
+    this.auditor = new Auditor(device.venue);
+  }
+
+  /** Turns the request for a post into one that tells the host nothing of its words. */
+  async prepare(
+    send: Request,
+    name: string,
+    intent: Intent,
+    content: RoomEvent["content"],
+  ): Promise<[Ask, Intent]> {
+    // What is signed already needs no draft, and must not wait for a key.
+    if (await this.signer.log.outcomeOf(name))
+      return [() => Promise.reject(new Error("It was stopped meanwhile.")), intent];
+    const { room, kind, target } = intent;
+    const plain = bodyOf(kind, content);
+    const seen = content[SEEN];
+    const { epoch, share } = await this.epochIn(send, room!, seen);
+    const blanks: Record<string, Deed> = {
+      message: { kind: "post", text: "", replyTo: target },
+      edit: { kind: "edit", text: "", target: target! },
+      reaction: { kind: "react", key: "", target: target! },
+    };
+    const fill = (draft: Parsed) => epoch.seal(draft, share, plain);
+    return blank(send, { room: room!, name, deed: blanks[kind]!, share, seen }, fill);
+  }
+
+  /** The plain body of a post that this browser has signed, and that no host may be able to place. */
+  async reopen(send: Request, room: string, post: Parsed): Promise<Uint8Array> {
+    const { log } = this.signer;
+    const own = (await log.events()).filter((each) => each.room === room);
+    const held = [
+      ...own.map(({ upload }) => upload?.draft ?? ""),
+      ...(await log.needsIn(room)).map(({ event }) => event),
+    ];
+    const epochs = [
+      ...(await this.keys.find(send, room, [shareOf(post)!])).values(),
+      ...held.map((event) => this.keys.openAny(room, [event])),
+    ];
+    for (const epoch of epochs) {
+      const plain = epoch instanceof Epoch && epoch.open(post);
+      if (plain) return plain;
+    }
+    throw new Refusal(403, "M_FORBIDDEN", "This browser no longer has the key to that message.");
+  }
+
+  /** Gives an epoch's secret to those who were invited when it was made, and have joined since. */
+  async grant(send: Request, room: string, grants: Told["grants"]) {
+    for (const { source, follows, enrolments } of grants) {
+      const epoch = this.keys.openAny(room, [source]);
+      if (!epoch) continue;
+      // The secret opens only under the header that it was sealed with.
+      const { invited } = readShare(parse(fromBase64(source)).body)!;
+      const devices = enrolments.map(this.auditor.genuine);
+      expect(
+        devices.every(({ user }) => invited.includes(user)),
+        "members",
+      );
+      await this.publish(send, room, epoch.grantTo(devices), follows);
+    }
+  }
+
+  private async epochIn(send: Request, room: string, seen: unknown): Promise<Current> {
+    const witness = this.witnessOf(room);
+    const exclusions = JSON.stringify(witness.exclusions());
+    const last = [this.current.get(room)].find((each) => each?.exclusions === exclusions);
+    const question = { ...witness.exclusions(), share: last?.share, [SEEN]: seen };
+    const told = await send<Told>("POST", HARBOR + roomPath(room, "audience"), question);
+    if (last && told.unchanged) return last;
+    if (told.obstacle) throw new Refusal(403, "M_FORBIDDEN", told.obstacle);
+    expect(!told.unchanged, "members");
+    const audience = this.auditor.audienceIn(told, room);
+    expect(
+      audience.devices.some((each) => isSameDevice(each, this.keys.device)),
+      "members",
+    );
+    const users = [...audience.invited, ...audience.devices.map(({ user }) => user)];
+    if (users.some((user) => witness.showsAsGone(userOf(user))))
+      throw new Refusal(409, BEHIND, "This node counts someone as a member who has gone.");
+    witness.take(told);
+    const [epoch, share] =
+      this.adopt(room, audience, told) ?? (await this.make(send, room, audience));
+    this.current.set(room, { epoch, share, exclusions });
+    return { epoch, share, exclusions };
+  }
+
+  /** An epoch whose shares a member has signed, and which give it to just this audience. */
+  private adopt(room: string, audience: Audience, told: Told): [Epoch, string] | undefined {
+    for (const parts of told.epochs) {
+      const events = parts.map((each) => this.auditor.signedByOneOf(audience.devices, each));
+      const epoch = this.keys.openAny(room, parts);
+      const bodies = events.map((each) => each && toBase64(each.body));
+      if (epoch && `${epoch.sharesFor(audience).map(toBase64)}` === `${bodies}`)
+        return [epoch, `$${idOfSigned(fromBase64(parts[parts.length - 1]!))}`];
+    }
+    return undefined;
+  }
+
+  /** The secret depends on all who are to have it, so a repeat after a failure makes no second. */
+  private async make(send: Request, room: string, audience: Audience): Promise<[Epoch, string]> {
+    const keys = audience.devices.map(({ publicKey }) => toBase64(publicKey));
+    const whom = utf8ToBytes(JSON.stringify([room, audience.digest, audience.invited, keys]));
+    const secret = derive(fromBase64(this.device.seed), "epoch", whom).subarray(0, SECRET_BYTES);
+    const epoch = new Epoch(room, secret);
+    let last = creationOf(room);
+    for (const body of epoch.sharesFor(audience)) last = await this.publish(send, room, body, last);
+    return [epoch, last];
+  }
+
+  /** Signs a share once, unless a host has drafted it so that it had to be given up. */
+  private async publish(send: Request, room: string, body: Uint8Array, share: string) {
+    const deed: Deed = { kind: "react", key: "", target: creationOf(room) };
+    for (let tries = 0; ; tries++) {
+      const name = `share-${hashOf(body)}-${hexOf(share)}-${tries}`;
+      const earlier = await this.signer.log.outcomeOf(name);
+      if (typeof earlier === "object" && earlier.isGivenUp) continue;
+      const [ask, intent] = blank(send, { room, name, deed, share }, () => body);
+      return (await this.signer.writeOnce(send, ask, intent, name, { notBefore: 0 })).eventId;
+    }
+  }
+}
+
+export const wantsSealing = (body: unknown): body is RoomEvent["content"] =>
+  (body as RoomEvent["content"] | undefined)?.[SEALED] === true;
+
+const creationOf = (room: string) => `$${hexOf(room)}`;
+
+interface Blank {
+  room: string;
+  name: string;
+  deed: Deed;
+  share: string;
+  seen?: unknown;
+}
+
+function blank(
+  send: Request,
+  { room, name, deed, share, seen }: Blank,
+  bodyFor: (draft: Parsed) => Uint8Array,
+): [Ask, Intent] {
+  const { path, body } = requestOf(room, name, deed);
+  const fill = (draft: Parsed) => {
+    expect(share === creationOf(room) || draft.after.includes(hexOf(share)), "key");
+    return bodyFor(draft);
+  };
+  const ask = asking(send, "PUT", path, { ...body, [SHARE]: share, [SEEN]: seen });
+  return [ask, { ...intentsOf("PUT", path, body)[0]!, fill }];
+}
