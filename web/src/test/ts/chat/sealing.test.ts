@@ -47,7 +47,7 @@ const TOLD: Told = {
   enrolments: vectors.audience.enrolments.map(base64),
   invited: vectors.audience.invited.map(userOf),
   invitations: vectors.audience.invitations.map(base64),
-  former_inviters: [],
+  signers: vectors.audience.enrolments.map(base64),
   revoked: [],
   epochs: [],
   grants: [],
@@ -71,10 +71,12 @@ async function read(
   shares = [vectors.share, vectors.grant],
   awaited = false,
 ) {
-  const host = async (_method: string, _path: string, asked: any) =>
-    Object.fromEntries(
+  const host = async (_method: string, _path: string, asked: any) => ({
+    ...TOLD,
+    epochs: Object.fromEntries(
       asked.shares.map((id: string) => [id, { shares: shares.map(base64), awaited }]),
-    );
+    ),
+  });
   await openAll({ chunk: events }, keys, host as Request, new Set([ROOM]));
   return events.map(({ content }) => content[UNREADABLE]?.toUpperCase() ?? wordsIn(content));
 }
@@ -134,6 +136,11 @@ test("a host can neither put plain text into a sealed room nor change a sender",
     { ...eventOf(post), sender: userOf(1) },
   ];
   assert.deepEqual(await read(keysOf(ANA), events), ["DAMAGED", "DAMAGED"]);
+});
+
+test("a key that no member has signed opens nothing", async () => {
+  const forged = vectors.share.slice(0, -128) + vectors.grant.slice(-128);
+  assert.deepEqual(await read(keysOf(ANA), [eventOf(vectors.posts[0]!)], [forged]), ["DAMAGED"]);
 });
 
 test("a host can add nobody to an audience", () => {

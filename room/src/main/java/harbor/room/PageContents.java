@@ -1,6 +1,7 @@
 package harbor.room;
 
 import harbor.room.event.Body;
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Revocation;
@@ -13,6 +14,7 @@ import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
+import harbor.room.state.Member;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
 import java.util.ArrayDeque;
@@ -80,6 +82,25 @@ final class PageContents {
       if (isFull()) return false;
       add(setting);
       addAmendmentsOf(setting);
+    }
+    return !room.isSealed() || addAudience();
+  }
+
+  /**
+   * Whoever writes in a sealed room must know every device to seal to. Their revocations follow.
+   */
+  private boolean addAudience() {
+    for (Placed each : room.state().stateEvents()) {
+      if (each.subject() == null || !room.state().verdict(each).isAccepted()) continue;
+      if (isFull() || !addWithNeeds(each, EVENTS_MAX)) return false;
+    }
+    for (Member member : room.members()) {
+      reads++;
+      for (Enrolment each : store.enrolmentsOf(member.user())) {
+        devices.add(each.device());
+        put(each);
+      }
+      if (isFull()) return false;
     }
     return true;
   }

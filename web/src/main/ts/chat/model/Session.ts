@@ -65,7 +65,7 @@ export class Session {
     readonly hosts?: Hosts,
   ) {
     this.request = hosts
-      ? async <T>(...call: Parameters<Request>) => this.unseal(await request<T>(...call))
+      ? async <T>(...call: Parameters<Request>) => this.unseal(await request<T>(...call), call[1])
       : request;
     if (hosts) hosts.signer.sealer.witnessOf = (room) => this.readersOf(room);
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
@@ -97,12 +97,19 @@ export class Session {
   }
 
   /** Decrypts what a host's answer has for this browser. */
-  private async unseal<T>(answer: T): Promise<T> {
+  private async unseal<T>(answer: T, path = ""): Promise<T> {
     if (!this.hosts) return answer;
-    await openAll(answer, this.hosts.signer.sealer.keys, this.hosts.request, {
-      has: (room) => this.readersOf(room).isSealed.peek(),
-      add: (room) => this.readersOf(room).noteSealed(),
-    });
+    const asked = /\/rooms\/([^/]+)/.exec(path)?.[1];
+    await openAll(
+      answer,
+      this.hosts.signer.sealer.keys,
+      this.hosts.request,
+      {
+        has: (room) => this.readersOf(room).isSealed.peek(),
+        add: (room) => this.readersOf(room).noteSealed(),
+      },
+      asked && decodeURIComponent(asked),
+    );
     return answer;
   }
 

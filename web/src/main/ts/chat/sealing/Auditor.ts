@@ -4,21 +4,26 @@ import { fromBase64, SIGNATURE_BYTES, statement, verify } from "../roaming/signi
 import { type Enrolled, isSameDevice, readEnrolment } from "./devices";
 import type { Audience } from "./Epoch";
 
+/** The creation, invitations that lead on from it, and the enrolments of whoever signed anything. */
+export interface Proof {
+  invitations: string[];
+  signers: string[];
+}
+
 /** A host's answer to `audience`: see docs/client-api.md. Events are in base64url. */
-export interface Told {
+export interface Told extends Proof {
   unchanged?: boolean;
   digest: string;
   enrolments: string[];
   invited: string[];
   revoked: string[];
-  invitations: string[];
-  former_inviters: string[];
+
   obstacle?: string;
   epochs: string[][];
   grants: { source: string; follows: string; enrolments: string[] }[];
 }
 
-/** Checks the signatures in what a host tells of an audience, so that it can slip nobody in. */
+/** Checks the signatures in what a host tells of a sealed room, so that it can slip nobody in. */
 export class Auditor {
   private readonly devices = new Map<string, Enrolled>();
   private readonly verified = new Set<string>();
@@ -31,12 +36,16 @@ export class Auditor {
     return device;
   };
 
-  /** Throws unless invitations lead from the room's creator to the user of each device. */
-  audienceIn(told: Told, room: string): Audience {
-    const devices = told.enrolments.map(this.genuine);
-    const signers = [...devices, ...told.former_inviters.map(this.genuine)];
+  /** The signers who are, or once were, in the room. */
+  membersAmong(proof: Proof, room: string): Enrolled[] {
+    const admitted = this.admittedBy(proof, room);
+    return proof.signers.map(this.genuine).filter(({ user }) => admitted.has(user));
+  }
+
+  private admittedBy(proof: Proof, room: string): Set<number> {
+    const signers = proof.signers.map(this.genuine);
     const admitted = new Set<number>();
-    for (const text of told.invitations) {
+    for (const text of proof.invitations) {
       const event = this.signedByOneOf(signers, text);
       if (event?.kind === "create") {
         expect(idOfSigned(fromBase64(text)) === hexOf(room), "room");
@@ -47,6 +56,13 @@ export class Auditor {
         admitted.add(new Reader(event.body).varint());
       }
     }
+    return admitted;
+  }
+
+  /** Throws unless invitations lead from the room's creator to the user of each device. */
+  audienceIn(told: Told, room: string): Audience {
+    const admitted = this.admittedBy(told, room);
+    const devices = told.enrolments.map(this.genuine);
     const invited = told.invited.map(numberOf);
     const users = [...invited, ...devices.map(({ user }) => user)];
     expect(

@@ -5,18 +5,24 @@ import { parse } from "../roaming/drafts";
 import { type DeviceKey, fromBase64 } from "../roaming/signing";
 import { type OwnDevice, ownDevice } from "./devices";
 import { Epoch, readShare, unlessDamaged } from "./Epoch";
+import { Auditor, type Proof } from "./Auditor";
 
 const ASKED_MAX = 64;
 
-type Given = Record<string, { shares: string[]; awaited: boolean } | undefined>;
+type Given = Proof & { epochs?: Record<string, { shares: string[]; awaited: boolean }> };
+
+const NOTHING: Given = { invitations: [], signers: [] };
 
 /** The epoch keys that this browser has opened. It stores none, since any host has their shares. */
 export class Keys {
+  readonly auditor: Auditor;
   /** By room and share. */
   private readonly opened = new Map<string, Epoch>();
   private own: OwnDevice | undefined;
 
-  constructor(private readonly key: DeviceKey) {}
+  constructor(private readonly key: DeviceKey) {
+    this.auditor = new Auditor(key.venue);
+  }
 
   get device(): OwnDevice {
     return (this.own ??= ownDevice(this.key));
@@ -36,11 +42,15 @@ export class Keys {
       const given = await send<Given>("POST", HARBOR + roomPath(room, "keys"), {
         shares: asked,
       }).catch((failure): Given | Promise<never> =>
-        isFinal(failure) ? {} : Promise.reject(failure),
+        isFinal(failure) ? NOTHING : Promise.reject(failure),
       );
+      // Anyone can seal a secret to this device. With one of its own, a host could forge posts.
+      const members = unlessDamaged(() => this.auditor.membersAmong(given, room)) ?? [];
+      const isMembers = (share: string) =>
+        unlessDamaged(() => this.auditor.signedByOneOf(members, share));
       for (const id of asked) {
-        const { shares = [], awaited = true } = given[id] ?? {};
-        const epoch = this.openAny(room, shares);
+        const { shares = [], awaited = true } = given.epochs?.[id] ?? {};
+        const epoch = this.openAny(room, shares.filter(isMembers));
         if (epoch) this.opened.set(room + id, epoch);
         found.set(id, epoch ?? (awaited ? "key_awaited" : shares.length ? "damaged" : "no_key"));
       }

@@ -8,7 +8,7 @@ import { hexOf, type Intent, intentsOf, userOf } from "../roaming/intents";
 import { type Ask, asking } from "../roaming/places";
 import type { Signer } from "../roaming/Signer";
 import { derive, type DeviceKey, fromBase64, toBase64 } from "../roaming/signing";
-import { Auditor, type Told } from "./Auditor";
+import type { Told } from "./Auditor";
 import { bodyOf } from "./bodies";
 import { isSameDevice } from "./devices";
 import { type Audience, Epoch, readShare, SECRET_BYTES, shareOf } from "./Epoch";
@@ -39,7 +39,7 @@ export class Sealer {
   readonly keys: Keys;
   /** The session sets this. */
   witnessOf!: (room: string) => Witness;
-  private readonly auditor: Auditor;
+
   private readonly current = new Map<string, Current>();
 
   constructor(
@@ -47,7 +47,6 @@ export class Sealer {
     private readonly signer: Pick<Signer, "writeOnce" | "log">,
   ) {
     this.keys = new Keys(device);
-    this.auditor = new Auditor(device.venue);
   }
 
   /** Turns the request for a post into one that tells the host nothing of its words. */
@@ -99,7 +98,7 @@ export class Sealer {
       if (!epoch) continue;
       // The secret opens only under the header that it was sealed with.
       const { invited } = readShare(parse(fromBase64(source)).body)!;
-      const devices = enrolments.map(this.auditor.genuine);
+      const devices = enrolments.map(this.keys.auditor.genuine);
       expect(
         devices.every(({ user }) => invited.includes(user)),
         "members",
@@ -117,7 +116,7 @@ export class Sealer {
     if (last && told.unchanged) return last;
     if (told.obstacle) throw new Refusal(403, "M_FORBIDDEN", told.obstacle);
     expect(!told.unchanged, "members");
-    const audience = this.auditor.audienceIn(told, room);
+    const audience = this.keys.auditor.audienceIn(told, room);
     expect(
       audience.devices.some((each) => isSameDevice(each, this.keys.device)),
       "members",
@@ -135,7 +134,7 @@ export class Sealer {
   /** An epoch whose shares a member has signed, and which give it to just this audience. */
   private adopt(room: string, audience: Audience, told: Told): [Epoch, string] | undefined {
     for (const parts of told.epochs) {
-      const events = parts.map((each) => this.auditor.signedByOneOf(audience.devices, each));
+      const events = parts.map((each) => this.keys.auditor.signedByOneOf(audience.devices, each));
       const epoch = this.keys.openAny(room, parts);
       const bodies = events.map((each) => each && toBase64(each.body));
       if (epoch && `${epoch.sharesFor(audience).map(toBase64)}` === `${bodies}`)

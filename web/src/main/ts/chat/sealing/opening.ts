@@ -15,6 +15,9 @@ const WHY: Record<Unreadable, string> = {
   damaged: "🔒 This message is damaged, and cannot be read.",
 };
 
+/** A content with none of these is of no post, or of one that is deleted or withdrawn. */
+const WORDS = ["body", "m.new_content", "m.relates_to", "m.mentions"];
+
 export interface SealedRooms {
   has(room: string): boolean;
   add(room: string): void;
@@ -28,10 +31,16 @@ interface Post {
   show(content: RoomEvent["content"]): void;
 }
 
-/** Changes the answer in place. */
-export async function openAll(answer: unknown, keys: Keys, send: Request, rooms: SealedRooms) {
+/** Changes the answer in place. `room` is the one that was asked about, if any. */
+export async function openAll(
+  answer: unknown,
+  keys: Keys,
+  send: Request,
+  rooms: SealedRooms,
+  room?: string,
+) {
   const items: Item[] = [];
-  collect(answer, items);
+  collect(answer, room, items);
   for (const { type, content, room_id } of items)
     if (type === "m.room.create" && content?.[SEALED]) rooms.add(room_id);
   const sealed = [...new Set(items.map((item) => item.room_id))].filter((room) => rooms.has(room));
@@ -62,28 +71,28 @@ function contentOf({ kind, event }: Post, key: Epoch | Unreadable): RoomEvent["c
 /** An event, or an entry in the list of what can be restored. */
 type Item = Partial<RoomEvent> & { room_id: string; kind?: Kind; body?: string; [SEALED]?: string };
 
-function collect(value: any, items: Item[]) {
+/** An event belongs to the room in which the app will show it, whatever room it names. */
+function collect(value: any, room: string | undefined, items: Item[]) {
   if (typeof value !== "object" || value === null) return;
-  if (!value.event_id || !value.room_id) {
-    for (const each of Object.values(value)) collect(each, items);
-    return;
+  if (value.content || value.kind) {
+    room ??= value.room_id;
+    if (room) items.push(Object.assign(value, { room_id: room }));
   }
-  items.push(value);
-  collect(value.unsigned?.["m.relations"], items);
+  for (const key in value)
+    if (key !== "content") collect(value[key], key.startsWith("!") ? key : room, items);
 }
 
 function postIn(item: Item): Post | undefined {
   const { type, content, unsigned } = item;
-  if (item[SEALED])
+  if (!content && item[SEALED])
     return postOf(item, item.kind!, item[SEALED], (opened) => (item.body = wordsIn(opened)));
-  if (!content || !unsigned || (type !== "m.room.message" && type !== "m.reaction"))
-    return undefined;
-  if (unsigned[SEALED]) {
+  const isBlank =
+    typeof content?.[SEALED] !== "string" && !WORDS.some((field) => content?.[field] !== undefined);
+  if (isBlank && unsigned?.[SEALED]) {
     const show: Post["show"] = ({ body }) => (unsigned["chat.harbor.withdrawn_text"] = body);
     return postOf(item, "message", unsigned[SEALED], show);
   }
-  // It is deleted or withdrawn.
-  if (Object.keys(content).length === 0) return undefined;
+  if (isBlank || !content) return undefined;
   const isEdit = content["m.relates_to"]?.rel_type === "m.replace";
   const kind = type === "m.reaction" ? "reaction" : isEdit ? "edit" : "message";
   return postOf(item, kind, content[SEALED], (opened) => (item.content = opened));

@@ -14,6 +14,7 @@ import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
 import harbor.room.identity.UserId;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -50,14 +51,16 @@ class LongPrivateRoomIT extends BrowserTest {
     Object enrolment =
         tab.page().evaluate("JSON.parse(localStorage['harbor.login']).device.enrolment");
     crowd.host.hears(Event.decode(Base64.getUrlDecoder().decode((String) enrolment)));
+    crowd.host.does(new Action.Invite(new UserId(crowd.host.user().number() + 1)));
+    List<Crowd.Person> people = List.of(crowd.host, crowd.member("Cy Tanaka"));
     EventId first = crowd.host.says("the very first");
     for (int i = 2; i < MESSAGES; i++)
-      crowd.host.says("number " + i + " and so on".repeat(i * i % 13));
+      people.get(i % 2).says("number " + i + " and so on".repeat(i * i % 13));
     crowd.host.does(new Action.Post("the very last", first));
     crowd.publish();
     Shell.await(
         "it is all stored",
-        () -> gateway.node().status().path("events_held").asInt() > MESSAGES + 6);
+        () -> gateway.node().status().path("events_held").asInt() > MESSAGES + 9);
     tab.button("Accept").click();
     ana.message("the very last").waitFor();
 

@@ -9,9 +9,9 @@ import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 
 /**
- * No room can be encrypted, so no device publishes keys. But Hydrogen does not finish a login until
- * it has uploaded its own, nor Element until it has asked for them. So uploads are counted and
- * dropped, and every question finds none.
+ * No room has Matrix's own encryption, so no device publishes keys. But Hydrogen does not finish a
+ * login until it has uploaded its own, nor Element until it has asked for them. So uploads are
+ * counted and dropped, and every question finds none.
  */
 final class KeysApi {
   private KeysApi() {}

@@ -26,6 +26,7 @@ import harbor.room.state.Membership;
 import harbor.room.state.Verdict;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,13 +92,9 @@ final class SealingApi {
       Audience audience, DeviceId device, Room room, History history) {
     ObjectNode json = Json.object().put("digest", audience.digest().toString());
     addAll(audience.devices(), json.putArray("enrolments"));
-    Set<DeviceId> inviters = new LinkedHashSet<>();
-    List<Placed> proof = new Invitations(room, history).proofOf(audience);
-    for (Placed each : proof) inviters.add(each.roomEvent().device());
-    addPlaced(proof, json.putArray("invitations"));
-    ArrayNode former = json.putArray("former_inviters");
-    for (DeviceId each : inviters)
-      if (!audience.includes(each)) addAll(history.enrolments(each), former);
+    Set<UserId> users = new HashSet<>(audience.invited());
+    for (Enrolment each : audience.devices()) users.add(each.author());
+    addProof(new Invitations(room, history).proofOf(users), List.of(), history, json);
     ArrayNode invited = json.putArray("invited");
     for (UserId user : audience.invited()) invited.add(Ids.user(user));
     ArrayNode revoked = json.putArray("revoked");
@@ -138,14 +135,37 @@ final class SealingApi {
           // Whoever is banned still reads their own events.
           if (room.member(device.user()) == null) throw notIn(room, device.user());
           ObjectNode json = Json.object();
+          List<Placed> all = new ArrayList<>();
           for (EventId id : ids) {
             Opener.Given given = replica.history().sealing().opener.givenTo(device, room, id);
-            ObjectNode key = json.putObject(Ids.event(id)).put("awaited", given.isAwaited());
+            ObjectNode key =
+                json.withObjectProperty("epochs")
+                    .putObject(Ids.event(id))
+                    .put("awaited", given.isAwaited());
             addPlaced(given.shares(), key.putArray("shares"));
+            all.addAll(given.shares());
           }
+          Set<UserId> authors = new HashSet<>();
+          for (Placed each : all) authors.add(each.roomEvent().sender());
+          addProof(
+              new Invitations(room, replica.history()).proofOf(authors),
+              all,
+              replica.history(),
+              json);
           return json;
         },
         json -> json);
+  }
+
+  /** With the enrolments of those who signed the invitations, and the shares. */
+  private static void addProof(
+      List<Placed> invitations, List<Placed> shares, History history, ObjectNode json) {
+    addPlaced(invitations, json.putArray("invitations"));
+    Set<DeviceId> signers = new LinkedHashSet<>();
+    for (Placed each : invitations) signers.add(each.roomEvent().device());
+    for (Placed each : shares) signers.add(each.roomEvent().device());
+    ArrayNode list = json.putArray("signers");
+    for (DeviceId each : signers) addAll(history.keysOf(each), list);
   }
 
   private static Room sealed(RoomView view) {

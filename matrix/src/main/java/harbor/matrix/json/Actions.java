@@ -42,7 +42,8 @@ public final class Actions {
 
   private static MatrixError noEncryption() {
     return MatrixError.unsupported(
-        "Harbor does not encrypt rooms. Turn off end-to-end encryption, and try again.");
+        "Harbor encrypts rooms by invitation by itself, and not as Matrix does."
+            + " Turn off end-to-end encryption in this app, and try again.");
   }
 
   private static Action ofMessage(Fields content, Fields relation) {

@@ -13,6 +13,7 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,10 +62,40 @@ public final class Grants {
           grant ->
               grant.author().equals(granter)
                   || (isAccepted(grant) && !hasWrittenUnder(source, granter));
-      List<Enrolment> owed = owed(source, audience, joiners, counts);
+      List<Enrolment> owed =
+          owed(source.share().header().invited(), source, audience, joiners, counts);
       if (!owed.isEmpty()) due.add(new Due(source.placed(), source.placed().id(), owed));
     }
     if (history.hasOverdrafts()) addRetentions(granter, room.id(), due);
+    return due;
+  }
+
+  /**
+   * As {@link #dueFrom(DeviceId, Room)}, and for the members whom this device's own posts missed
+   * because its node was behind. A browser could not check that, and so is not asked for it.
+   */
+  public List<Due> dueFrom(Device granter, Room room) {
+    List<Due> due = dueFrom(granter.id(), room);
+    if (room.membership(granter.user()) != Membership.JOINED) return due;
+    Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
+    if (!audience.includes(granter.id())) return due;
+    Invitations invitations = new Invitations(room, history);
+    Set<DeviceId> joiners = joinersOf(room);
+    for (Shares.Found last : shares.in(room.id(), each -> !each.audience().equals(EventId.VENUE))) {
+      List<Shares.Found> parts = shares.partsUpTo(room.id(), last.placed().id());
+      Set<UserId> known = new HashSet<>(last.share().header().invited());
+      for (Shares.Found part : parts)
+        for (KeyShare.Wrap wrap : part.share().wraps()) known.add(wrap.device().user());
+      Set<UserId> overlooked = invitations.overlookedAt(last.placed().key(), known);
+      // Only a writer has checked that these shares are the epoch's own.
+      if (overlooked.isEmpty()
+          || !sharesNamedAfter(last, granter.id()).contains(last.placed().id())) continue;
+      List<Enrolment> owed =
+          owed(overlooked, last, audience, joiners, grant -> grant.author().equals(granter.id()));
+      for (Shares.Found part : parts)
+        if (!owed.isEmpty() && part.share().lists(granter.id()))
+          due.add(new Due(part.placed(), last.placed().id(), owed));
+    }
     return due;
   }
 
@@ -96,7 +127,13 @@ public final class Grants {
   boolean isOwed(DeviceId device, Room room, Shares.Found source) {
     if (!source.share().header().invited().contains(device.user())) return false;
     Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
-    return owed(source, audience, joinersOf(room), grant -> !grant.share().lists(device)).stream()
+    return owed(
+            Set.of(device.user()),
+            source,
+            audience,
+            joinersOf(room),
+            grant -> !grant.share().lists(device))
+        .stream()
         .anyMatch(each -> each.device().equals(device));
   }
 
@@ -105,12 +142,13 @@ public final class Grants {
    * owed it, or whoever copies a badge could get old keys by signing another join.
    */
   private List<Enrolment> owed(
+      Collection<UserId> users,
       Shares.Found source,
       Audience audience,
       Set<DeviceId> joiners,
       Predicate<Shares.Found> grantCounts) {
     KeyShare.Header header = source.share().header();
-    Set<UserId> invited = new HashSet<>(header.invited());
+    Set<UserId> invited = new HashSet<>(users);
     for (Shares.Found each : shares.in(audience.room(), it -> it.epoch().equals(header.epoch()))) {
       boolean isPart =
           each.share().header().equals(header) && each.author().equals(source.author());
@@ -135,13 +173,19 @@ public final class Grants {
     return history.verdict(share.placed()).isAccepted();
   }
 
-  private boolean hasWrittenUnder(Shares.Found share, DeviceId device) {
+  private Set<EventId> sharesNamedAfter(Shares.Found share, DeviceId device) {
     EventId room = share.placed().room();
     Set<EventId> named = new HashSet<>();
     for (Placed each : store.pageOfSender(room, device.user(), share.placed().key(), POSTS_READ)) {
       EventId id = SealedBody.shareOf(each.roomEvent());
       if (id != null && each.roomEvent().device().equals(device)) named.add(id);
     }
+    return named;
+  }
+
+  private boolean hasWrittenUnder(Shares.Found share, DeviceId device) {
+    Set<EventId> named = sharesNamedAfter(share, device);
+    EventId room = share.placed().room();
     EventId epoch = share.share().header().epoch();
     return !shares.in(room, it -> named.contains(it.id()) && it.epoch().equals(epoch)).isEmpty();
   }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.room.History;
 import harbor.room.Room;
-import harbor.room.event.Enrolment;
 import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
@@ -21,16 +21,25 @@ public final class Invitations {
   /** The rules let a leaver come back by citing an old join. Keys take a new invitation. */
   private final Set<UserId> left = new HashSet<>();
 
-  /**
-   * For each user, an invitation by someone who comes earlier in this map. The creation is first.
-   */
-  private final Map<UserId, Placed> reached = new LinkedHashMap<>();
+  private final Placed creation;
+  private final Set<UserId> reached;
+
+  /** Whatever their verdicts: others may have written under the epoch of someone whose own fell. */
+  private final Map<UserId, List<Placed>> anyBySender = new HashMap<>();
+
+  private final Map<UserId, List<Placed>> bySender = new HashMap<>();
+
+  /** Whatever the verdict, since a writer may have seen it stand. */
+  private final Set<UserId> everGone = new HashSet<>();
 
   public Invitations(Room room, History history) {
-    Map<UserId, List<Placed>> bySender = new HashMap<>();
+
     for (Placed each : history.stateEvents(room.id())) {
       UserId sender = each.roomEvent().sender();
+      if (each.kind() == Kind.LEAVE || each.kind() == Kind.KICK || each.kind() == Kind.BAN)
+        everGone.add(requireNonNull(each.subject()));
       boolean invites = each.kind() == Kind.INVITE && !sender.equals(each.subject());
+      if (invites) anyBySender.computeIfAbsent(sender, none -> new ArrayList<>()).add(each);
       if ((!invites && each.kind() != Kind.LEAVE) || !history.verdict(each).isAccepted()) continue;
       if (invites) {
         bySender.computeIfAbsent(sender, none -> new ArrayList<>()).add(each);
@@ -39,29 +48,62 @@ public final class Invitations {
         left.add(sender);
       }
     }
-    List<Placed> open = new ArrayList<>(List.of(room.creation()));
+    creation = room.creation();
+    reached = reach(bySender).keySet();
+  }
+
+  /**
+   * For each user, an invitation by someone who comes earlier in the map. The creation is first.
+   */
+  private Map<UserId, Placed> reach(Map<UserId, List<Placed>> invitations) {
+    Map<UserId, Placed> found = new LinkedHashMap<>();
+    List<Placed> open = new ArrayList<>(List.of(creation));
     for (int i = 0; i < open.size(); i++) {
       UserId user = requireNonNull(open.get(i).subject());
-      if (reached.putIfAbsent(user, open.get(i)) == null)
-        open.addAll(bySender.getOrDefault(user, List.of()));
+      if (found.putIfAbsent(user, open.get(i)) == null)
+        open.addAll(invitations.getOrDefault(user, List.of()));
     }
+    return found;
   }
 
   boolean admit(UserId user) {
-    return reached.containsKey(user) && !left.contains(user);
+    return reached.contains(user) && !left.contains(user);
   }
 
-  /** What shows a browser that its host has slipped nobody in. An inviter's own comes earlier. */
-  public List<Placed> proofOf(Audience audience) {
-    Set<UserId> needed = new HashSet<>();
-    List<UserId> users = new ArrayList<>(audience.invited());
-    for (Enrolment each : audience.devices()) users.add(each.author());
-    for (UserId each : users) {
-      UserId user = each;
-      while (needed.add(user)) user = requireNonNull(reached.get(user)).roomEvent().sender();
+  /**
+   * Those who were invited before an epoch was made, unknown to its maker. An invitation can be
+   * backdated, so it counts only from someone who was to have that epoch anyway.
+   *
+   * @param known the users that the epoch was made for
+   */
+  Set<UserId> overlookedAt(OrderKey made, Set<UserId> known) {
+    Set<UserId> found = new HashSet<>(known);
+    UserId creator = creation.roomEvent().sender();
+    if (!everGone.contains(creator)) found.add(creator);
+    List<UserId> open = new ArrayList<>(found);
+    for (int i = 0; i < open.size(); i++) {
+      for (Placed each : bySender.getOrDefault(open.get(i), List.of())) {
+        UserId guest = requireNonNull(each.subject());
+        if (each.key().compareTo(made) < 0 && !everGone.contains(guest) && found.add(guest))
+          open.add(guest);
+      }
     }
-    List<Placed> proof = new ArrayList<>(reached.values());
-    proof.removeIf(each -> !needed.contains(each.subject()));
-    return proof;
+    found.removeAll(known);
+    return found;
+  }
+
+  /**
+   * What shows a browser that its host has made up none of these. An inviter's own comes earlier.
+   */
+  public List<Placed> proofOf(Set<UserId> users) {
+    Map<UserId, Placed> all = reach(anyBySender);
+    Set<UserId> needed = new HashSet<>();
+    for (UserId each : users) {
+      Placed step = all.get(each);
+      while (step != null && needed.add(requireNonNull(step.subject())))
+        step = all.get(step.roomEvent().sender());
+    }
+    all.keySet().retainAll(needed);
+    return List.copyOf(all.values());
   }
 }

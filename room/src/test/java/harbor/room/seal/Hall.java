@@ -129,7 +129,7 @@ final class Hall {
   /** Returns how many it signed. */
   int grant(Device granter) throws Refused {
     Grants grants = history.sealing().grants;
-    List<Grants.Due> due = grants.dueFrom(granter.id(), room());
+    List<Grants.Due> due = grants.dueFrom(granter, room());
     for (Grants.Due each : due) sign(granter, requireNonNull(grants.actionFor(granter, each)));
     return due.size();
   }

@@ -38,20 +38,22 @@ class SealedHistoriesTest {
       String text,
       Set<UserId> members,
       Set<UserId> invited,
+      Set<UserId> neverSeenGone,
       Set<Device> known,
       Set<Device> revoked) {}
 
   private int readAtOnce;
   private int readByGrant;
   private int keptFromRemoved;
+  private int readThoughOverlooked;
 
   @Test
   void membersReadWhatWasSentToThemAndThoseSeenRemovedDoNot() throws Refused {
     for (int seed = 0; seed < SEEDS; seed++) new Run(seed).check();
 
     System.out.printf(
-        "%d read at once, %d by a grant, %d kept from the removed%n",
-        readAtOnce, readByGrant, keptFromRemoved);
+        "%d read at once, %d by a grant, %d though overlooked, %d kept from the removed%n",
+        readAtOnce, readByGrant, readThoughOverlooked, keptFromRemoved);
     assertThat(List.of(readAtOnce, readByGrant, keptFromRemoved)).allMatch(count -> count > SEEDS);
   }
 
@@ -129,12 +131,22 @@ class SealedHistoriesTest {
       String text = "planted phrase " + sent.size();
       RoomEvent event = hall.post(writer, text);
       Sent said =
-          new Sent(event, text, new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
+          new Sent(
+              event,
+              text,
+              new HashSet<>(),
+              new HashSet<>(),
+              new HashSet<>(),
+              new HashSet<>(),
+              new HashSet<>());
       for (Device each : devices) {
         Membership membership = hall.room().membership(each.user());
         boolean isIn = membership == Membership.JOINED || membership == Membership.INVITED;
         if (isIn && !hasLeftSinceInvited(each.user(), hall)) said.members().add(each.user());
         if (membership == Membership.INVITED) said.invited().add(each.user());
+        if (hall.history.stateEvents(hall.roomId).stream()
+            .noneMatch(act -> isDepartureOf(each.user(), act)))
+          said.neverSeenGone().add(each.user());
         if (hall.store.holds(each.enrolment().id())) said.known().add(each);
         if (hall.history.isRevoked(each.id())) said.revoked().add(each);
       }
@@ -170,7 +182,12 @@ class SealedHistoriesTest {
 
     private void check(Sent said, Device device, Set<Device> readers, Hall end) {
       String what = "seed " + seed + ": " + said.text() + " for " + device.id();
-      if (!said.members().contains(device.user()) || said.revoked().contains(device)) {
+      if (said.neverSeenGone().contains(device.user())
+          && !said.members().contains(device.user())
+          && !said.revoked().contains(device)
+          && wasInvitedBefore(said, device.user(), end)) {
+        if (readers.contains(device)) readThoughOverlooked++;
+      } else if (!said.members().contains(device.user()) || said.revoked().contains(device)) {
         assertThat(readers).as(what).doesNotContain(device);
         assertThat(couldKnowKey(device, said, end)).as(what).isFalse();
         if (hasJoined(device, end)) keptFromRemoved++;
@@ -186,6 +203,20 @@ class SealedHistoriesTest {
             .anyMatch(each -> each.user().equals(device.user()) && hasJoined(each, end));
         if (readers.contains(device)) readByGrant++;
       }
+    }
+
+    private static boolean isDepartureOf(UserId user, Placed act) {
+      return user.equals(act.subject())
+          && List.of(Kind.LEAVE, Kind.KICK, Kind.BAN).contains(act.kind());
+    }
+
+    private boolean wasInvitedBefore(Sent said, UserId user, Hall end) {
+      return end.history.stateEvents(end.roomId).stream()
+          .anyMatch(
+              act ->
+                  act.kind() == Kind.INVITE
+                      && user.equals(act.subject())
+                      && act.event().clock() < said.event().clock());
     }
 
     /** Whether it signed, or is listed in, any share at all of the message's epoch. */

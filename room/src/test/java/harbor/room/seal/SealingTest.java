@@ -12,9 +12,12 @@ import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.state.Membership;
+import harbor.room.window.Page;
+import harbor.room.window.PageQuery;
 import harbor.room.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +109,69 @@ class SealingTest {
     hall.act(thief, new Action.Join());
     for (Device each : List.of(ana, ben, eve, cleo)) assertThat(hall.grant(each)).isZero();
     assertThat(hall.read(thief, welcome)).isEqualTo("NO_KEY");
+  }
+
+  @Test
+  void aMemberWhomTheWriterHadNotHeardOfIsGrantedTheKey() throws Refused {
+    Hall far = hall.split();
+    Device cleo = conference.attendee();
+    hall.act(ana, new Action.Invite(cleo.user()));
+    RoomEvent post = far.post(ben, "to all");
+    hall.act(cleo, new Action.Join());
+    hall.hear(far);
+
+    assertThat(hall.grant(ben)).isOne();
+
+    assertThat(hall.read(cleo, post)).isEqualTo("to all");
+    assertThat(hall.grant(ben)).isZero();
+  }
+
+  @Test
+  void aBackdatedInvitationByALeaverOrANewcomerEarnsNoOldKey() throws Refused {
+    Hall past = hall.split();
+    hall.act(eve, new Action.Leave());
+    conference.nowMillis += 60_000;
+    RoomEvent secret = hall.post(ana, "secret");
+    Device newcomer = conference.attendee();
+    EventId invitation = hall.act(ana, new Action.Invite(newcomer.user())).id();
+    hall.add(newcomer.enrolment());
+    List<Device> accomplices = List.of(conference.attendee(), conference.attendee());
+    conference.nowMillis -= 60_000;
+    past.act(eve, new Action.Invite(accomplices.get(0).user()));
+    EventId join = hall.forge(newcomer, invitation, new Body.Join(null)).id();
+    hall.forge(
+        newcomer,
+        join,
+        new Body.SetMembership(Kind.INVITE, accomplices.get(1).user(), null, Cut.KEEPS_NOTHING));
+    hall.hear(past);
+    for (Device each : accomplices) hall.act(each, new Action.Join());
+
+    assertThat(hall.grant(ana)).isZero();
+    for (Device each : accomplices) assertThat(hall.read(each, secret)).isEqualTo("NO_KEY");
+  }
+
+  @Test
+  void theNewestPageHasItsKeysAndEveryoneToSealTo() throws Refused {
+    Device quiet = conference.newDeviceOf(eve.user());
+    Device lost = conference.newDeviceOf(eve.user());
+    hall.add(quiet.enrolment());
+    hall.add(lost.enrolment());
+    hall.add(
+        Revocation.ofDevice(
+            conference.organiser, lost.id(), Revocation.Reason.LOST, Cut.KEEPS_NOTHING, 0));
+    for (int i = 0; i < 100; i++) hall.post(ana, "old");
+    RoomEvent newest = hall.post(ana, "newest");
+    Page page = Objects.requireNonNull(hall.history.page(PageQuery.newest(hall.roomId, 5)));
+
+    Hall phone = new Hall(conference);
+    phone.roomId = hall.roomId;
+    page.events().forEach(phone::add);
+    phone.history.moveWindow(hall.roomId, page.end().start());
+    phone.history.settle();
+
+    assertThat(page.events()).hasSizeLessThan(30);
+    assertThat(phone.read(ben, newest)).isEqualTo("newest");
+    assertThat(phone.audience()).isEqualTo(hall.audience());
   }
 
   @Test
