@@ -93,6 +93,21 @@ class DesugaredIT {
   }
 
   @Test
+  void twoPhonesTalkInAnEncryptedRoom() throws Exception {
+    InetSocketAddress anasPort = freePort();
+    Client ana = startPhone(3, anasPort.getPort(), List.of(), List.of());
+    String room =
+        ana.call("POST", "v3/createRoom", "{'invite': ['@u4:harbor']}").path("room_id").asText();
+    say(ana, room, "Before Ben came");
+    Client ben = startPhone(4, 0, List.of(anasPort), List.of());
+
+    ben.await("room_id", "POST", "v3/join/" + room, "{}");
+
+    ben.await("chat.harbor.sealed", "GET", "v3/sync", "");
+    ben.await("Before Ben came", "GET", "v3/sync", "");
+  }
+
+  @Test
   void aPhoneServesItsPagesAndTheRestOfItsApi() throws Exception {
     Client ana = startPhone(3, 0, List.of(), List.of());
     String room = createRoom(ana);

@@ -111,6 +111,8 @@ export class Finder {
     const hits: Hit[] = [];
     for (const room of this.sealed) {
       await room.timeline.loadAll();
+      const gap = room.timeline.missing.value;
+      if (gap) this.gaps.value = { ...this.gaps.value, [room.id]: gap };
       for (const message of room.messages.value) {
         const text = spaced(message.text);
         if (!message.isLocked && text && words.every((word) => text.includes(word)))

@@ -109,7 +109,9 @@ public final class MessageNotices {
     return new Notification.Builder(context, message.importance().channel)
         .setSmallIcon(R.drawable.anchor)
         .setContentTitle(
-            context.getString(R.string.sender_in_room, message.sender(), message.roomName()))
+            message.roomName().isEmpty()
+                ? message.sender()
+                : context.getString(R.string.sender_in_room, message.sender(), message.roomName()))
         .setContentText(message.text())
         .setStyle(new Notification.BigTextStyle().bigText(message.text()))
         .setCategory(Notification.CATEGORY_MESSAGE)

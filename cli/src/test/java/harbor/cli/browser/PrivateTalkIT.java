@@ -203,6 +203,8 @@ class PrivateTalkIT extends BrowserTest {
     falsifyAtEast(ana, "/send/", draft -> draft.remove("needs"));
     ana.send("An answer");
     assertThat(ana.message("An answer")).isVisible();
+    // While a route is set, the page's requests go on only during calls to Playwright.
+    ana.page().unrouteAll();
     east.toBrowsers().cut();
     ana.tab().awaitNotice("Now connected through West.");
 

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The app's sealing.test.ts reads the same file, and must make and open the same bytes. */
@@ -77,7 +78,8 @@ class SealedVectorsTest {
     for (Enrolment each : audience.devices())
       whom.withArrayProperty("enrolments").add(hex(each.bytes()));
     whom.putArray("invited").add(late.user().number());
-    for (Placed each : new Invitations(hall.room(), hall.history).proofOf(audience))
+    for (Placed each :
+        new Invitations(hall.room(), hall.history).proofOf(Set.of(hosted.user(), late.user())))
       whom.withArrayProperty("invitations").add(hex(each.event().bytes()));
     json.put("share", hex(hall.shares().get(0).bytes()));
     json.put("grant", hex(hall.shares().get(1).bytes()));
