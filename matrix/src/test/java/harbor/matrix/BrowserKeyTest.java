@@ -484,7 +484,8 @@ class BrowserKeyTest {
   }
 
   private String createRoom(Client client) {
-    return createRoom(client, ana, "{'name': 'Hall'}");
+    return createRoom(
+        client, ana, "{'name': 'Hall', 'creation_content': {'chat.harbor.sealed': false}}");
   }
 
   private static String createRoom(Client client, Device creator, String request) {

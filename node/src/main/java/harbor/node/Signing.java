@@ -12,6 +12,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.seal.Sealer;
+import harbor.room.seal.Sealing;
 import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,7 @@ record Signing(Archive archive, Readiness readiness, Clock clock) {
           return store(step, compose(step));
         };
     Action action =
-        archive
-            .history()
-            .sealing()
+        Sealing.of(archive.history())
             .sealer
             .seal(plain.author(), plain.room(), plain.action(), publisher);
     return new Request(plain.author(), plain.room(), action, plain.transaction());

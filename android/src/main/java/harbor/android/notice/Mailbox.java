@@ -18,6 +18,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ public final class Mailbox implements harbor.node.Listener {
     if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
     if (IgnoreList.of(replica, owner).contains(Ids.user(sender))) return;
     Entry message =
-        replica.history().sealing().opener.open(replica.device(), room, room.entry(placed));
+        Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
     boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
     if (isDirect || mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
       tell(message, room, Importance.MENTION);

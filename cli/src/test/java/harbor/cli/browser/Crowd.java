@@ -17,6 +17,7 @@ import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
+import harbor.room.seal.Sealing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class Crowd {
     }
 
     EventId does(Action action) throws Refused {
-      return sign(room, history.sealing().sealer.seal(device, room, action, this::publishShare));
+      return sign(room, Sealing.of(history).sealer.seal(device, room, action, this::publishShare));
     }
 
     private RoomEvent publishShare(Action share) throws Refused {

@@ -32,7 +32,10 @@ class LongPrivateRoomIT extends BrowserTest {
         const began = performance.now();
         log.querySelector(".quote-link").click();
         while (!log.textContent.includes("number 2 ")) await new Promise(requestAnimationFrame);
-        return Math.round(performance.now() - began);
+        const pages = performance.getEntriesByType("resource")
+          .filter((each) => each.startTime > began && each.name.includes("/messages"));
+        const fetching = pages.reduce((sum, each) => sum + each.duration, 0);
+        return [performance.now() - began, fetching].map(Math.round);
       }
       """;
 
@@ -70,7 +73,7 @@ class LongPrivateRoomIT extends BrowserTest {
       ana.message("the very last").waitFor();
       Object toLast = tab.page().evaluate("performance.now() | 0");
       System.out.printf(
-          "long room: reload to last message %s ms, all of it %s ms%n",
+          "long room: reload to last message %s ms, all of it and its fetching %s ms%n",
           toLast, tab.page().evaluate(JUMP));
       assertThat(tab.requests())
           .filteredOn(each -> each.url().endsWith("/keys"))

@@ -20,6 +20,7 @@ import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
+import harbor.room.seal.Sealing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -200,7 +201,9 @@ public final class Setup {
     keep(device.enrolment());
     try {
       Action sealed =
-          history.sealing().sealer.seal(device, room, action, share -> add(node, room, share, at));
+          Sealing.of(history)
+              .sealer
+              .seal(device, room, action, share -> add(node, room, share, at));
       RoomEvent event =
           history.compose(device, room, sealed, wallAtZeroMillis(node) + Math.round(at * 1000));
       keep(event);

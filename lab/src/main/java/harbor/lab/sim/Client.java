@@ -14,6 +14,7 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -156,7 +157,7 @@ final class Client implements Listener {
     Placed opened =
         sealed == null
             ? message
-            : replica.history().sealing().opener.open(replica.device(), sealed, message);
+            : Sealing.of(replica.history()).opener.open(replica.device(), sealed, message);
     return ((Body.Message) opened.roomEvent().body()).text();
   }
 }

@@ -19,6 +19,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.seal.Grants;
 import harbor.room.seal.KeyShare;
+import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import java.util.HashSet;
 import java.util.Set;
@@ -89,7 +90,7 @@ final class KeyGranter implements Listener {
     scheduled.remove(id);
     Room room = now.history().sealedRoom(id);
     if (room == null) return;
-    Grants grants = now.history().sealing().grants;
+    Grants grants = Sealing.of(now.history()).grants;
     for (Member member : room.members()) {
       Device device = Devices.of(now, member.user());
       if (device == null) continue;

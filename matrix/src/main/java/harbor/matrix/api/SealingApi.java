@@ -54,7 +54,7 @@ final class SealingApi {
           Room room = sealed(exchange.view(replica));
           if (room.membership(device.user()) != Membership.JOINED)
             throw Exchange.missing(replica, notIn(room, device.user()));
-          Sealing sealing = replica.history().sealing();
+          Sealing sealing = Sealing.of(replica.history());
           Audience audience = sealing.sealer.audienceOf(room, exclusions(body, replica.history()));
           if (inUse != null && sealing.sealer.fits(inUse, audience))
             return Json.object().put("unchanged", true);
@@ -109,7 +109,7 @@ final class SealingApi {
       json.put("obstacle", refusal.getMessage());
     }
     ArrayNode epochs = json.putArray("epochs");
-    for (List<Placed> parts : history.sealing().sealer.offersTo(device, audience))
+    for (List<Placed> parts : Sealing.of(history).sealer.offersTo(device, audience))
       addPlaced(parts, epochs.addArray());
     return json;
   }
@@ -137,7 +137,7 @@ final class SealingApi {
           ObjectNode json = Json.object();
           List<Placed> all = new ArrayList<>();
           for (EventId id : ids) {
-            Opener.Given given = replica.history().sealing().opener.givenTo(device, room, id);
+            Opener.Given given = Sealing.of(replica.history()).opener.givenTo(device, room, id);
             ObjectNode key =
                 json.withObjectProperty("epochs")
                     .putObject(Ids.event(id))

@@ -102,7 +102,7 @@ final class Hall {
   }
 
   Audience audience() {
-    return history.sealing().sealer.audienceOf(room(), Audience.Exclusions.NONE);
+    return Sealing.of(history).sealer.audienceOf(room(), Audience.Exclusions.NONE);
   }
 
   RoomEvent post(Device author, String text) throws Refused {
@@ -111,7 +111,7 @@ final class Hall {
 
   RoomEvent act(Device author, Action action) throws Refused {
     add(author.enrolment());
-    Sealer sealer = history.sealing().sealer;
+    Sealer sealer = Sealing.of(history).sealer;
     return sign(author, sealer.seal(author, roomId, action, share -> sign(author, share)));
   }
 
@@ -128,7 +128,7 @@ final class Hall {
 
   /** Returns how many it signed. */
   int grant(Device granter) throws Refused {
-    Grants grants = history.sealing().grants;
+    Grants grants = Sealing.of(history).grants;
     List<Grants.Due> due = grants.dueFrom(granter, room());
     for (Grants.Due each : due) sign(granter, requireNonNull(grants.actionFor(granter, each)));
     return due.size();
@@ -153,7 +153,7 @@ final class Hall {
   /** Its text, or else why it cannot be read. */
   String read(Device reader, Event post) {
     Placed placed = requireNonNull(history.placed(post.id()));
-    RoomEvent opened = history.sealing().opener.open(reader, room(), placed).roomEvent();
+    RoomEvent opened = Sealing.of(history).opener.open(reader, room(), placed).roomEvent();
     if (opened.legibility() != Legibility.OPENED) return String.valueOf(opened.legibility());
     if (opened.body() instanceof Body.Reaction reaction) return reaction.key();
     return opened.body() instanceof Body.Edit edit

@@ -228,7 +228,7 @@ class SealingTest {
         new KeyShare.Header(old.header().epoch(), old.header().audience(), List.of(eve.user()));
     hall.sign(eve, new KeyShare(header, old.wraps()).asAction(hall.roomId, hall.roomId));
 
-    Grants grants = hall.history.sealing().grants;
+    Grants grants = Sealing.of(hall.history).grants;
     assertThat(grants.dueFrom(ana.id(), hall.room()))
         .isNotEmpty()
         .allMatch(due -> grants.actionFor(ana, due) == null);
