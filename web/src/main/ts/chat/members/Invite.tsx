@@ -3,6 +3,7 @@ import { Refusal } from "../../common/api";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
 import { badgeOf, VENUE_ITSELF } from "../model/Roll";
+import { type Person, usePeople } from "../people/usePeople";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
@@ -10,7 +11,6 @@ import { Mistake, onceCaughtUp, reasonOf } from "../ui/FormDialog";
 import { SearchBox } from "../ui/SearchBox";
 import { matching } from "./MemberList";
 import { StaffMark } from "./StaffMark";
-import { type Person, usePeople } from "../people/usePeople";
 
 const SHOWN_MAX = 6;
 

@@ -1,6 +1,8 @@
 import { useSignal } from "@preact/signals";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
+import { openDirect } from "../people/direct";
+import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
 import { FormDialog } from "../ui/FormDialog";
@@ -9,8 +11,6 @@ import { blockingOf, deedsUpon, titleOf, type Deed } from "./deeds";
 import { StaffMark } from "./StaffMark";
 import { useAnyway } from "./useAnyway";
 import { mayBanFromVenue, VenueBan } from "./VenueBan";
-import { openDirect } from "../people/direct";
-import { ActionButton } from "../ui/ActionButton";
 
 export function standingOf(room: Room, { user, membership }: Member): string | undefined {
   return {

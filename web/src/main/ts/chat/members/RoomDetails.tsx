@@ -3,6 +3,7 @@ import { roomPath, Unconfirmed } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
+import { WhoCanRead } from "../sealing/Privacy";
 import { Bar } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog, mustShow } from "../ui/FormDialog";
@@ -10,7 +11,6 @@ import { Icon, type IconName } from "../ui/Icon";
 import { counted } from "../ui/words";
 import { Invite } from "./Invite";
 import { MemberList } from "./MemberList";
-import { WhoCanRead } from "../sealing/Privacy";
 
 interface DialogProps {
   room: Room;

@@ -1,4 +1,5 @@
 import { computed, signal } from "@preact/signals";
+import type { Readers } from "../sealing/Readers";
 import { Draft, type Fate } from "./Draft";
 import { EarlierMentions } from "./EarlierMentions";
 import {
@@ -22,7 +23,6 @@ import type { Session } from "./Session";
 import type { Shelf } from "./Shelf";
 import { tableOf } from "./Table";
 import { Timeline, UNEXPLAINED } from "./Timeline";
-import type { Readers } from "../sealing/Readers";
 
 const WATCHED_MAX = 200;
 

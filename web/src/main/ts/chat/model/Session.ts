@@ -2,6 +2,9 @@ import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
+import type { SealedRooms } from "../sealing/opening";
+import { Readers } from "../sealing/Readers";
+import { unsealing } from "../sealing/unsealing";
 import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
 import type { RoomEvent, Status, Sync } from "./events";
@@ -15,8 +18,6 @@ import { Shelf } from "./Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS, streamPath, syncOf } from "./stream";
 import { tableOf } from "./Table";
 import { UrgentNews } from "./UrgentNews";
-import { openAll } from "../sealing/opening";
-import { Readers } from "../sealing/Readers";
 
 /** What the node has taken comes back on the stream within this time, if it ever does. */
 const ECHO_MILLIS = 10_000;
@@ -64,9 +65,11 @@ export class Session {
     /** Only for a browser that keeps its own key, and so can use any host. */
     readonly hosts?: Hosts,
   ) {
-    this.request = hosts
-      ? async <T>(...call: Parameters<Request>) => this.unseal(await request<T>(...call), call[1])
-      : request;
+    const sealed: SealedRooms = {
+      has: (room) => this.readersOf(room).isSealed.peek(),
+      add: (room) => this.readersOf(room).noteSealed(),
+    };
+    this.request = hosts ? unsealing(request, hosts.signer.sealer.keys, sealed) : request;
     if (hosts) hosts.signer.sealer.witnessOf = (room) => this.readersOf(room);
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
@@ -94,23 +97,6 @@ export class Session {
 
   get isStopped(): boolean {
     return this.stopped;
-  }
-
-  /** Decrypts what a host's answer has for this browser. */
-  private async unseal<T>(answer: T, path = ""): Promise<T> {
-    if (!this.hosts) return answer;
-    const asked = /\/rooms\/([^/]+)/.exec(path)?.[1];
-    await openAll(
-      answer,
-      this.hosts.signer.sealer.keys,
-      this.hosts.request,
-      {
-        has: (room) => this.readersOf(room).isSealed.peek(),
-        add: (room) => this.readersOf(room).noteSealed(),
-      },
-      asked && decodeURIComponent(asked),
-    );
-    return answer;
   }
 
   /** Tells of each message that someone else sends from now on. Returns the way to stop that. */

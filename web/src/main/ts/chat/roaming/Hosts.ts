@@ -10,10 +10,10 @@ import {
 } from "../model/requests";
 import type { Shelf } from "../model/Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
+import type { Told } from "../sealing/Auditor";
 import { BadDraft } from "./drafts";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
-import type { Told } from "../sealing/Auditor";
 
 // A host that loses power closes no connection. Together these three move a page within 3 s.
 const HEARTBEAT_MILLIS = 1_000;

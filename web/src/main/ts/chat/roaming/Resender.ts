@@ -1,13 +1,13 @@
 import { HARBOR, Refusal } from "../../common/api";
 import type { Status } from "../model/events";
 import { isFinal, type Request, roomPath } from "../model/requests";
+import { readShare, shareOf } from "../sealing/Epoch";
 import { deletionOf, type Known, parse } from "./drafts";
 import { hexOf, intentsOf, requestFor } from "./intents";
 import { asking, FREE_TIME_MAX, type Place, placeAt, timeAfter } from "./places";
 import { draftOf, isInOrder, type Signed, type SignedLog } from "./SignedLog";
 import type { Signer } from "./Signer";
 import type { Uploader } from "./Uploader";
-import { readShare, shareOf } from "../sealing/Epoch";
 
 /** See `catchHostUp`. */
 const ORDER_PATIENCE_MILLIS = 120_000;

@@ -1,5 +1,6 @@
 import { HARBOR, Refusal } from "../../common/api";
 import { BEHIND, isFinal, Rejected, type Request, Unconfirmed } from "../model/requests";
+import { Sealer, wantsSealing } from "../sealing/Sealer";
 import { chainOf, expect, hashOf, idOf, parse, type Parsed, withBody } from "./drafts";
 import { check, hexOf, type Intent, intentsOf, numberOf } from "./intents";
 import { type NeedsPage, newNeeds } from "./needs";
@@ -8,7 +9,6 @@ import { Resender } from "./Resender";
 import { draftOf, type LogTables, type Need, type Signed, SignedLog } from "./SignedLog";
 import { type DeviceKey, fromBase64, publicKeyOf, signAs, toBase64 } from "./signing";
 import { Uploader } from "./Uploader";
-import { Sealer, wantsSealing } from "../sealing/Sealer";
 
 const FROM_OUTBOX = /^\/rooms\/[^/]+\/(?:send|redact)\/[^/]+\/([^/]+)$/;
 /** No event's clock and advance add up to this. A host could not even be asked to follow it. */

@@ -4,12 +4,12 @@
  */
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { HARBOR } from "../../common/api";
+import { SEALED } from "../model/events";
 import { type Deed, requestOf } from "../model/Outbox";
 import { MEMBER, SEEN } from "../model/requests";
 import type { Levels } from "../model/RoomState";
 import { TALK_MARK } from "../model/SeenEvents";
 import { chainOf, expect, ID_BYTES, type Kind, type Parsed, Reader, VERSION } from "./drafts";
-import { SEALED } from "../model/events";
 
 /** The room of names, creations, and bans from the whole venue. */
 export const VENUE = `!${"00".repeat(ID_BYTES)}:harbor`;

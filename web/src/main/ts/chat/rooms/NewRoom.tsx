@@ -1,9 +1,9 @@
-import type { Session } from "../model/Session";
-import { hrefOf, replaceRoute } from "../ui/route";
-import { FormDialog, mustShow } from "../ui/FormDialog";
 import { useSignal } from "@preact/signals";
+import type { Session } from "../model/Session";
 import { createSealedRoom } from "../people/direct";
 import { ENCRYPTED, NOT_ENCRYPTED } from "../sealing/Privacy";
+import { hrefOf, replaceRoute } from "../ui/route";
+import { FormDialog, mustShow } from "../ui/FormDialog";
 
 export function NewRoom({ session, onClose }: { session: Session; onClose(): void }) {
   const isPrivate = useSignal(false);

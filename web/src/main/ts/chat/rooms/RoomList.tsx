@@ -1,6 +1,7 @@
 import { Gist } from "../conversation/Text";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { Lock } from "../sealing/Privacy";
 import { shortened } from "../text/scripts";
 import { Blank, IconLink } from "../ui/Pane";
 import { hrefOf, openRoomId } from "../ui/route";
@@ -9,7 +10,6 @@ import { briefTime, counted } from "../ui/words";
 import { UNREAD_SHOWN_MAX, unsentIn } from "./counts";
 import { listedRooms, venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
-import { Lock } from "../sealing/Privacy";
 
 const PREVIEW_MAX = 120;
 

@@ -5,6 +5,7 @@ import { RoomDetails } from "../members/RoomDetails";
 import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { ENCRYPTED, NOT_ENCRYPTED, PrivacyNotes } from "../sealing/Privacy";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
@@ -17,7 +18,6 @@ import { Search } from "../rooms/Search";
 import { StaffMark } from "../members/StaffMark";
 import { OfficialJoin } from "./OfficialJoin";
 import { UrgentButton } from "./Urgent";
-import { ENCRYPTED, NOT_ENCRYPTED, PrivacyNotes } from "../sealing/Privacy";
 
 const roomForThree = matchMedia("(min-width: 1120px)");
 const wide = signal(roomForThree.matches);

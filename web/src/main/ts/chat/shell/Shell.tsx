@@ -1,5 +1,6 @@
 import { useEffect, useLayoutEffect } from "preact/hooks";
 import type { Session } from "../model/Session";
+import { People } from "../people/People";
 import { loadWhatCountsNeed } from "../rooms/counts";
 import { Directory } from "../rooms/Directory";
 import { RoomList } from "../rooms/RoomList";
@@ -14,7 +15,6 @@ import { Reach } from "./Reach";
 import { followRoute, hrefOf, replaceRoute, route } from "../ui/route";
 import { Settings } from "./Settings";
 import { UrgentBanners } from "./Urgent";
-import { People } from "../people/People";
 
 interface Props {
   session: Session;

@@ -126,6 +126,7 @@ final class Publisher {
 
   /** Null if it may differ for anyone. */
   private @Nullable RoomBatch readForAll(RoomView view) {
+    if (view.room().isSealed()) return null;
     RoomReader reader =
         new RoomReader(view, ANY_MEMBER, new TimelineBudget(Edition.ROOMS_PER_PAGE));
     for (FeedItem item : feed.about(view.room().id(), published.position())) {
