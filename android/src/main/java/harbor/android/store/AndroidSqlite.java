@@ -14,6 +14,8 @@ import harbor.node.store.StorageException;
 import harbor.node.store.StorageException.Reason;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,6 @@ final class AndroidSqlite implements SqliteDatabase {
   private static final DatabaseErrorHandler KEEP_THE_FILE = damaged -> {};
 
   private static final String FULLY_SYNCED = "2";
-  private static final int SCAN_ROWS = 1_000;
 
   private final Path file;
   private final StoreThread thread = new StoreThread();
@@ -50,13 +51,7 @@ final class AndroidSqlite implements SqliteDatabase {
 
   @Override
   public int update(String sql, @Nullable Object... arguments) {
-    return call(
-        () -> {
-          try (SQLiteStatement statement = database.compileStatement(sql)) {
-            bind(statement, arguments);
-            return statement.executeUpdateDelete();
-          }
-        });
+    return updateEach(sql, Collections.singletonList(arguments));
   }
 
   @Override
@@ -64,25 +59,20 @@ final class AndroidSqlite implements SqliteDatabase {
     visit(sql, cursor -> each.accept(new CursorRow(cursor)), arguments);
   }
 
-  /**
-   * A cursor holds 2 MB, and gets the next 2 MB by running its query again from the start. So one
-   * query over a large table takes quadratic time.
-   */
+  /** With one visit to the store's thread. */
   @Override
-  public void scan(String table, String columns, Consumer<Row> each) {
-    String page =
-        "SELECT " + columns + ", rowid FROM " + table + " WHERE rowid > ? ORDER BY rowid LIMIT ?";
-    long[] last = {Long.MIN_VALUE};
-    Consumer<Cursor> step =
-        cursor -> {
-          last[0] = cursor.getLong(cursor.getColumnCount() - 1);
-          each.accept(new CursorRow(cursor));
-        };
-    long after;
-    do {
-      after = last[0];
-      visit(page, step, after, SCAN_ROWS);
-    } while (last[0] > after);
+  public int updateEach(String sql, List<@Nullable Object[]> argumentLists) {
+    return call(
+        () -> {
+          int changed = 0;
+          try (SQLiteStatement statement = database.compileStatement(sql)) {
+            for (@Nullable Object[] arguments : argumentLists) {
+              bind(statement, arguments);
+              changed += statement.executeUpdateDelete();
+            }
+          }
+          return changed;
+        });
   }
 
   private void visit(String sql, Consumer<Cursor> each, @Nullable Object... arguments) {

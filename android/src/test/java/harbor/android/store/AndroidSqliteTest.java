@@ -58,7 +58,7 @@ public class AndroidSqliteTest {
     try (SqliteDatabase database = driver.open(file())) {
       database.pragma("max_page_count = 1");
       database.begin();
-      String insert = "INSERT INTO notes VALUES ('key', ?, 0)";
+      String insert = "INSERT INTO notes VALUES ('key', ?, 0, 1)";
       assertFails(Reason.FULL, () -> database.update(insert, "x".repeat(100_000)));
       database.rollback();
 
@@ -118,18 +118,8 @@ public class AndroidSqliteTest {
     assumeTrue(Files.isReadable(IO_COUNTS));
     int count = 200_000;
     try (Store store = open()) {
-      store.events().putPlaced(Ledger.event(0));
+      for (int i = 0; i < count; i++) store.events().putPlaced(Ledger.event(i));
       store.commit();
-    }
-    // Copies of one event, which differ in the clock column alone.
-    try (SqliteDatabase database = driver.open(file())) {
-      database.update(
-          """
-          INSERT INTO events (id, clock, bytes)
-          WITH RECURSIVE copies(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM copies WHERE n < ?)
-          SELECT id, -n, bytes FROM copies, (SELECT id, bytes FROM events LIMIT 1)
-          """,
-          count - 1);
     }
     try (Store store = open()) {
       int[] loaded = {0};

@@ -64,8 +64,11 @@ class BackupTest {
         "UPDATE events SET links = NULL",
         "UPDATE own SET request = 't2'",
         "UPDATE notes SET value = 'Ben'",
-        "INSERT INTO weights VALUES (7, 1, 1)",
-        "INSERT INTO citations SELECT 1, zeroblob(length(id)) FROM events"
+        "UPDATE lengths SET length = 0 WHERE position = 0",
+        "INSERT INTO summaries VALUES (0, x'00', 0)",
+        "DELETE FROM events",
+        "DELETE FROM own",
+        "DELETE FROM notes"
       })
   void aStoreWithADamagedRowIsNotBackedUp(String damage) throws SQLException {
     try (Connection file =

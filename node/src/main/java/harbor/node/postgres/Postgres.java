@@ -29,7 +29,13 @@ public final class Postgres implements AutoCloseable {
 
   /** All that was committed a moment ago, for reading. It needs no lease, and stops no writer. */
   public static Store snapshot(DatabaseUrl url) {
-    PostgresDatabase reader = new PostgresDatabase(url, "harbor reader", READER_PATIENCE_SECONDS);
+    PostgresDatabase reader =
+        new PostgresDatabase(url, "harbor reader", READER_PATIENCE_SECONDS) {
+          @Override
+          public void begin() {
+            throw new StorageException(Reason.LOST, "a snapshot of " + url + " cannot write", null);
+          }
+        };
     try {
       reader.update("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY");
       return new SqlStore(reader);

@@ -9,6 +9,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Consumer;
@@ -85,6 +86,20 @@ class PostgresDatabase implements Database {
     }
   }
 
+  /** They all go in one round trip. */
+  @Override
+  public final int updateEach(String sql, List<@Nullable Object[]> argumentLists) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (@Nullable Object[] arguments : argumentLists) {
+        bind(statement, arguments);
+        statement.addBatch();
+      }
+      return Arrays.stream(statement.executeBatch()).sum();
+    } catch (SQLException e) {
+      throw translate(e.getNextException() != null ? e.getNextException() : e);
+    }
+  }
+
   @Override
   public final void query(String sql, Consumer<Row> each, @Nullable Object... arguments) {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
@@ -134,7 +149,7 @@ class PostgresDatabase implements Database {
   }
 
   @Override
-  public final void begin() {
+  public void begin() {
     if (!inTransaction) update("BEGIN");
     inTransaction = true;
   }

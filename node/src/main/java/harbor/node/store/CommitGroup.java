@@ -2,7 +2,9 @@ package harbor.node.store;
 
 import harbor.node.store.Database.Row;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,7 +24,7 @@ final class CommitGroup {
 
   private final Database database;
   private Phase phase = Phase.EMPTY;
-  private long rollbacks;
+  private final Set<IndexedTable<?>> changedTables = new LinkedHashSet<>();
   private boolean hasFoundDamage;
 
   CommitGroup(Database database) {
@@ -36,39 +38,36 @@ final class CommitGroup {
     return group;
   }
 
+  /** For a table that is about to change. It is flushed before the commit. */
+  void join(IndexedTable<?> table) {
+    begin();
+    changedTables.add(table);
+  }
+
+  private void begin() {
+    if (phase == Phase.WRITING) return;
+    guard(database::begin);
+    phase = Phase.WRITING;
+  }
+
   int update(String sql, @Nullable Object... arguments) {
-    return guarded(
-        () -> {
-          if (phase == Phase.EMPTY) database.begin();
-          phase = Phase.WRITING;
-          return database.update(sql, arguments);
-        });
+    begin();
+    return guarded(() -> database.update(sql, arguments));
+  }
+
+  int updateEach(String sql, List<@Nullable Object[]> argumentLists) {
+    if (argumentLists.isEmpty()) return 0;
+    begin();
+    return guarded(() -> database.updateEach(sql, argumentLists));
   }
 
   void requireRoom() {
-    guarded(
-        () -> {
-          if (phase == Phase.EMPTY) database.begin();
-          phase = Phase.WRITING;
-          database.requireRoom();
-          return true;
-        });
+    begin();
+    guard(database::requireRoom);
   }
 
   void visit(String sql, Consumer<Row> each, @Nullable Object... arguments) {
-    guarded(
-        () -> {
-          database.query(sql, each, arguments);
-          return true;
-        });
-  }
-
-  void scan(String table, String columns, Consumer<Row> each) {
-    guarded(
-        () -> {
-          database.scan(table, columns, each);
-          return true;
-        });
+    guard(() -> database.query(sql, each, arguments));
   }
 
   <T> List<T> list(String sql, Function<Row, T> read, @Nullable Object... arguments) {
@@ -82,22 +81,23 @@ final class CommitGroup {
     return found.isEmpty() ? null : found.get(0);
   }
 
-  void commit() {
-    guarded(
-        () -> {
-          if (phase == Phase.WRITING) database.commit();
-          phase = Phase.EMPTY;
-          return true;
-        });
+  /** Gives the database what the tables have gathered. */
+  void flush() {
+    for (IndexedTable<?> table : changedTables) table.flush();
   }
 
-  /** Whoever remembers what it has written must forget that when this number changes. */
-  long rollbacks() {
-    return rollbacks;
+  void commit() {
+    if (phase == Phase.ABANDONED) rollback();
+    if (phase == Phase.EMPTY) return;
+    flush();
+    guard(database::commit);
+    changedTables.clear();
+    phase = Phase.EMPTY;
   }
 
   void rollback() {
-    rollbacks++;
+    changedTables.forEach(IndexedTable::rolledBack);
+    changedTables.clear();
     phase = Phase.ABANDONED;
     database.rollback();
     phase = Phase.EMPTY;
@@ -105,12 +105,19 @@ final class CommitGroup {
 
   /** For damage that shows only after a read. */
   StorageException damaged(String finding) {
-    hasFoundDamage = true;
-    return StorageException.damaged(finding);
+    return abandon(StorageException.damaged(finding));
   }
 
   boolean hasFoundDamage() {
     return hasFoundDamage;
+  }
+
+  private void guard(Runnable step) {
+    guarded(
+        () -> {
+          step.run();
+          return true;
+        });
   }
 
   private <T> T guarded(Supplier<T> step) {
@@ -118,13 +125,17 @@ final class CommitGroup {
     try {
       return step.get();
     } catch (StorageException failure) {
-      hasFoundDamage |= failure.reason() == StorageException.Reason.DAMAGED;
-      try {
-        rollback();
-      } catch (StorageException second) {
-        failure.addSuppressed(second);
-      }
-      throw failure;
+      throw abandon(failure);
     }
+  }
+
+  private StorageException abandon(StorageException failure) {
+    hasFoundDamage |= failure.reason() == StorageException.Reason.DAMAGED;
+    try {
+      rollback();
+    } catch (StorageException second) {
+      failure.addSuppressed(second);
+    }
+    return failure;
   }
 }

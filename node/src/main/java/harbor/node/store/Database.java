@@ -1,5 +1,6 @@
 package harbor.node.store;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,11 @@ public interface Database extends AutoCloseable {
 
   void query(String sql, Consumer<Row> each, @Nullable Object... arguments);
 
-  /** Visits a whole table, however large, in any order. The visitor may read, but not write. */
-  default void scan(String table, String columns, Consumer<Row> each) {
-    query("SELECT " + columns + " FROM " + table, each);
+  /** Runs a statement once for each list of arguments. Returns how many rows changed in all. */
+  default int updateEach(String sql, List<@Nullable Object[]> argumentLists) {
+    int changed = 0;
+    for (@Nullable Object[] arguments : argumentLists) changed += update(sql, arguments);
+    return changed;
   }
 
   /** Valid only during its visit. Columns count from 0. */

@@ -5,22 +5,17 @@ import harbor.room.graph.Graph;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
 import harbor.room.graph.Servers;
-import harbor.room.identity.UserId;
 import harbor.room.limit.Accounts;
 import harbor.room.limit.Allowance;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
- * Computes again, under the current rules, all that a store keeps beside its events: the badges'
- * weights, the citations, and where each event is placed. Verdicts are never stored. Afterwards the
- * store is as one that was given the same events today, and no event has been removed.
+ * Computes again, under the current rules, all that a store keeps beside its events: the summaries,
+ * with each event's weight and citations, and where each event is placed. Verdicts are never
+ * stored. Afterwards the store is as one that was given the same events today, and no event has
+ * been removed.
  */
 final class DerivedRows {
-  private record Citation(UserId author, EventId citing) {}
-
   private final CommitGroup group;
   private final SqlEventStore events;
 
@@ -32,23 +27,16 @@ final class DerivedRows {
   /** Within the transaction of a migration, once the tables are the current ones. */
   static void recompute(Database database) {
     DerivedRows rows = new DerivedRows(database);
-    rows.recomputeAccounts();
+    rows.recomputeSummaries();
     rows.recomputePlaces();
+    rows.group.flush();
   }
 
-  private void recomputeAccounts() {
-    Map<UserId, Long> totals = new TreeMap<>();
-    List<Citation> citations = new ArrayList<>();
-    events.forEachEvent(
-        event -> {
-          UserId author = event.author();
-          if (author != null) totals.merge(author, (long) event.weight(), Long::sum);
-          for (UserId cited : event.citedAuthors()) citations.add(new Citation(cited, event.id()));
-        });
-    group.update("DELETE FROM weights");
-    group.update("DELETE FROM citations");
-    totals.forEach(new Weights(group)::add);
-    for (Citation each : citations) events.addCitation(each.author(), each.citing());
+  private void recomputeSummaries() {
+    group.update("DELETE FROM summaries");
+    for (RowFormat<?> format :
+        List.of(new EventRows(), WaitingTable.FORMAT, OwnTable.FORMAT, NoteTable.FORMAT))
+      IndexedTable.summarise(group, format);
   }
 
   /** Few places change, so each is checked and only those are written. */
@@ -62,9 +50,7 @@ final class DerivedRows {
             new Servers(events, accounts.overdrawn()));
     // These need nothing, so with them done first one pass is usually enough.
     for (Placed creation : events.creations()) placeAgain(creation, graph);
-    List<EventId> rooms =
-        group.list(
-            "SELECT DISTINCT room FROM events WHERE room IS NOT NULL", row -> EventRows.id(row, 0));
+    List<EventId> rooms = events.log.get().index.rooms();
     for (boolean changed = true; changed; ) {
       changed = false;
       for (EventId room : rooms) {
@@ -78,7 +64,7 @@ final class DerivedRows {
   /** Returns whether its place has changed. */
   private boolean placeAgain(Placed old, Graph graph) {
     Placed now = graph.place(old.event());
-    if (now == null) events.unplace(old.id());
+    if (now == null) events.unplace(old.event());
     else if (!now.equals(old)) events.putPlaced(now);
     return !old.equals(now);
   }

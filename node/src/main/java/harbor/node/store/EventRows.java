@@ -1,63 +1,78 @@
 package harbor.node.store;
 
-import harbor.node.store.Database.Row;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
-import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
-import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns rows back into events, trusting nothing. The bytes must hash to the id, and the placement
- * must match the checksum that ends its links.
- */
-final class EventRows {
-  static final String EVENT_COLUMNS = "id, bytes";
-  static final String PLACED_COLUMNS = EVENT_COLUMNS + ", room, time, links";
+/** The rows of placed events. The bytes must hash to the id. */
+final class EventRows implements RowFormat<EventRows.Arrived> {
+  record Arrived(Placed placed, long arrival) {}
 
-  private EventRows() {}
+  private static final int CACHED_BYTES_MAX = 1_024;
 
-  static Event event(Row row) {
-    try {
-      Event event = Event.decode(required(row, 1));
-      if (event.id().equals(id(row, 0))) return event;
-      throw StorageException.damaged("an event does not match its id");
-    } catch (Malformed e) {
-      throw StorageException.damaged("an event cannot be read: " + e.flaw());
-    }
+  @Override
+  public String table() {
+    return "events";
   }
 
-  static Placed placed(Row row) {
-    try {
-      EventId room = id(row, 2);
-      byte[] links = required(row, 4);
-      WireReader in = new WireReader(links);
-      EventId previous = optionalId(in);
-      EventId target = optionalId(in);
-      EventId power = optionalId(in);
-      Placed placed =
-          new Placed(
-              event(row),
-              room,
-              row.number(3),
-              previous,
-              target,
-              power == null ? room : power,
-              optionalId(in));
-      if (Arrays.equals(links, links(placed))) return placed;
-      throw StorageException.damaged("an event's place fails its checksum");
-    } catch (Malformed e) {
-      throw StorageException.damaged("an event's place cannot be read: " + e.flaw());
-    }
+  @Override
+  public List<String> columns() {
+    return List.of("id", "clock", "bytes", "room", "time", "links", "arrival");
   }
 
-  /** For the {@link #PLACED_COLUMNS} of an event that may be waiting. */
-  static void verify(Row row) {
-    if (row.bytes(2) == null) event(row);
-    else placed(row);
+  @Override
+  public @Nullable Object[] values(Arrived record) {
+    Placed placed = record.placed();
+    Event event = placed.event();
+    return new Object[] {
+      event.id().toBytes(),
+      event.clock(),
+      event.bytes(),
+      placed.room().toBytes(),
+      placed.time(),
+      links(placed),
+      record.arrival()
+    };
+  }
+
+  @Override
+  public Arrived read(Database.Row row) {
+    EventId room = id(row, 3);
+    WireReader in = new WireReader(required(row, 5));
+    EventId previous = optionalId(in);
+    EventId target = optionalId(in);
+    EventId power = optionalId(in);
+    EventId membership = optionalId(in);
+    long time = row.number(4);
+    Placed placed =
+        new Placed(
+            event(row), room, time, previous, target, power == null ? room : power, membership);
+    return new Arrived(placed, row.number(6));
+  }
+
+  @Override
+  public byte[] entry(Arrived record) {
+    return PlacedIndex.entryOf(record.placed(), record.arrival());
+  }
+
+  @Override
+  public boolean isWorthCaching(Arrived record) {
+    return isSmall(record.placed().event());
+  }
+
+  static boolean isSmall(Event event) {
+    return event.bytes().length <= CACHED_BYTES_MAX;
+  }
+
+  /** From a row that begins with an id, a clock and bytes. */
+  static Event event(Database.Row row) {
+    Event event = Event.decode(required(row, 2));
+    if (event.id().equals(id(row, 0))) return event;
+    throw StorageException.damaged("an event does not match its id");
   }
 
   /** What an event's hints and inherited citations turned out to mean. */
@@ -67,19 +82,16 @@ final class EventRows {
     writeOptional(placed.target(), out);
     writeOptional(placed.power().equals(placed.room()) ? null : placed.power(), out);
     writeOptional(placed.membership(), out);
-    WireWriter covered = new WireWriter().bytes(out.toBytes()).fixed(Long.BYTES, placed.time());
-    placed.id().write(covered);
-    placed.room().write(covered);
-    return out.fixed(Integer.BYTES, Checksum.of(covered)).toBytes();
+    return out.toBytes();
   }
 
-  static EventId id(Row row, int column) {
+  static EventId id(Database.Row row, int column) {
     byte[] bytes = required(row, column);
     if (bytes.length != EventId.BYTES) throw StorageException.damaged("an id has the wrong length");
     return EventId.fromBytes(bytes);
   }
 
-  private static byte[] required(Row row, int column) {
+  private static byte[] required(Database.Row row, int column) {
     byte[] bytes = row.bytes(column);
     if (bytes == null) throw StorageException.damaged("a value is missing");
     return bytes;

@@ -1,5 +1,6 @@
 package harbor.node.store;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ abstract class ForwardingDatabase implements Database {
   }
 
   @Override
-  public void scan(String table, String columns, Consumer<Row> each) {
-    database.scan(table, columns, each);
+  public int updateEach(String sql, List<@Nullable Object[]> argumentLists) {
+    return database.updateEach(sql, argumentLists);
   }
 
   @Override

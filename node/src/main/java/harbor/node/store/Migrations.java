@@ -29,7 +29,8 @@ final class Migrations {
           Migrations::addCitations,
           Migrations::dropIndexOfArrivals,
           Migrations::changeNoTable,
-          Migrations::changeNoTable);
+          Migrations::changeNoTable,
+          PositionalTables::migrate);
 
   private Migrations() {}
 

@@ -44,6 +44,7 @@ public final class Salvage {
   private static final int ROW_BYTES_MAX = 1 << 20;
   private static final int BLOB_TYPES_FROM = 12;
   private static final int ID_TYPE = BLOB_TYPES_FROM + 2 * EventId.BYTES;
+  private static final int SCHEMA_VERSION_AT = 60;
   private static final int ONE_TYPE = 9;
   private static final int[] INTEGER_BYTES = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 
@@ -291,7 +292,7 @@ public final class Salvage {
     try {
       int size = length(varint(cell));
       long number = varint(cell);
-      OwnEvent record = ownIn(rowAt(cell, size, null, 0));
+      OwnEvent record = ownIn(rowAt(cell, size, null, 0), number);
       if (record == null) return false;
       // A page may be an old version, and a delivery state only rises.
       own.merge(
@@ -385,7 +386,7 @@ public final class Salvage {
   /**
    * Its columns are its number, which is stored as null, its id, request, delivery and checksum.
    */
-  private static @Nullable OwnEvent ownIn(ByteBuffer row) {
+  private @Nullable OwnEvent ownIn(ByteBuffer row, long number) throws IOException {
     int headerBytes = length(varint(row));
     if (varint(row) != 0 || varint(row) != BLOB_TYPES_FROM + 2 * EventId.BYTES) return null;
     long requestType = varint(row);
@@ -397,8 +398,19 @@ public final class Salvage {
     row.get(id).get(request);
     long delivery = integer(row, deliveryType);
     String transaction = requestType == 0 ? null : new String(request, UTF_8);
-    return SqlStore.ownIfSound(
-        EventId.fromBytes(id), transaction, delivery, integer(row, checksumType));
+    long checksum = integer(row, checksumType);
+    EventId eventId = EventId.fromBytes(id);
+    boolean isSound =
+        checksum == Checksum.ofRow(number, id, transaction, delivery)
+            || (checksum == PositionalTables.oldChecksum(eventId, transaction, delivery)
+                && !isMigrated());
+    return isSound ? OwnTable.recordOf(eventId, transaction, delivery) : null;
+  }
+
+  /** If so, records of an older schema lie only in free pages, and say nothing of what is last. */
+  private boolean isMigrated() throws IOException {
+    Page first = pages.get(1);
+    return first != null && first.read().getInt(SCHEMA_VERSION_AT) == Schema.VERSION;
   }
 
   private static long integer(ByteBuffer row, int type) {

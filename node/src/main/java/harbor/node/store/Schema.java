@@ -9,66 +9,55 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The tables. Events lie in the order of their arrival, so a group of them fills few pages. Each
- * index whose keys come in random order costs a page write for every event, so there are only two:
- * by id and by sender. The rest leave out the rows that they do not concern. Every column that a
- * query filters on is in some index, so that damage to it shows as a disagreement. SQLite takes
- * PostgreSQL's type names as they are.
+ * The tables. None has an index but that of its positions: an index whose keys come in random order
+ * costs a page write for every row, and hides rows when it is damaged. See {@link IndexedTable}.
+ * The order of the columns is what {@link Salvage} knows rows by. SQLite takes PostgreSQL's type
+ * names as they are.
  */
 final class Schema {
   static final int VERSION = Migrations.OLDEST + Migrations.STEPS.size();
 
+  /** In the order of their numbers in {@code lengths} and {@code summaries}. */
+  static final List<String> INDEXED_TABLES = List.of("events", "waiting", "own", "notes");
+
   private static final List<String> DEFINITIONS =
       List.of(
-          // All but the first three columns are null while an event waits.
           """
           CREATE TABLE events (
-            id BYTEA NOT NULL, clock BIGINT NOT NULL, bytes BYTEA NOT NULL,
-            room BYTEA, time BIGINT, links BYTEA,
-            sender INTEGER, device_tag INTEGER,
-            state_room_hint INTEGER, subject INTEGER, annotated_hint INTEGER, listing INTEGER,
-            arrival BIGINT)
+            id BYTEA, clock BIGINT, bytes BYTEA, room BYTEA, time BIGINT, links BYTEA,
+            arrival BIGINT, checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
           """,
-          // With the clock, a start can list all that is held from this index alone.
-          "CREATE UNIQUE INDEX events_by_id ON events (id, clock)",
-          "CREATE INDEX events_in_order ON events (room, time)",
-          "CREATE INDEX events_by_sender ON events (room, sender, time, device_tag)",
-          sparseIndex("state_room_hint"),
-          sparseIndex("subject"),
-          sparseIndex("annotated_hint"),
-          sparseIndex("listing"),
-          "CREATE INDEX events_by_room_arrival ON events (room, arrival) WHERE arrival IS NOT NULL",
           """
-          CREATE TABLE weights (
-            author INTEGER PRIMARY KEY, weight BIGINT NOT NULL, balance BIGINT NOT NULL)
+          CREATE TABLE waiting (
+            id BYTEA, clock BIGINT, bytes BYTEA, hint INTEGER,
+            checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
           """,
-          // For each event, the other badges that it relies on: read when one of them is overdrawn.
-          "CREATE TABLE citations (author INTEGER NOT NULL, id BYTEA NOT NULL)",
-          "CREATE INDEX citations_by_author ON citations (author)",
-          "CREATE TABLE waits (id BYTEA NOT NULL, hint INTEGER NOT NULL, PRIMARY KEY (id, hint))",
-          "CREATE INDEX waits_by_hint ON waits (hint)",
           """
           CREATE TABLE own (
-            position INTEGER PRIMARY KEY, id BYTEA NOT NULL UNIQUE, request TEXT,
-            delivery INTEGER NOT NULL, checksum INTEGER NOT NULL)
+            position INTEGER PRIMARY KEY, id BYTEA, request TEXT, delivery INTEGER,
+            checksum INTEGER NOT NULL)
           """,
-          "CREATE INDEX own_by_request ON own (request) WHERE request IS NOT NULL",
-          "CREATE INDEX own_underway ON own (position) WHERE " + SqlStore.UNDERWAY,
           """
           CREATE TABLE notes (
-            name TEXT PRIMARY KEY, value TEXT NOT NULL, checksum INTEGER NOT NULL)
+            name TEXT, value TEXT, checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
+          """,
+          """
+          CREATE TABLE summaries (
+            checksum INTEGER NOT NULL, entries BYTEA, position INTEGER PRIMARY KEY)
+          """,
+          """
+          CREATE TABLE lengths (
+            length INTEGER, summarised INTEGER,
+            checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
           """);
 
   private Schema() {}
 
-  private static String sparseIndex(String column) {
-    return String.format(
-        "CREATE INDEX events_by_%1$s ON events (%1$s, time) WHERE %1$s IS NOT NULL", column);
-  }
-
   static void create(Database database) {
     database.begin();
     for (String definition : DEFINITIONS) database.update(definition);
+    for (int table = 0; table < INDEXED_TABLES.size(); table++)
+      database.update("INSERT INTO lengths VALUES (?, ?, ?, ?)", Checksum.seal(table, 0, 0));
     database.setSchemaVersion(VERSION);
     database.commit();
   }

@@ -23,6 +23,9 @@ public final class Sqlite {
 
   private static final int LOG_SHARES_OF_QUOTA = 8;
 
+  /** SQLite checks so much in about a twentieth of a second. */
+  private static final long CHECKED_BYTES_MAX = 32 << 20;
+
   private Sqlite() {}
 
   /**
@@ -59,13 +62,14 @@ public final class Sqlite {
     try {
       WitnessedDatabase witnessed = new WitnessedDatabase(database, absolute);
       SqlStore.checkSupported(database);
-      checkIntegrity(database);
+      boolean isSmall = absolute.toFile().length() <= CHECKED_BYTES_MAX;
+      if (isSmall || database.schemaVersion() < Schema.VERSION) checkIntegrity(database);
       syncLog(absolute);
       Database resumed = new ResumedDatabase(witnessed, database::checkpoint);
       Schema.migrate(resumed, () -> checkTables(database));
       limit(database, quotaBytes);
       witnessed.vouch();
-      return new SqlStore(new RationedDatabase(resumed, hasRoom), /* checksIndexes= */ true);
+      return new SqlStore(new RationedDatabase(resumed, hasRoom));
     } catch (RuntimeException e) {
       // Where only room was lacking, a close may free some.
       if (e instanceof StorageException failure && failure.reason() == Reason.FULL)
@@ -90,7 +94,10 @@ public final class Sqlite {
     if (!Schema.isDefinedBy(definitions)) throw StorageException.damaged("its tables have changed");
   }
 
-  /** A damaged index would silently hide events, and no later read could tell. */
+  /**
+   * No answer depends on this, since each read checks its own rows. It reports damage early where
+   * that is cheap, and before a migration, which trusts the indexes of an older schema.
+   */
   private static void checkIntegrity(SqliteDatabase database) {
     String finding = database.pragma("integrity_check(1)");
     if (!finding.equals("ok")) throw StorageException.damaged(finding);

@@ -31,7 +31,7 @@ public interface Store extends AutoCloseable {
   /** Reads every row, and so fails if any is damaged. It takes as long as the store is large. */
   default void verify() {}
 
-  /** Looks for damage in the next small part of the store. Enough calls cover all its indexes. */
+  /** Looks for damage in the next small part of the store. Enough calls cover all its rows. */
   default void scrub() {}
 
   /** How many calls of {@link #scrub} are enough, at most. 0 if they do nothing. */

@@ -72,7 +72,10 @@ public abstract class DamagedFileContract {
       strings = {
         "bytes = (SELECT bytes FROM events WHERE time = 0)",
         "bytes = substr(bytes, 1, 70)",
-        "links = (SELECT links FROM events WHERE time = 0)",
+        "links = x'00000000'",
+        "checksum = (SELECT checksum FROM events WHERE time = 0)",
+        "arrival = 5",
+        "position = 9999",
         "links = NULL",
         "id = x'00'",
         "time = 5"

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedIndexTest extends DamagedIndexContract {
   @Override
@@ -21,9 +20,14 @@ class DamagedIndexTest extends DamagedIndexContract {
     return new JdbcSqlite.Driver();
   }
 
+  @Override
+  protected int flips() {
+    return 600;
+  }
+
   @Test
   void aNodeThatIsAwakeFindsItUnaskedAndStops() throws IOException {
-    try (Store store = runningWithAnEntryLostFrom("events_by_room_arrival");
+    try (Store store = runningWithAnEntryLostFrom("events");
         Node node =
             new Node(new Replica(Samples.BEN, store, Notary.PLAIN, Clock.SYSTEM, new Random(1)))) {
       node.watch(() -> Clock.SYSTEM.steadyMillis() + 100);
@@ -33,13 +37,13 @@ class DamagedIndexTest extends DamagedIndexContract {
       assertThat(node.stopped())
           .failsWithin(Duration.ofMinutes(1))
           .withThrowableThat()
-          .withMessageContaining("an index of events lacks a row");
+          .withMessageContaining("a row of events is missing");
     }
   }
 
   @Test
   void whatHasArrivedIsNeverServedWithAGap() throws IOException {
-    try (Store store = runningWithAnEntryLostFrom("events_by_room_arrival")) {
+    try (Store store = runningWithAnEntryLostFrom("events")) {
       assertFails(
           Reason.DAMAGED,
           () -> store.events().arrivedAfter(Samples.HALL, ArrivalOrder.START, EVENTS));
@@ -47,9 +51,8 @@ class DamagedIndexTest extends DamagedIndexContract {
   }
 
   @Test
-  @ExpectedToFail("N75: only a room's history and its arrivals are checked as they are read")
   void anEventThatIsHeldIsNeverSaidToBeMissing() throws IOException {
-    try (Store store = runningWithAnEntryLostFrom("events_by_id")) {
+    try (Store store = runningWithAnEntryLostFrom("events")) {
       assertFails(
           Reason.DAMAGED,
           () -> {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails the first operation on the database, then the second, and so on. */
 class FailingOperationsTest {
-  private static final int GROUPS = 2;
+  private static final int GROUPS = 4;
 
   @TempDir Path folder;
 

@@ -138,7 +138,7 @@ class LeaseTest {
     try (Connection frozen = database.connect();
         Statement statement = frozen.createStatement()) {
       statement.execute("SELECT set_config('application_name', holder, false) FROM lease");
-      statement.execute("BEGIN; INSERT INTO notes VALUES ('shared', 'never confirmed', 0)");
+      statement.execute("BEGIN; INSERT INTO notes VALUES ('shared', 'never confirmed', 0, 1)");
       old.close();
 
       Store next = take().store();
@@ -155,7 +155,7 @@ class LeaseTest {
         Connection frozen = database.connect();
         Statement statement = frozen.createStatement()) {
       statement.execute("SELECT set_config('application_name', holder, false) FROM lease");
-      statement.execute("BEGIN; INSERT INTO notes VALUES ('shared', 'never confirmed', 0)");
+      statement.execute("BEGIN; INSERT INTO notes VALUES ('shared', 'never confirmed', 0, 1)");
       database.run(
           """
           UPDATE lease SET expires = clock_timestamp() + interval '1.5 seconds';
