@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       BenchCommand.Rooms.class,
       BenchClientsCommand.class,
+      BenchIngestCommand.class,
       BenchDaysCommand.class,
       BenchNewcomerCommand.class,
       BenchHostileCommand.class,

@@ -29,12 +29,12 @@ final class BenchStoresCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (events < EVENTS_MIN) throw new Failure("--events must be at least " + EVENTS_MIN);
-    DatabaseUrl database = database();
+    DatabaseUrl database = database(url);
     new StoresBenchmark(System.out, events).run(folder, database);
     return ExitCode.OK;
   }
 
-  private DatabaseUrl database() {
+  static DatabaseUrl database(String url) {
     try {
       return new DatabaseUrl(url);
     } catch (IllegalArgumentException e) {

@@ -53,6 +53,14 @@ final class Report {
     line("  %-36s %6.2f%s%s", label, value, unit, judge(value, limit));
   }
 
+  /** A least rate of 0 is no limit. */
+  void rate(String label, int perSecondMin, double perSecond) {
+    allMet &= perSecond >= perSecondMin;
+    String verdict =
+        "  at least " + perSecondMin + (perSecond >= perSecondMin ? ": met" : ": MISSED");
+    line("  %-36s %6.0f a second%s", label, perSecond, perSecondMin == 0 ? "" : verdict);
+  }
+
   static String spread(double[] values) {
     DoubleSummaryStatistics all = Arrays.stream(values).summaryStatistics();
     return String.format(
