@@ -18,8 +18,10 @@ import harbor.room.identity.Role;
 import harbor.room.identity.Venue;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +97,15 @@ final class Archive implements History.Observer {
 
   Group group() {
     return group;
+  }
+
+  /** Lets the checks of their signatures begin. */
+  void expect(List<Arrival> arrivals, List<Write> writes) {
+    if (arrivals.size() + writes.size() < 2) return;
+    List<Event> events = new ArrayList<>();
+    for (Arrival each : arrivals) events.add(each.event());
+    for (Write each : writes) if (each.incoming() != null) events.add(each.incoming());
+    history.expect(events);
   }
 
   Admission add(Arrival arrival) {

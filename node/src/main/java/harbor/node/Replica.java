@@ -351,6 +351,7 @@ public final class Replica {
       if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
       group.answers.add(() -> enrolled = true);
       deliveries.storeWhatLeftWhileFull();
+      archive.expect(arrivals, writes);
       archive.history().placeBacklog();
       for (Arrival arrival : arrivals) {
         if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());

@@ -4,6 +4,7 @@ import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.room.Admission;
 import harbor.room.Refused;
+import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
@@ -39,6 +40,11 @@ public record Upload(
         Placed placed = archive.history().placed(event.id());
         Verdict verdict = placed == null ? null : archive.history().verdict(placed);
         return () -> outcome.complete(new Outcome(delivery, verdict));
+      }
+
+      @Override
+      public Event incoming() {
+        return event;
       }
 
       @Override

@@ -1,6 +1,8 @@
 package harbor.node;
 
 import harbor.room.Refused;
+import harbor.room.event.Event;
+import org.jspecify.annotations.Nullable;
 
 /** Something that a client wants on disk. It is told the outcome once that is certain. */
 interface Write {
@@ -8,4 +10,9 @@ interface Write {
   Runnable apply(Group group) throws Refused;
 
   void refuse(Refused refusal);
+
+  /** The event that it brings, if that was signed elsewhere and so has to be checked. */
+  default @Nullable Event incoming() {
+    return null;
+  }
 }

@@ -6,6 +6,7 @@ import harbor.matrix.session.Sessions;
 import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.OrderMarks;
+import harbor.node.PooledNotary;
 import harbor.node.Replica;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
@@ -18,6 +19,7 @@ import harbor.room.event.Notary;
 import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
+import harbor.sync.link.Power;
 import harbor.web.HostApi;
 import harbor.web.Site;
 import harbor.web.monitor.Health;
@@ -68,8 +70,8 @@ public final class Assembly implements AutoCloseable {
       Device device, boolean hasRunBefore, Tenure tenure, OrderMarks marks, Clock clock) {
     this.device = device;
     this.tenure = tenure;
-    this.replica =
-        new Replica(device, tenure.store(), marks, Notary.PLAIN, clock, new SecureRandom());
+    Notary notary = Replica.usualPower(device) == Power.MAINS ? new PooledNotary() : Notary.PLAIN;
+    this.replica = new Replica(device, tenure.store(), marks, notary, clock, new SecureRandom());
     replica.limitQueuesTo(Runtime.getRuntime().maxMemory() / 4);
     if (hasRunBefore) replica.hasRunBefore();
     if (tenure.isUnbroken()) replica.takesOver();
