@@ -1,10 +1,9 @@
 # N75. A flipped bit in an index silently hid messages from a running node
 
-- **Status:** partly fixed
+- **Status:** fixed, since [the store has no index on disk](indexes-in-memory.md). What follows is the earlier, partial fix
 - **Found by:** a tester of the operator's tools
-- **Test:** `DamagedIndexContract`, on the desktop and on Android, `DamagedIndexTest.aNodeThatIsAwakeFindsItUnaskedAndStops` and `whatHasArrivedIsNeverServedWithAGap`. What remains: `DamagedIndexTest.anEventThatIsHeldIsNeverSaidToBeMissing`, expected to fail
+- **Test:** `DamagedIndexContract`, on the desktop and on Android, `DamagedIndexTest.aNodeThatIsAwakeFindsItUnaskedAndStops` and `whatHasArrivedIsNeverServedWithAGap`. `anEventThatIsHeldIsNeverSaidToBeMissing` now passes
 - **Cost:** 8 bytes of memory for each event of a room whose history has been read, and one pass over an index at its first page (15 ms for 20,000 events); 8 more bytes and two more passes if its arrivals are read; a check of 200 rows, at most once a second (about 1 ms on a desktop; not measured on a phone)
-- **Known issue:** If the disk damages an index under a running node, reads other than pages of a room's history, such as a room's state or one event by its id, which `/sync` uses too, can miss something until the node's check of its indexes comes round. On a gateway or the home server that takes five minutes at most. On a phone it takes one second awake for each 200 rows, and an event has one to three or so: a few minutes with 20,000 events, and hours with a million. The node then stops and says that its database is damaged, as it would at its next start. Put the store aside as docs/links.md describes, and have its clients load afresh.
 
 **How it showed.** One bit was flipped in the count of entries of an index's page, on the disk of a running gateway. It then gave 498 of a room's 500 messages, and said nothing until its next start.
 

@@ -1,13 +1,19 @@
 package harbor.node;
 
 import harbor.room.Refused;
+import harbor.room.event.Event;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A write that signs nothing, and so need not wait for the node to know its own past. */
-record Chore(Work work, Consumer<@Nullable Refused> whenDurable) implements Write {
+record Chore(Work work, Consumer<@Nullable Refused> whenDurable, @Nullable Event incoming)
+    implements Write {
   interface Work {
     void run() throws Refused;
+  }
+
+  Chore(Work work, Consumer<@Nullable Refused> whenDurable) {
+    this(work, whenDurable, null);
   }
 
   @Override

@@ -36,8 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One node: a history, its store and its half of sync. Phones, gateways and the home server all run
@@ -48,17 +46,15 @@ import org.slf4j.LoggerFactory;
  * after {@code advance}, or from its callbacks.
  */
 public final class Replica {
-  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final long PROBE_MILLIS = 1_000;
   private static final long RECOVERY_REVIEW_MILLIS = 1_000;
   private static final long OVERSLEPT_MILLIS = 5_000;
-  private static final String PROBE_NOTE = "store.probe";
-  private static final String PROBE_FILLER = "0123456789abcdef".repeat(2_048);
 
   private final Device device;
   private final Clock clock;
   private final Archive archive;
   private final Sync sync;
+  private final DiskProbe disk;
+  private final Imports imports;
   private final Recovery recovery;
   private final HomeCount homeCount;
   private final Readiness readiness;
@@ -73,9 +69,6 @@ public final class Replica {
   private final List<Write> chores = new ArrayList<>();
   private boolean enrolled;
   private long dueAt = Timers.NEVER;
-
-  /** When to try the disk again, after it has failed. */
-  private long probeAt = Timers.NEVER;
 
   /** For a node that is never started again: its order marks are kept in memory. */
   public Replica(Device device, Store store, Notary notary, Clock clock, Random random) {
@@ -92,6 +85,8 @@ public final class Replica {
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
     sync.shareRoomTimes(archive.orderClock);
+    disk = new DiskProbe(store, sync, clock);
+    imports = new Imports(archive);
     contact = new Contact(sync, clock);
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
@@ -253,28 +248,23 @@ public final class Replica {
    * here from a host that was lost. It is passed on as this node's own events are.
    */
   public void adopt(Event event, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new Chore(() -> storeAsOwn(event, OwnEvent.carried(event.id())), whenDurable));
+    chores.add(imports.asOwn(event, OwnEvent.carried(event.id()), whenDurable));
   }
 
   /** Takes back an event of this node's own that had not left it, from a backup or an old store. */
   public void restoreUnsent(Event event, Consumer<@Nullable Refused> whenDurable) {
     OwnEvent own = new OwnEvent(event.id(), null, Delivery.ONLY_ON_THIS_DEVICE);
-    chores.add(new Chore(() -> storeAsOwn(event, own), whenDurable));
+    chores.add(imports.asOwn(event, own, whenDurable));
   }
 
   /** Takes in an event from outside the mesh, such as a revocation. */
   public void publish(Event event, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(new Chore(() -> admit(event), whenDurable));
+    chores.add(imports.publish(event, whenDurable));
   }
 
   /** As {@link #publish}, for a file that no other node need have read. */
   public void importEvent(Event event, Consumer<@Nullable Refused> whenDurable) {
-    chores.add(
-        new Chore(
-            () -> {
-              if (admit(event) == Admission.STORED) archive.noteImported(event);
-            },
-            whenDurable));
+    chores.add(imports.fromFile(event, whenDurable));
   }
 
   /** Publishes the enrolment of a key that was made for this store, and has signed nothing yet. */
@@ -307,7 +297,7 @@ public final class Replica {
       readiness.overslept();
       contact.lose();
     }
-    if (clock.steadyMillis() >= probeAt) probe();
+    disk.runIfDue();
     long beganAt = clock.steadyMillis();
     Group committed = commit(takeWrites());
     // A failure of the store from here on stops the node: what is durable must not be refused.
@@ -365,7 +355,7 @@ public final class Replica {
         group.answers.add(write.apply(group));
       } catch (Refused refusal) {
         // A full disk cannot catch up, so "try again" would hide it. This fails if it still is.
-        if (refusal.reason() == Refused.Reason.CATCHING_UP && !canStore()) writeProbe();
+        if (refusal.reason() == Refused.Reason.CATCHING_UP && !canStore()) disk.write();
         group.answers.add(() -> write.refuse(refusal));
       }
     }
@@ -415,43 +405,14 @@ public final class Replica {
   /** What came from others is simply dropped: it was not acknowledged, and will be found again. */
   private void fail(StorageException failure, List<Write> writes) {
     if (failure.isFatal()) throw failure;
-    if (canStore()) LOG.warn("Refusing new events: {}", failure.getMessage());
     archive.abandon();
     duties.forEach(Duty::reload);
-    setProbeAt(clock.steadyMillis() + PROBE_MILLIS);
-    boolean full = failure.reason() == StorageException.Reason.FULL;
-    Refused refusal =
-        full
-            ? new Refused(Refused.Reason.STORAGE_FULL, "this device is out of storage")
-            : new Refused(Refused.Reason.STORAGE_FAILED, "this device's storage has failed");
+    Refused refusal = disk.noteFailure(failure);
     for (Write write : writes) readers.run(() -> write.refuse(refusal));
   }
 
-  private void probe() {
-    try {
-      writeProbe();
-      archive.store.commit();
-      archive.store.putNote(PROBE_NOTE, null);
-      archive.store.commit();
-      LOG.info("There is room again");
-      setProbeAt(Timers.NEVER);
-    } catch (StorageException stillFailing) {
-      setProbeAt(clock.steadyMillis() + PROBE_MILLIS);
-    }
-  }
-
-  private void writeProbe() {
-    archive.store.requireRoom();
-    archive.store.putNote(PROBE_NOTE, PROBE_FILLER);
-  }
-
-  private void setProbeAt(long millis) {
-    probeAt = millis;
-    sync.setCanStore(canStore());
-  }
-
   private boolean canStore() {
-    return probeAt == Timers.NEVER;
+    return disk.canStore();
   }
 
   private long nextOwnDeadline() {
@@ -459,28 +420,7 @@ public final class Replica {
       return clock.steadyMillis();
     long signingDueAt = requests.dueAt();
     if (canStore()) for (Duty duty : duties) signingDueAt = Math.min(signingDueAt, duty.dueAt());
-    return Math.min(probeAt, Math.max(signingDueAt, sync.holdsSendsUntil()));
-  }
-
-  private Admission admit(Event event) throws Refused {
-    if (event instanceof Enrolment) archive.history().requireAllowanceFor(event);
-    Admission admission = archive.add(new Arrival(event, null, false, false, 0));
-    if (admission == Admission.OVERDRAWN) {
-      throw new Refused(Refused.Reason.ALLOWANCE_SPENT, "its badge has signed more than it may");
-    }
-    if (admission == Admission.BAD_SIGNATURE || admission == Admission.UNKNOWN_DEVICE) {
-      throw new Refused(Refused.Reason.MALFORMED, "not signed for this venue: " + admission);
-    }
-    return admission;
-  }
-
-  private void storeAsOwn(Event event, OwnEvent own) throws Refused {
-    archive.history().requireAllowanceFor(event);
-    Admission admission = archive.add(new Arrival(event, null, false, false, 0));
-    if (event instanceof Enrolment) return;
-    if (admission != Admission.STORED && !archive.isOnlyImported(event.id())) return;
-    archive.store.putOwn(own);
-    archive.group().deliveries.add(own);
+    return Math.min(disk.dueAt(), Math.max(signingDueAt, sync.holdsSendsUntil()));
   }
 
   private void track(OwnEvent own) {

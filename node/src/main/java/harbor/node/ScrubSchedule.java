@@ -6,9 +6,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Paces the {@linkplain Store#scrub checks of a store's indexes}. A server finishes each round
- * within five minutes, however large its store is. A phone takes a step a second, and never wakes
- * for one: while it sleeps it gives no answers either.
+ * Paces the {@linkplain Store#scrub checks of a store's rows}. A server finishes each round within
+ * five minutes, however large its store is. A phone takes a step a second, and never wakes for one:
+ * while it sleeps it gives no answers either.
  */
 final class ScrubSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(ScrubSchedule.class);
