@@ -110,8 +110,11 @@ final class Chains {
 
   private Ends read(Key key) {
     Ends ends = new Ends();
-    for (Placed each : Pages.ofSender(store, key.room, key.device.user()))
-      if (each.roomEvent().device().equals(key.device)) ends.add(each);
-    return ends;
+    store.forEachUnfollowed(key.room, key.device, ends::add);
+    if (ends.talk == null || (ends.lastSaidInVersion2 == null && !ends.lacksLink)) return ends;
+    // Only talk that was left out can tell whether those are loose ends.
+    Ends whole = new Ends();
+    Pages.forEachOfDevice(store, key.room, key.device, whole::add);
+    return whole;
   }
 }

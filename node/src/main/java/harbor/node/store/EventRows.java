@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of placed events. The bytes must hash to the id. */
 final class EventRows implements RowFormat<EventRows.Arrived> {
-  record Arrived(Placed placed, long arrival) {}
+  /**
+   * @param follows for talk, the positions of its device's earlier talk that it links to or names
+   */
+  record Arrived(Placed placed, long arrival, List<Integer> follows) {}
 
   private static final int CACHED_BYTES_MAX = 1_024;
 
@@ -21,21 +24,22 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
 
   @Override
   public List<String> columns() {
-    return List.of("id", "clock", "bytes", "room", "time", "links", "arrival");
+    return List.of("id", "clock", "bytes", "room", "time", "links", "arrival", "follows");
   }
 
   @Override
   public @Nullable Object[] values(Arrived record) {
     Placed placed = record.placed();
     Event event = placed.event();
-    return new Object[] {
+    return new @Nullable Object[] {
       event.id().toBytes(),
       event.clock(),
       event.bytes(),
       placed.room().toBytes(),
       placed.time(),
       links(placed),
-      record.arrival()
+      record.arrival(),
+      record.follows().isEmpty() ? null : writeFollows(record, new WireWriter()).toBytes()
     };
   }
 
@@ -51,17 +55,27 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
     Placed placed =
         new Placed(
             event(row), room, time, previous, target, power == null ? room : power, membership);
-    return new Arrived(placed, row.number(6));
+    byte[] follows = row.bytes(7);
+    return new Arrived(
+        placed,
+        row.number(6),
+        follows == null
+            ? List.of()
+            : new WireReader(follows).list(follows.length, WireReader::varint));
   }
 
   @Override
   public byte[] entry(Arrived record) {
-    return PlacedIndex.entryOf(record.placed(), record.arrival());
+    return PlacedIndex.entryOf(record);
   }
 
   @Override
   public boolean isWorthCaching(Arrived record) {
     return isSmall(record.placed().event());
+  }
+
+  static WireWriter writeFollows(Arrived record, WireWriter out) {
+    return out.list(record.follows(), (position, same) -> same.varint(position));
   }
 
   static boolean isSmall(Event event) {

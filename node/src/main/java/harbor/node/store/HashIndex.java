@@ -25,7 +25,10 @@ final class HashIndex {
   private final PagedInts next = new PagedInts();
 
   private final BitSet present = new BitSet();
-  private int[] buckets = new int[16];
+
+  /** Empty until the first search, so that a start links all positions in one pass. */
+  private int[] buckets = NONE;
+
   private int size;
 
   /** A key for a text. Whoever chooses the texts must search for each that shares one. */
@@ -41,16 +44,17 @@ final class HashIndex {
   }
 
   void add(int key, int position) {
-    if (++size > POSITIONS_PER_BUCKET_MAX * buckets.length) grow();
     keys.set(position, key);
     present.set(position);
-    link(position);
+    if (++size > POSITIONS_PER_BUCKET_MAX * buckets.length) buckets = NONE;
+    else link(position);
   }
 
   /** Quick for those that {@link #find} gives first, however many share their key. */
   void remove(int position) {
     size--;
     present.clear(position);
+    if (buckets.length == 0) return;
     int bucket = bucketOf(keys.get(position));
     if (buckets[bucket] == position) {
       buckets[bucket] = next.get(position);
@@ -70,6 +74,7 @@ final class HashIndex {
   }
 
   int[] find(int key, int limit) {
+    if (buckets.length == 0) linkAll();
     int[] found = NONE;
     int count = 0;
     for (int at = buckets[bucketOf(key)]; at != 0 && count < limit; at = next.get(at)) {
@@ -80,8 +85,8 @@ final class HashIndex {
     return count == found.length ? found : Arrays.copyOf(found, count);
   }
 
-  private void grow() {
-    buckets = new int[2 * buckets.length];
+  private void linkAll() {
+    buckets = new int[Math.max(16, Integer.highestOneBit(size))];
     for (int at = present.nextSetBit(0); at >= 0; at = present.nextSetBit(at + 1)) link(at);
   }
 

@@ -9,13 +9,14 @@ import harbor.room.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What is known of every held event without reading it, be it placed or waiting. */
 final class HeldIndex {
   final HashIndex byHint = new HashIndex();
 
-  /** For each badge, the events that rely on it: read when it is overdrawn. */
-  private final Map<Integer, Positions> citing = new HashMap<>();
+  /** For each badge, the events that rely on it. Made when one is overdrawn, which is rare. */
+  private @Nullable Map<Integer, Positions> citing;
 
   /** By badge number. */
   private long[] weights = new long[0];
@@ -41,12 +42,17 @@ final class HeldIndex {
     else byHint.remove(position);
     int weight = entry.varint();
     if (weight > 0) charge(id.author().number(), adds ? weight : -weight);
-    for (int left = entry.varint(); left > 0; left--) {
-      Positions list = citing.computeIfAbsent(entry.varint(), badge -> Positions.ascending());
-      if (adds) list.add(position);
-      else list.remove(position);
-    }
+    if (!adds) citing = null;
+    fileCitations(position, entry, citing);
     return id;
+  }
+
+  private static void fileCitations(
+      int position, WireReader entry, @Nullable Map<Integer, Positions> lists) {
+    for (int left = entry.varint(); left > 0; left--) {
+      int badge = entry.varint();
+      if (lists != null) lists.computeIfAbsent(badge, same -> Positions.ascending()).add(position);
+    }
   }
 
   private void charge(int badge, int weight) {
@@ -59,7 +65,17 @@ final class HeldIndex {
       if (weights[badge] > 0) scale.add(new UserId(badge), weights[badge]);
   }
 
-  int[] citing(UserId author) {
+  int[] citing(UserId author, IndexedTable<?> table) {
+    if (citing == null) {
+      Map<Integer, Positions> lists = new HashMap<>();
+      table.forEachEntry(
+          (entry, position) -> {
+            visit(entry, (clock, id) -> {});
+            entry.varint();
+            fileCitations(position, entry, lists);
+          });
+      citing = lists;
+    }
     return citing.getOrDefault(author.number(), Positions.ascending()).all();
   }
 }

@@ -8,9 +8,11 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,32 @@ final class PlacedEvents implements StorePart {
   void put(Placed placed) {
     remove(placed.id());
     long arrival = index.arrivals.latest() + ArrivalOrder.step(placed.id());
-    table.set(table.end(), new Arrived(placed, arrival));
+    table.set(table.end(), new Arrived(placed, arrival, talkFollowedBy(placed)));
+  }
+
+  private List<Integer> talkFollowedBy(Placed talk) {
+    if (!talk.event().isTalk()) return List.of();
+    List<EventId> named = new ArrayList<>(talk.roomEvent().citations().after());
+    if (talk.previous() != null) named.add(talk.previous());
+    List<Integer> positions = new ArrayList<>(1);
+    for (EventId id : named) {
+      if (!id.author().equals(talk.id().author())) continue;
+      int position =
+          table.find(
+              withHint(id.hint()),
+              each -> each.placed().id().equals(id) && mayBeLeftOutFor(each.placed(), talk));
+      if (position != 0) positions.add(position);
+    }
+    return positions;
+  }
+
+  /** See {@link harbor.room.graph.EventStore#forEachUnfollowed}. */
+  private static boolean mayBeLeftOutFor(Placed earlier, Placed talk) {
+    return earlier.event().isTalk()
+        && (earlier.previous() != null || earlier.roomEvent().link() == null)
+        && earlier.roomEvent().device().equals(talk.roomEvent().device())
+        && earlier.room().equals(talk.room())
+        && IN_ORDER.compare(earlier, talk) < 0;
   }
 
   void remove(EventId id) {
@@ -101,6 +128,27 @@ final class PlacedEvents implements StorePart {
   private static List<Placed> trimmed(List<Placed> page, int limit) {
     if (page.size() > limit) page.subList(limit, page.size()).clear();
     return page;
+  }
+
+  void forEachUnfollowed(EventId room, DeviceId device, Consumer<Placed> action) {
+    Span span = index.ofSender(room, device.user());
+    int[] positions =
+        Arrays.stream(span.list().slice(span.from(), span.to()))
+            .filter(each -> !index.isFollowed(each) && index.mayBeBy(each, device))
+            .toArray();
+    forEachAt(
+        positions,
+        each -> {
+          if (each.roomEvent().device().equals(device)) action.accept(each);
+        });
+  }
+
+  /** Reads a few at a time, since there may be more than fit in memory. */
+  void forEachAt(int[] positions, Consumer<Placed> action) {
+    for (int done = 0; done < positions.length; done += Summaries.BLOCK_ROWS) {
+      int end = Math.min(positions.length, done + Summaries.BLOCK_ROWS);
+      at(Arrays.copyOfRange(positions, done, end)).forEach(action);
+    }
   }
 
   @Nullable Placed latestOf(EventId room, DeviceId device) {

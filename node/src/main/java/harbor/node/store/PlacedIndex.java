@@ -12,6 +12,8 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every way in which placed events are looked up, in about 40 bytes of memory for each. It knows
@@ -29,6 +32,7 @@ final class PlacedIndex implements IndexedTable.Index {
   private static final Kind[] KINDS = Kind.values();
   private static final int TAG_BITS = 8;
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+  private static final int NO_SENDER = -1;
   private static final int RELATION_LISTS = 1_024;
 
   /** A stretch of a list that is in the order of a room. */
@@ -38,15 +42,38 @@ final class PlacedIndex implements IndexedTable.Index {
     }
   }
 
+  /** A start makes only what it can append to. The other lists are made when first read. */
   private final class OfRoom {
-    final int number = rooms.size();
-    final Positions inOrder = new Positions(byTime);
     final Positions byArrival = Positions.ascending();
     final Positions state = Positions.ascending();
+    private @Nullable Positions inOrder;
+    private @Nullable Positions bySender;
+
+    void file(int position, ObjIntConsumer<Positions> change) {
+      change.accept(byArrival, position);
+      if (inOrder != null) change.accept(inOrder, position);
+      if (bySender != null) change.accept(bySender, position);
+    }
+
+    Positions inOrder() {
+      if (inOrder == null) inOrder = byArrival.sortedBy(byTime);
+      return inOrder;
+    }
+
+    Positions bySender() {
+      if (bySender != null) return bySender;
+      int[] ranked = inOrder().all();
+      long[] sendersAndRanks = new long[ranked.length];
+      Arrays.setAll(sendersAndRanks, rank -> (long) senderAt(ranked[rank]) << 32 | rank);
+      Arrays.sort(sendersAndRanks);
+      int[] sorted = new int[ranked.length];
+      Arrays.setAll(sorted, i -> ranked[(int) sendersAndRanks[i]]);
+      bySender = new Positions(bySenderAndTime, sorted);
+      return bySender;
+    }
   }
 
-  private final class OfUser {
-    final Positions sent = new Positions(byRoomAndTime);
+  private static final class OfUser {
     final Positions about = Positions.ascending();
     final Positions enrolments = Positions.ascending();
   }
@@ -57,11 +84,12 @@ final class PlacedIndex implements IndexedTable.Index {
   // By position.
   private final PagedInts timesHigh = new PagedInts();
   private final PagedInts timesLow = new PagedInts();
-  private final PagedInts roomsAndTags = new PagedInts();
+  private final PagedInts sendersAndTags = new PagedInts();
+  private final BitSet followed = new BitSet();
   private final PagedInts relationKeys = new PagedInts();
 
   private final IntBinaryOperator byTime = this::compare;
-  private final IntBinaryOperator byRoomAndTime = groupedBy(this::roomAt);
+  private final IntBinaryOperator bySenderAndTime = groupedBy(this::senderAt);
   private final IntBinaryOperator byRelationAndTime = groupedBy(relationKeys::get);
 
   private final Map<EventId, OfRoom> rooms = new HashMap<>();
@@ -74,10 +102,12 @@ final class PlacedIndex implements IndexedTable.Index {
   private final OfRoom noRoom = new OfRoom();
   private final OfUser noUser = new OfUser();
 
-  static byte[] entryOf(Placed placed, long arrival) {
+  static byte[] entryOf(EventRows.Arrived record) {
+    Placed placed = record.placed();
     WireWriter out = HeldIndex.entryOf(placed.event());
     placed.room().write(out);
-    out.fixed(Long.BYTES, placed.time()).fixed(Long.BYTES, arrival).u8(placed.kind().ordinal());
+    out.fixed(Long.BYTES, placed.time()).fixed(Long.BYTES, record.arrival());
+    EventRows.writeFollows(record, out).u8(placed.kind().ordinal());
     out.bool(placed.event() instanceof RoomEvent);
     if (placed.event() instanceof RoomEvent signed) out.u8(signed.device().tag() & TAG_MASK);
     UserId subject = placed.subject();
@@ -118,15 +148,13 @@ final class PlacedIndex implements IndexedTable.Index {
     timesLow.set(position, (int) entry.fixed(Integer.BYTES));
     long arrival = entry.fixed(Long.BYTES);
     if (adds) arrivals.add(position, arrival);
-    change.accept(room.inOrder, position);
-    change.accept(room.byArrival, position);
+    room.file(position, change);
+    for (int left = entry.varint(); left > 0; left--) followed.set(entry.varint(), adds);
     Kind kind = entry.choice(KINDS);
     if (kind.isState()) change.accept(room.state, position);
     if (kind.isListed()) change.accept(listOf(kind), position);
-    if (entry.bool()) {
-      roomsAndTags.set(position, room.number << TAG_BITS | entry.u8());
-      change.accept(user(id.author().number()).sent, position);
-    }
+    sendersAndTags.set(
+        position, entry.bool() ? id.author().number() << TAG_BITS | entry.u8() : NO_SENDER);
     if (entry.bool()) {
       OfUser subject = user(entry.varint());
       change.accept(subject.about, position);
@@ -158,13 +186,11 @@ final class PlacedIndex implements IndexedTable.Index {
   }
 
   Span ofRoom(EventId room) {
-    return new Span(rooms.getOrDefault(room, noRoom).inOrder);
+    return new Span(rooms.getOrDefault(room, noRoom).inOrder());
   }
 
   Span ofSender(EventId room, UserId sender) {
-    OfRoom known = rooms.get(room);
-    if (known == null) return new Span(noUser.sent);
-    return groupIn(users.getOrDefault(sender.number(), noUser).sent, this::roomAt, known.number);
+    return groupIn(rooms.getOrDefault(room, noRoom).bySender(), this::senderAt, sender.number());
   }
 
   /** With the children of any other parent that shares its hint. */
@@ -182,7 +208,12 @@ final class PlacedIndex implements IndexedTable.Index {
 
   /** For an event of the device's user. False is certain, and true is likely. */
   boolean mayBeBy(int position, DeviceId device) {
-    return ((roomsAndTags.get(position) ^ device.tag()) & TAG_MASK) == 0;
+    return ((sendersAndTags.get(position) ^ device.tag()) & TAG_MASK) == 0;
+  }
+
+  /** Whether it is talk that later talk of its device links to or names. */
+  boolean isFollowed(int position) {
+    return followed.get(position);
   }
 
   int[] stateOf(EventId room) {
@@ -234,7 +265,7 @@ final class PlacedIndex implements IndexedTable.Index {
     return (long) timesHigh.get(position) << 32 | Integer.toUnsignedLong(timesLow.get(position));
   }
 
-  private int roomAt(int position) {
-    return roomsAndTags.get(position) >>> TAG_BITS;
+  private int senderAt(int position) {
+    return sendersAndTags.get(position) >> TAG_BITS;
   }
 }

@@ -33,7 +33,7 @@ final class PositionalTables {
           """
           CREATE TABLE events (
             id BYTEA, clock BIGINT, bytes BYTEA, room BYTEA, time BIGINT, links BYTEA,
-            arrival BIGINT, checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
+            arrival BIGINT, follows BYTEA, checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
           """,
           """
           CREATE TABLE waiting (
@@ -92,9 +92,9 @@ final class PositionalTables {
     }
     return copy(
         "events_10",
-        "id, clock, bytes, room, time, links, arrival",
+        "id, clock, bytes, room, time, links, arrival, NULL",
         ids,
-        "events VALUES " + Rows.marks(9),
+        "events VALUES " + Rows.marks(10),
         row -> {
           Placed placed = new EventRows().read(row).placed();
           byte[] links = EventRows.links(placed);
@@ -112,7 +112,8 @@ final class PositionalTables {
             row.bytes(3),
             placed.time(),
             links,
-            arrival
+            arrival,
+            null
           };
         });
   }

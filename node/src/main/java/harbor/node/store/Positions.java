@@ -20,6 +20,21 @@ final class Positions {
     this.order = order;
   }
 
+  /** Takes over positions that are in this order. */
+  Positions(IntBinaryOperator order, int[] sorted) {
+    this(order);
+    positions = sorted;
+    size = sorted.length;
+    sortedSize = size;
+  }
+
+  /** A list of the same positions in another order. */
+  Positions sortedBy(IntBinaryOperator other) {
+    Positions copy = new Positions(other, all());
+    copy.sortedSize = 0;
+    return copy;
+  }
+
   static Positions ascending() {
     return new Positions(Integer::compare);
   }

@@ -25,7 +25,7 @@ final class Schema {
           """
           CREATE TABLE events (
             id BYTEA, clock BIGINT, bytes BYTEA, room BYTEA, time BIGINT, links BYTEA,
-            arrival BIGINT, checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
+            arrival BIGINT, follows BYTEA, checksum INTEGER NOT NULL, position INTEGER PRIMARY KEY)
           """,
           """
           CREATE TABLE waiting (

@@ -14,7 +14,6 @@ import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,9 +108,9 @@ final class SqlEventStore implements EventStore {
 
   @Override
   public void forEachCiting(UserId author, Consumer<Event> action) {
-    for (int position : index().held.citing(author))
-      action.accept(log.get().at(position).get(0).event());
-    for (int position : waiting.get().held.citing(author))
+    int[] placed = index().held.citing(author, log.get().table());
+    log.get().forEachAt(placed, each -> action.accept(each.event()));
+    for (int position : waiting.get().held.citing(author, waiting.get().table()))
       action.accept(waiting.get().at(position).get(0));
   }
 
@@ -161,6 +160,11 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<Placed> lastOfSender(EventId room, UserId sender, int limit) {
     return log.get().before(index().ofSender(room, sender), null, limit);
+  }
+
+  @Override
+  public void forEachUnfollowed(EventId room, DeviceId device, Consumer<Placed> action) {
+    log.get().forEachUnfollowed(room, device, action);
   }
 
   @Override
@@ -236,12 +240,7 @@ final class SqlEventStore implements EventStore {
   @Override
   public List<EventId> arrivedAfter(EventId room, long number, int limit) {
     List<EventId> ids = new ArrayList<>();
-    int[] positions = index().arrivedAfter(room, number, limit);
-    // A few at a time, since there may be more than fit in memory.
-    for (int done = 0; done < positions.length; done += Summaries.BLOCK_ROWS) {
-      int end = Math.min(positions.length, done + Summaries.BLOCK_ROWS);
-      for (Placed each : log.get().at(Arrays.copyOfRange(positions, done, end))) ids.add(each.id());
-    }
+    log.get().forEachAt(index().arrivedAfter(room, number, limit), each -> ids.add(each.id()));
     return ids;
   }
 }

@@ -73,6 +73,8 @@ class QueryPlanTest {
   @Test
   void whatIsNotThereCostsNoQuery() {
     try (Store store = start()) {
+      // The first overdraft has the summaries read once more.
+      store.events().forEachCiting(Samples.BEN.user(), event -> {});
       calls = 0;
       EventStore events = store.events();
       for (int number = 1; number <= 100; number++) assertThat(events.hasArrival(number)).isFalse();

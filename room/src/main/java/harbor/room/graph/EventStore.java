@@ -83,6 +83,14 @@ public interface EventStore extends ArrivalOrder {
   /** One sender's last events in a room, the latest first. */
   List<Placed> lastOfSender(EventId room, UserId sender, int limit);
 
+  /**
+   * A device's events in a room, by their times. A store may leave out all talk that the device's
+   * later talk links to or names, unless it was placed without its own link.
+   */
+  default void forEachUnfollowed(EventId room, DeviceId device, Consumer<Placed> action) {
+    Pages.forEachOfDevice(this, room, device, action);
+  }
+
   /** The device's event in the room with the highest key, if it has any. */
   @Nullable Placed latestOf(EventId room, DeviceId device);
 

@@ -1,11 +1,13 @@
 package harbor.room.graph;
 
 import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,12 @@ public final class Pages implements Iterator<Placed> {
 
   public static Iterable<Placed> ofSender(EventStore store, EventId room, UserId sender) {
     return () -> new Pages(key -> store.pageOfSender(room, sender, key, PAGE_EVENTS));
+  }
+
+  public static void forEachOfDevice(
+      EventStore store, EventId room, DeviceId device, Consumer<Placed> action) {
+    for (Placed each : ofSender(store, room, device.user()))
+      if (each.roomEvent().device().equals(device)) action.accept(each);
   }
 
   public static Iterable<Placed> related(EventStore store, Relation relation, EventId parent) {
