@@ -84,6 +84,21 @@ public class MessageNoticesTest {
   }
 
   @Test
+  public void tellsOfADirectMessageWithItsDecryptedText() {
+    room =
+        ben.must("POST", "createRoom", "{\"is_direct\":true,\"invite\":[\"@u7:harbor\"]}")
+            .get("room_id")
+            .asText();
+    phone.await(() -> ana.call("POST", "v3/join/" + room, "{}").status() == 200);
+    String hello = ana.say(room, "Hello");
+    phone.await(() -> ben.holds(room, hello));
+
+    receive(ben.say(room, "Just us"));
+
+    assertThat(told()).containsExactly("mentions: Ben | Just us");
+  }
+
+  @Test
   public void goesByTheIdsThatAMessageListsAndElseByItsText() {
     String listing = "\"body\":\"%s\",\"m.mentions\":{\"user_ids\":[\"@u%d:harbor\"]}";
     receive(ben.send(room, listing.formatted("@Ana Lima, your turn", 9)));

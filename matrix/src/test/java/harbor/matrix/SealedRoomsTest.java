@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.identity.UserId;
+import harbor.room.window.PageQuery;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -162,6 +166,25 @@ class SealedRoomsTest {
     assertThat(people(ben, "gate ben")).containsExactly("@u2:harbor");
     assertThat(people(ben, "u3")).containsExactly("@u3:harbor");
     assertThat(people(ben, " ")).isEmpty();
+  }
+
+  @Test
+  void aPhoneAsksOtherNodesForSomeoneWhomItHasNotMet() {
+    new Browser(2, "Ben")
+        .signIn(gateway)
+        .put("/profile/@u2:harbor/displayname", "{'displayname': 'Zoë'}");
+    assertThat(people(ana, "zoe")).isEmpty();
+
+    WireWriter asked = new WireWriter();
+    phone.node().ask(replica -> replica.backfill().wanted()).join().get(0).write(asked);
+    PageQuery query = PageQuery.read(new WireReader(asked.toBytes()));
+    phone.receive(
+        gateway
+            .node()
+            .ask(replica -> Objects.requireNonNull(replica.backfill().page(query)).events())
+            .join());
+
+    assertThat(people(ana, "zoe")).containsExactly("@u2:harbor");
   }
 
   private static List<String> people(Client client, String term) {

@@ -4,6 +4,8 @@ import type { Member } from "../model/Roll";
 import type { Session } from "../model/Session";
 
 const TYPING_MILLIS = 150;
+/** A phone may have to ask other nodes, whose answers come later. */
+const AGAIN_MILLIS = 1_000;
 const FOUND_MAX = 30;
 
 export type Person = Pick<Member, "user" | "name" | "staff">;
@@ -26,8 +28,8 @@ export function usePeople(session: Session, term: string): Found | undefined {
   useEffect(() => {
     if (!term.trim()) return undefined;
     let isWanted = true;
-    const search = async (): Promise<Found> => {
-      const body = { search_term: term, limit: FOUND_MAX };
+    const search = async (again: boolean): Promise<Found> => {
+      const body = { search_term: term, limit: FOUND_MAX, again };
       const answer = await session.request<Answer>("POST", `${HARBOR}/user_directory/search`, body);
       const people = answer.results
         .filter(({ user_id }) => user_id !== session.user)
@@ -38,10 +40,13 @@ export function usePeople(session: Session, term: string): Found | undefined {
         }));
       return { term, people, limited: answer.limited };
     };
-    const timer = setTimeout(async () => {
-      const result = await search().catch((failure) => ({ term, people: [], failure }));
-      if (isWanted) setFound(result);
-    }, TYPING_MILLIS);
+    const show = async (again: boolean) => {
+      const result = await search(again).catch((failure) => ({ term, people: [], failure }));
+      if (!isWanted) return;
+      setFound(result);
+      if (!session.hosted.value) timer = setTimeout(() => show(true), AGAIN_MILLIS);
+    };
+    let timer = setTimeout(() => show(false), TYPING_MILLIS);
     return () => {
       isWanted = false;
       clearTimeout(timer);

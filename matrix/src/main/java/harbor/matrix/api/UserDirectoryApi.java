@@ -20,6 +20,9 @@ final class UserDirectoryApi {
   private static final int LIMIT_MAX = 100;
   private static final int TERM_LENGTH_MAX = 100;
 
+  /** In a request that only looks for what other nodes have sent since the first. */
+  private static final String AGAIN = "again";
+
   private UserDirectoryApi() {}
 
   static void addTo(Api api) {
@@ -33,6 +36,7 @@ final class UserDirectoryApi {
     int limit = Math.max(0, Math.min(LIMIT_MAX, body.number("limit", USUAL_LIMIT)));
     return exchange.read(
         replica -> {
+          if (!body.flag(AGAIN)) replica.backfill().seeks(term);
           Names names = exchange.reads().cache.names();
           List<UserId> found = names.find(term, limit + 1);
           ObjectNode json = Json.object().put("limited", found.size() > limit);

@@ -13,9 +13,11 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,6 +31,11 @@ public final class Grants {
   /** A device writes under an epoch soon after it was made, or never. */
   private static final int POSTS_READ = 64;
 
+  /** Of each author's epochs in a room, only so many of the latest are still granted. */
+  private static final int EPOCHS_PER_AUTHOR_MAX = 256;
+
+  private static final int ROOMS_KEPT = 1_024;
+
   /**
    * A grant that is to be signed.
    *
@@ -38,9 +45,22 @@ public final class Grants {
    */
   public record Due(Placed source, EventId follows, List<Enrolment> devices) {}
 
+  /**
+   * Holds for as long as the room's state and its shares stay as they are.
+   *
+   * @param joiners the devices that have signed each user's joins
+   * @param settled the devices that were found to owe nothing
+   */
+  private record Survey(
+      EventId state,
+      Map<UserId, Set<DeviceId>> joiners,
+      Invitations invitations,
+      Set<DeviceId> settled) {}
+
   private final History history;
   private final EventStore store;
   private final Shares shares;
+  private final Map<EventId, Survey> surveys = new HashMap<>();
 
   Grants(History history, EventStore store, Shares shares) {
     this.history = history;
@@ -48,72 +68,54 @@ public final class Grants {
     this.shares = shares;
   }
 
-  /** What a device should grant now. */
-  public List<Due> dueFrom(DeviceId granter, Room room) {
-    List<Due> due = new ArrayList<>();
-    if (room.membership(granter.user()) != Membership.JOINED) return due;
-    Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
-    if (!audience.includes(granter)) return due;
-    Set<DeviceId> joiners = joinersOf(room);
-    for (Shares.Found source : shares.in(room.id(), Shares.Summary::hasInvited)) {
-      if (!source.share().lists(granter) || room.member(source.author().user()) == null) continue;
-      // A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's.
-      Predicate<Shares.Found> counts =
-          grant ->
-              grant.author().equals(granter)
-                  || (isAccepted(grant) && !hasWrittenUnder(source, granter));
-      List<Enrolment> owed =
-          owed(source.share().header().invited(), source, audience, joiners, counts);
-      if (!owed.isEmpty()) due.add(new Due(source.placed(), source.placed().id(), owed));
-    }
-    if (history.hasOverdrafts()) addRetentions(granter, room.id(), due);
-    return due;
+  void reconsider(EventId room) {
+    surveys.remove(room);
+  }
+
+  /** What a browser should grant now. */
+  public List<Due> dueFrom(DeviceId browser, Room room) {
+    return dueFrom(browser, room, false);
   }
 
   /**
-   * As {@link #dueFrom(DeviceId, Room)}, and for the members whom this device's own posts missed
-   * because its node was behind. A browser could not check that, and so is not asked for it.
+   * What a device on this node should grant now. That includes the members whom its own posts
+   * missed because the node was behind, which a browser could not check.
    */
   public List<Due> dueFrom(Device granter, Room room) {
-    List<Due> due = dueFrom(granter.id(), room);
-    if (room.membership(granter.user()) != Membership.JOINED) return due;
+    return dueFrom(granter.id(), room, true);
+  }
+
+  private List<Due> dueFrom(DeviceId granter, Room room, boolean withOverlooked) {
+    if (room.membership(granter.user()) != Membership.JOINED) return List.of();
+    Survey survey = surveyOf(room);
+    if (survey.settled().contains(granter)) return List.of();
     Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
-    if (!audience.includes(granter.id())) return due;
-    Invitations invitations = new Invitations(room, history);
-    Set<DeviceId> joiners = joinersOf(room);
-    for (Shares.Found last : shares.in(room.id(), each -> !each.audience().equals(EventId.VENUE))) {
+    if (!audience.includes(granter)) return List.of();
+    List<Due> due = new ArrayList<>();
+    Set<EventId> followed = new HashSet<>();
+    for (Shares.Found last :
+        shares.latest(
+            room.id(), EPOCHS_PER_AUTHOR_MAX, each -> room.member(each.author.user()) != null)) {
       List<Shares.Found> parts = shares.partsUpTo(room.id(), last.placed().id());
-      Set<UserId> known = new HashSet<>(last.share().header().invited());
-      for (Shares.Found part : parts)
-        for (KeyShare.Wrap wrap : part.share().wraps()) known.add(wrap.device().user());
-      Set<UserId> overlooked = invitations.overlookedAt(last.placed().key(), known);
-      // Only a writer has checked that these shares are the epoch's own.
-      if (overlooked.isEmpty()
-          || !sharesNamedAfter(last, granter.id()).contains(last.placed().id())) continue;
-      List<Enrolment> owed =
-          owed(overlooked, last, audience, joiners, grant -> grant.author().equals(granter.id()));
-      for (Shares.Found part : parts)
-        if (!owed.isEmpty() && part.share().lists(granter.id()))
-          due.add(new Due(part.placed(), last.placed().id(), owed));
+      Holder holder = new Holder(granter, parts);
+      if (followed.contains(last.placed().id()) && !holder.hasWritten()) continue;
+      for (Shares.Found part : parts) {
+        followed.add(part.placed().id());
+        if (!part.share().lists(granter)) continue;
+        Set<UserId> users = new HashSet<>(part.share().header().invited());
+        if (withOverlooked) users.addAll(holder.overlooked(survey.invitations()));
+        Set<DeviceId> owed = owed(users, parts, survey, holder::reliesOn);
+        List<Enrolment> devices =
+            audience.devices().stream()
+                .filter(each -> owed.contains(each.device()))
+                .limit(KeyShare.WRAPS_MAX)
+                .collect(Collectors.toList());
+        if (!devices.isEmpty() || holder.mustRetain())
+          due.add(new Due(part.placed(), last.placed().id(), devices));
+      }
     }
+    if (due.isEmpty() && !history.hasOverdrafts()) survey.settled().add(granter);
     return due;
-  }
-
-  /** Or a member could make others' talk unreadable to latecomers, by overdrawing her badge. */
-  private void addRetentions(DeviceId granter, EventId room, List<Due> due) {
-    for (Shares.Found last : shares.in(room, each -> history.isVoid(each.id()))) {
-      if (!hasWrittenUnder(last, granter) || hasNamed(last, granter)) continue;
-      for (Shares.Found part : shares.partsUpTo(room, last.placed().id()))
-        if (part.share().lists(granter))
-          due.add(new Due(part.placed(), last.placed().id(), List.of()));
-    }
-  }
-
-  private boolean hasNamed(Shares.Found share, DeviceId granter) {
-    return shares.grantsOf(share.placed().room(), share.share().header().epoch()).stream()
-        .filter(grant -> grant.author().equals(granter))
-        .anyMatch(
-            grant -> grant.placed().roomEvent().citations().after().contains(share.placed().id()));
   }
 
   /** Null if the source does not give the granter the secret. */
@@ -124,69 +126,95 @@ public final class Grants {
     return epoch == null ? null : epoch.grantTo(due.devices()).asAction(room, due.follows());
   }
 
-  boolean isOwed(DeviceId device, Room room, Shares.Found source) {
-    if (!source.share().header().invited().contains(device.user())) return false;
-    Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
-    return owed(
-            Set.of(device.user()),
-            source,
-            audience,
-            joinersOf(room),
-            grant -> !grant.share().lists(device))
-        .stream()
-        .anyMatch(each -> each.device().equals(device));
+  boolean isOwed(DeviceId device, Room room, List<Shares.Found> parts) {
+    return parts.get(0).share().header().invited().contains(device.user())
+        && owed(Set.of(device.user()), parts, surveyOf(room), grant -> !grant.lists(device))
+            .contains(device);
   }
 
   /**
-   * The devices by which the invited have joined. Once one of a user's has the secret, no other is
+   * The devices by which these users have joined. Once one of a user's has the secret, no other is
    * owed it, or whoever copies a badge could get old keys by signing another join.
    */
-  private List<Enrolment> owed(
-      Collection<UserId> users,
-      Shares.Found source,
-      Audience audience,
-      Set<DeviceId> joiners,
-      Predicate<Shares.Found> grantCounts) {
-    KeyShare.Header header = source.share().header();
-    Set<UserId> invited = new HashSet<>(users);
-    for (Shares.Found each : shares.in(audience.room(), it -> it.epoch().equals(header.epoch()))) {
-      boolean isPart =
-          each.share().header().equals(header) && each.author().equals(source.author());
-      if (!isPart && !grantCounts.test(each)) continue;
-      for (KeyShare.Wrap wrap : each.share().wraps())
-        if (joiners.contains(wrap.device())) invited.remove(wrap.device().user());
+  private Set<DeviceId> owed(
+      Set<UserId> users, List<Shares.Found> parts, Survey survey, Predicate<ShareSummary> counts) {
+    Shares.Found first = parts.get(0);
+    List<ShareSummary> grants =
+        shares.grantsOf(first.placed().room(), first.share().header().epoch());
+    Predicate<DeviceId> hasSecret =
+        device ->
+            parts.stream().anyMatch(part -> part.share().lists(device))
+                || grants.stream().anyMatch(grant -> grant.lists(device) && counts.test(grant));
+    Set<DeviceId> owed = new HashSet<>();
+    for (UserId user : users) {
+      Set<DeviceId> joiners = survey.joiners().getOrDefault(user, Set.of());
+      if (joiners.stream().noneMatch(hasSecret)) owed.addAll(joiners);
     }
-    return audience.devices().stream()
-        .filter(each -> joiners.contains(each.device()) && invited.contains(each.author()))
-        .limit(KeyShare.WRAPS_MAX)
-        .collect(Collectors.toList());
+    return owed;
   }
 
-  private Set<DeviceId> joinersOf(Room room) {
-    Set<DeviceId> joiners = new HashSet<>();
-    for (Placed each : history.stateEvents(room.id()))
-      if (each.kind() == Kind.JOIN) joiners.add(each.roomEvent().device());
-    return joiners;
-  }
-
-  private boolean isAccepted(Shares.Found share) {
-    return history.verdict(share.placed()).isAccepted();
-  }
-
-  private Set<EventId> sharesNamedAfter(Shares.Found share, DeviceId device) {
-    EventId room = share.placed().room();
-    Set<EventId> named = new HashSet<>();
-    for (Placed each : store.pageOfSender(room, device.user(), share.placed().key(), POSTS_READ)) {
-      EventId id = SealedBody.shareOf(each.roomEvent());
-      if (id != null && each.roomEvent().device().equals(device)) named.add(id);
+  private Survey surveyOf(Room room) {
+    Survey known = surveys.get(room.id());
+    if (known != null && known.state().equals(room.stateDigest())) return known;
+    Map<UserId, Set<DeviceId>> joiners = new HashMap<>();
+    for (Placed each : history.stateEvents(room.id())) {
+      DeviceId device = each.roomEvent().device();
+      if (each.kind() == Kind.JOIN)
+        joiners.computeIfAbsent(device.user(), none -> new HashSet<>()).add(device);
     }
-    return named;
+    if (surveys.size() > ROOMS_KEPT) surveys.clear();
+    Survey survey =
+        new Survey(room.stateDigest(), joiners, new Invitations(room, history), new HashSet<>());
+    surveys.put(room.id(), survey);
+    return survey;
   }
 
-  private boolean hasWrittenUnder(Shares.Found share, DeviceId device) {
-    Set<EventId> named = sharesNamedAfter(share, device);
-    EventId room = share.placed().room();
-    EventId epoch = share.share().header().epoch();
-    return !shares.in(room, it -> named.contains(it.id()) && it.epoch().equals(epoch)).isEmpty();
+  /** A device that one epoch's shares list. */
+  private final class Holder {
+    private final DeviceId device;
+    private final List<Shares.Found> parts;
+    private final Placed last;
+    private @Nullable Boolean hasWritten;
+
+    Holder(DeviceId device, List<Shares.Found> parts) {
+      this.device = device;
+      this.parts = parts;
+      last = parts.get(parts.size() - 1).placed();
+    }
+
+    /** A grant may be rubbish, so whoever wrote under the epoch relies on nobody else's. */
+    boolean reliesOn(ShareSummary grant) {
+      return grant.author.equals(device)
+          || (!hasWritten()
+              && history.verdict(Objects.requireNonNull(history.placed(grant.id))).isAccepted());
+    }
+
+    /** Only a writer has checked that these shares are the epoch's own. */
+    Set<UserId> overlooked(Invitations invitations) {
+      Set<UserId> known = new HashSet<>(parts.get(0).share().header().invited());
+      for (Shares.Found part : parts)
+        for (KeyShare.Wrap wrap : part.share().wraps()) known.add(wrap.device().user());
+      Set<UserId> overlooked = invitations.overlookedAt(last.key(), known);
+      return overlooked.isEmpty() || hasWritten() ? overlooked : Set.of();
+    }
+
+    /** Or a member could make others' talk unreadable to latecomers, by overdrawing her badge. */
+    boolean mustRetain() {
+      if (!history.isVoid(last.id()) || !hasWritten()) return false;
+      return shares.grantsOf(last.room(), parts.get(0).share().header().epoch()).stream()
+          .noneMatch(grant -> grant.author.equals(device));
+    }
+
+    boolean hasWritten() {
+      if (hasWritten == null) {
+        hasWritten =
+            store.pageOfSender(last.room(), device.user(), last.key(), POSTS_READ).stream()
+                .map(Placed::roomEvent)
+                .anyMatch(
+                    post ->
+                        post.device().equals(device) && last.id().equals(SealedBody.shareOf(post)));
+      }
+      return hasWritten;
+    }
   }
 }

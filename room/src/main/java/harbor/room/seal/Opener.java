@@ -12,7 +12,6 @@ import harbor.room.event.Legibility;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
-import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,17 +126,13 @@ public final class Opener {
 
   /** Of the epoch whose share a post names. */
   public Given givenTo(DeviceId reader, Room room, EventId share) {
-    List<Shares.Found> all = shares.partsUpTo(room.id(), share);
-    if (all.isEmpty()) return new Given(List.of(), history.placed(share) == null);
-    Shares.Found first = all.get(0);
-    all.addAll(shares.grantsOf(room.id(), first.share().header().epoch()));
+    List<Shares.Found> parts = shares.partsUpTo(room.id(), share);
+    if (parts.isEmpty()) return new Given(List.of(), history.placed(share) == null);
     List<Placed> listing = new ArrayList<>();
-    Map<UserId, Integer> counts = new HashMap<>();
-    for (Shares.Found each : all) {
-      // Each takes time to try, so nobody gets many turns.
-      if (each.share().lists(reader) && counts.merge(each.author().user(), 1, Integer::sum) <= 4)
-        listing.add(each.placed());
-    }
-    return new Given(listing, grants.isOwed(reader, room, first));
+    for (Shares.Found part : parts) if (part.share().lists(reader)) listing.add(part.placed());
+    for (Shares.Found grant :
+        shares.grantsTo(reader, room.id(), parts.get(0).share().header().epoch()))
+      listing.add(grant.placed());
+    return new Given(listing, grants.isOwed(reader, room, parts));
   }
 }

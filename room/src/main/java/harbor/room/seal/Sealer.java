@@ -25,6 +25,7 @@ public final class Sealer {
   /** Checking an epoch costs as much as making one, and a member can offer any number. */
   private static final int CANDIDATES_MAX = 2;
 
+  private static final int OFFERS_PER_MEMBER_MAX = 8;
   private static final int ROOMS_KEPT = 4_096;
 
   /** Signs and adds an event in the room. */
@@ -129,11 +130,14 @@ public final class Sealer {
   /** The device's own come first, so that others' bad ones cannot make it publish again. */
   private List<List<Shares.Found>> candidatesFor(DeviceId author, Audience audience) {
     List<Shares.Found> all =
-        shares.in(audience.room(), each -> each.audience().equals(audience.digest()));
+        shares.latest(
+            audience.room(),
+            OFFERS_PER_MEMBER_MAX,
+            each -> each.audience.equals(audience.digest()) && audience.includes(each.author));
     all.sort(Comparator.comparing(each -> !each.author().equals(author)));
     List<List<Shares.Found>> candidates = new ArrayList<>();
     for (Shares.Found last : all) {
-      if (!audience.includes(last.author())) continue;
+
       List<Shares.Found> parts = shares.partsUpTo(audience.room(), last.placed().id());
       if (fits(parts, audience)) candidates.add(parts);
       if (candidates.size() == CANDIDATES_MAX) break;

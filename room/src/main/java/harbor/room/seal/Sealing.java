@@ -2,7 +2,6 @@ package harbor.room.seal;
 
 import harbor.room.History;
 import harbor.room.KeyTracker;
-import harbor.room.event.Kind;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
 
@@ -33,7 +32,9 @@ public final class Sealing implements KeyTracker {
   public void placed(Placed placed) {
     boolean isShare = KeyShare.is(placed);
     if (isShare) shares.placed(placed);
-    if (isShare || placed.kind() == Kind.JOIN) opener.reconsider(placed.room());
+    if (!isShare && !placed.kind().isState()) return;
+    opener.reconsider(placed.room());
+    grants.reconsider(placed.room());
   }
 
   @Override

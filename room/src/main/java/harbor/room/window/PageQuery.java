@@ -3,6 +3,7 @@ package harbor.room.window;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Flaw;
+import harbor.room.wire.Limits;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
@@ -44,6 +45,26 @@ public sealed interface PageQuery {
     }
   }
 
+  /** The enrolments and names of the first few people whose name fits. */
+  record Named(String term) implements PageQuery {
+    public static final int TERM_BYTES_MAX = 64;
+
+    public Named {
+      Limits.text(term, TERM_BYTES_MAX);
+    }
+
+    @Override
+    public EventId room() {
+      return EventId.VENUE;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      room().write(out);
+      out.u8(3).sizedText(term);
+    }
+  }
+
   static PageQuery newest(EventId room, int messages) {
     return new Newest(room, messages);
   }
@@ -54,6 +75,7 @@ public sealed interface PageQuery {
       case 0 -> new Newest(room, in.varint());
       case 1 -> new Before(room, EventId.read(in), in.varint());
       case 2 -> new LastOf(room, UserId.read(in));
+      case 3 -> new Named(in.text(in.varint()));
       default -> throw new Malformed(Flaw.OUT_OF_RANGE);
     };
   }

@@ -54,7 +54,8 @@ class SealedHistoriesTest {
     System.out.printf(
         "%d read at once, %d by a grant, %d though overlooked, %d kept from the removed%n",
         readAtOnce, readByGrant, readThoughOverlooked, keptFromRemoved);
-    assertThat(List.of(readAtOnce, readByGrant, keptFromRemoved)).allMatch(count -> count > SEEDS);
+    assertThat(List.of(readAtOnce, readByGrant, readThoughOverlooked, keptFromRemoved))
+        .allMatch(count -> count > SEEDS);
   }
 
   private final class Run {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.room.Action;
+import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
@@ -11,14 +12,18 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.state.Membership;
 import harbor.room.window.Page;
 import harbor.room.window.PageQuery;
 import harbor.room.wire.WireReader;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -320,6 +325,36 @@ class SealingTest {
     }
 
     assertThat(hall.read(ben, hall.post(ana, "next"))).isEqualTo("next");
+  }
+
+  @Test
+  void aFloodOfSharesIsNotReadAgainForEachOfThem() throws Refused {
+    Device cleo = conference.attendee();
+    hall.act(ana, new Action.Invite(cleo.user()));
+    Epoch epoch = Epoch.madeBy(eve, hall.audience());
+    RoomEvent post = hall.post(eve, "first");
+    KeyShare share = epoch.sharesFor(hall.audience()).get(0);
+    KeyShare grant = epoch.grantTo(List.of(ben.enrolment()));
+    hall.act(cleo, new Action.Join());
+    int flood = 1_000;
+    for (int i = 0; i < flood; i++)
+      hall.sign(eve, (i % 2 == 0 ? share : grant).asAction(hall.roomId, hall.roomId));
+    int[] calls = {0};
+    InvocationHandler counter =
+        (proxy, method, arguments) -> {
+          calls[0]++;
+          return method.invoke(hall.store, arguments);
+        };
+    EventStore counted =
+        (EventStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {EventStore.class}, counter);
+    hall.history = new History(ana.venue(), counted, Notary.PLAIN, new History.Observer() {});
+
+    assertThat(hall.read(ben, post)).isEqualTo("first");
+    assertThat(Sealing.of(hall.history).grants.dueFrom(ben, hall.room())).hasSize(1);
+
+    assertThat(calls[0]).isLessThan(2 * flood);
   }
 
   @Test
