@@ -57,7 +57,7 @@ record Signing(Archive archive, Readiness readiness, Clock clock) {
     Action action =
         Sealing.of(archive.history())
             .sealer
-            .seal(plain.author(), plain.room(), plain.action(), publisher);
+            .seal(plain.author(), plain.room(), plain.action(), clock.wallMillis(), publisher);
     return new Request(plain.author(), plain.room(), action, plain.transaction());
   }
 

@@ -146,7 +146,11 @@ export class Sealer {
   /** The secret depends on all who are to have it, so a repeat after a failure makes no second. */
   private async make(send: Request, room: string, audience: Audience): Promise<[Epoch, string]> {
     const keys = audience.devices.map(({ publicKey }) => toBase64(publicKey));
-    const whom = utf8ToBytes(JSON.stringify([room, audience.digest, audience.invited, keys]));
+    // One whose share was given up must not come back later, when it would be granted to more.
+    const givenUp = (await this.signer.log.events()).filter((each) => each.isGivenUp).length;
+    const whom = utf8ToBytes(
+      JSON.stringify([room, audience.digest, audience.invited, keys, givenUp]),
+    );
     const secret = derive(fromBase64(this.device.seed), "epoch", whom).subarray(0, SECRET_BYTES);
     const epoch = new Epoch(room, secret);
     let last = creationOf(room);

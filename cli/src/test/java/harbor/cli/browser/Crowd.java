@@ -110,7 +110,9 @@ final class Crowd {
     }
 
     EventId does(Action action) throws Refused {
-      return sign(room, Sealing.of(history).sealer.seal(device, room, action, this::publishShare));
+      return sign(
+          room,
+          Sealing.of(history).sealer.seal(device, room, action, clockMillis, this::publishShare));
     }
 
     private RoomEvent publishShare(Action share) throws Refused {

@@ -200,12 +200,12 @@ public final class Setup {
     Device device = cast.device(node);
     keep(device.enrolment());
     try {
+      long nowMillis = wallAtZeroMillis(node) + Math.round(at * 1000);
       Action sealed =
           Sealing.of(history)
               .sealer
-              .seal(device, room, action, share -> add(node, room, share, at));
-      RoomEvent event =
-          history.compose(device, room, sealed, wallAtZeroMillis(node) + Math.round(at * 1000));
+              .seal(device, room, action, nowMillis, share -> add(node, room, share, at));
+      RoomEvent event = history.compose(device, room, sealed, nowMillis);
       keep(event);
       return event;
     } catch (Refused e) {

@@ -39,9 +39,14 @@ final class Epoch {
     postKey = new KeyParameter(derive("post", new byte[0], KEY_BYTES));
   }
 
-  /** The same for the same audience, so that a restored device has nothing to remember. */
-  static Epoch madeBy(Device author, Audience audience) {
-    byte[] derived = author.key().derive("epoch", audience.digest().toBytes());
+  /**
+   * The time counts too, or a restored device would make an old epoch again, and grant that to
+   * later members.
+   */
+  static Epoch madeBy(Device author, Audience audience, long nowMillis) {
+    WireWriter input =
+        new WireWriter().bytes(audience.digest().toBytes()).fixed(Long.BYTES, nowMillis);
+    byte[] derived = author.key().derive("epoch", input.toBytes());
     return new Epoch(audience.room(), Arrays.copyOf(derived, SECRET_BYTES));
   }
 

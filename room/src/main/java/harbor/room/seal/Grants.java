@@ -34,6 +34,12 @@ public final class Grants {
   /** Of each author's epochs in a room, only so many of the latest are still granted. */
   private static final int EPOCHS_PER_AUTHOR_MAX = 256;
 
+  /**
+   * After so many grants in a room, a device grants only what it wrote under. Or a member could use
+   * up its allowance, by making epochs.
+   */
+  static final int FAVOURS_MAX = 32;
+
   private static final int ROOMS_KEPT = 1_024;
 
   /**
@@ -92,13 +98,16 @@ public final class Grants {
     Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);
     if (!audience.includes(granter)) return List.of();
     List<Due> due = new ArrayList<>();
+    Set<UserId> insiders = survey.invitations().everInvited();
+    int favoursLeft = FAVOURS_MAX - shares.grantCountOf(granter, room.id());
     Set<EventId> followed = new HashSet<>();
     for (Shares.Found last :
         shares.latest(
-            room.id(), EPOCHS_PER_AUTHOR_MAX, each -> room.member(each.author.user()) != null)) {
+            room.id(), EPOCHS_PER_AUTHOR_MAX, each -> insiders.contains(each.author.user()))) {
       List<Shares.Found> parts = shares.partsUpTo(room.id(), last.placed().id());
       Holder holder = new Holder(granter, parts);
-      if (followed.contains(last.placed().id()) && !holder.hasWritten()) continue;
+      boolean isOptional = followed.contains(last.placed().id()) || due.size() >= favoursLeft;
+      if (isOptional && !holder.hasWritten()) continue;
       for (Shares.Found part : parts) {
         followed.add(part.placed().id());
         if (!part.share().lists(granter)) continue;

@@ -66,6 +66,11 @@ public final class Invitations {
     return found;
   }
 
+  /** Whoever may have passed for a member on some node. */
+  Set<UserId> everInvited() {
+    return reach(anyBySender).keySet();
+  }
+
   boolean admit(UserId user) {
     return reached.contains(user) && !left.contains(user);
   }

@@ -56,7 +56,8 @@ public final class Sealer {
    * The action as it is to be composed: itself, unless it is a member's post in a sealed room. If
    * no epoch fits the room's present audience, the shares of a new one are published first.
    */
-  public Action seal(Device author, EventId roomId, Action action, Publisher publisher)
+  public Action seal(
+      Device author, EventId roomId, Action action, long nowMillis, Publisher publisher)
       throws Refused {
     Room room = action.isPost() ? history.sealedRoom(roomId) : null;
     if (room == null || room.membership(author.user()) != Membership.JOINED) return action;
@@ -68,7 +69,7 @@ public final class Sealer {
     Current now =
         known != null && known.audience().equals(audience.digest()) && isSound(known.share())
             ? known
-            : adoptOrMake(author, audience, publisher);
+            : adoptOrMake(author, audience, nowMillis, publisher);
     if (current.size() > ROOMS_KEPT) current.clear();
     current.put(writer, now);
     return new Action.Sealed(action, now.share(), plain -> now.epoch().seal(plain, now.share()));
@@ -78,14 +79,14 @@ public final class Sealer {
     return !history.isOverdrawn(share) && history.placed(share) != null;
   }
 
-  private Current adoptOrMake(Device author, Audience audience, Publisher publisher)
+  private Current adoptOrMake(Device author, Audience audience, long nowMillis, Publisher publisher)
       throws Refused {
     for (List<Shares.Found> parts : candidatesFor(author.id(), audience)) {
       Epoch epoch = checked(author, audience, parts);
       if (epoch != null)
         return new Current(audience.digest(), parts.get(parts.size() - 1).placed().id(), epoch);
     }
-    Epoch epoch = Epoch.madeBy(author, audience);
+    Epoch epoch = Epoch.madeBy(author, audience, nowMillis);
     EventId last = audience.room();
     for (KeyShare part : epoch.sharesFor(audience))
       last = publisher.publish(part.asAction(audience.room(), last)).id();

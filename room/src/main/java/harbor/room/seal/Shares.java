@@ -73,6 +73,13 @@ final class Shares {
     return indexOf(room).grantsByEpoch.getOrDefault(epoch, List.of());
   }
 
+  int grantCountOf(DeviceId author, EventId room) {
+    int count = 0;
+    for (List<ShareSummary> grants : indexOf(room).grantsByEpoch.values())
+      for (ShareSummary each : grants) if (each.author.equals(author)) count++;
+    return count;
+  }
+
   List<Found> grantsTo(DeviceId device, EventId room, EventId epoch) {
     return read(room, grantsOf(room, epoch), GRANTS_PER_AUTHOR_MAX, each -> each.lists(device));
   }

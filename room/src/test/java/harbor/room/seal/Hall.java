@@ -112,7 +112,9 @@ final class Hall {
   RoomEvent act(Device author, Action action) throws Refused {
     add(author.enrolment());
     Sealer sealer = Sealing.of(history).sealer;
-    return sign(author, sealer.seal(author, roomId, action, share -> sign(author, share)));
+    return sign(
+        author,
+        sealer.seal(author, roomId, action, conference.nowMillis, share -> sign(author, share)));
   }
 
   RoomEvent sign(Device author, Action action) throws Refused {

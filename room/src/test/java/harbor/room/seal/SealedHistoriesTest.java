@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Random histories with splits, racing invitations and bans, new devices and wiped phones. */
 class SealedHistoriesTest {
-  private static final int SEEDS = Integer.getInteger("harbor.seeds", 25);
+  private static final int SEEDS = Integer.getInteger("harbor.seeds", 60);
   private static final int STEPS = 150;
 
   /** A message, and how its writer's node saw the room. */

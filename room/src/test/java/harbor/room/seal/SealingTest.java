@@ -17,6 +17,7 @@ import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
+import harbor.room.graph.Relation;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.state.Membership;
 import harbor.room.window.Page;
@@ -183,7 +184,7 @@ class SealingTest {
   void aGrantOfRubbishDoesNotStopTheWritersOwn() throws Refused {
     Device cleo = conference.attendee();
     hall.act(ana, new Action.Invite(cleo.user()));
-    Epoch epoch = Epoch.madeBy(eve, hall.audience());
+    Epoch epoch = Epoch.madeBy(eve, hall.audience(), conference.nowMillis);
     hall.post(eve, "mine");
     RoomEvent welcome = hall.post(ana, "welcome");
     hall.act(cleo, new Action.Join());
@@ -197,7 +198,8 @@ class SealingTest {
 
   @Test
   void anEpochThatGivesOneMemberRubbishIsNotUsed() throws Refused {
-    KeyShare share = Epoch.madeBy(eve, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare share =
+        Epoch.madeBy(eve, hall.audience(), conference.nowMillis).sharesFor(hall.audience()).get(0);
     hall.sign(eve, spoiltFor(ben, share).asAction(hall.roomId, hall.roomId));
 
     assertThat(hall.read(ben, hall.post(ana, "for Ben too"))).isEqualTo("for Ben too");
@@ -212,7 +214,8 @@ class SealingTest {
   void anEpochFromSomeoneWhoWasRemovedIsNotUsedThoughItLeavesHerOut() throws Refused {
     Hall hers = hall.split();
     hall.act(ana, new Action.Kick(eve.user()));
-    KeyShare share = Epoch.madeBy(eve, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare share =
+        Epoch.madeBy(eve, hall.audience(), conference.nowMillis).sharesFor(hall.audience()).get(0);
     RoomEvent bait = hers.sign(eve, share.asAction(hall.roomId, hall.roomId));
     hall.hear(hers);
 
@@ -226,7 +229,9 @@ class SealingTest {
   void aWrapThatIsReplayedWithOtherInviteesEarnsNoGrant() throws Refused {
     hall.act(ana, new Action.Kick(eve.user()));
     RoomEvent secret = hall.post(ana, "without Eve");
-    KeyShare old = Epoch.madeBy(ana, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare old =
+        Objects.requireNonNull(
+            KeyShare.in(hall.history.related(Relation.REACTION, hall.roomId).iterator().next()));
     hall.act(ana, new Action.Invite(eve.user()));
     hall.act(eve, new Action.Join());
     KeyShare.Header header =
@@ -315,7 +320,8 @@ class SealingTest {
 
   @Test
   void anyDamageToAShareStopsNothing() throws Refused {
-    KeyShare share = Epoch.madeBy(eve, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare share =
+        Epoch.madeBy(eve, hall.audience(), conference.nowMillis).sharesFor(hall.audience()).get(0);
     RoomEvent blank = hall.split().sign(eve, share.asAction(hall.roomId, hall.roomId));
     for (int at = 1; at < share.toBytes().length; at++) {
       byte[] flipped = share.toBytes();
@@ -328,10 +334,10 @@ class SealingTest {
   }
 
   @Test
-  void aFloodOfSharesIsNotReadAgainForEachOfThem() throws Refused {
+  void aFloodOfSharesCostsOthersFewReadsAndFewGrants() throws Refused {
     Device cleo = conference.attendee();
     hall.act(ana, new Action.Invite(cleo.user()));
-    Epoch epoch = Epoch.madeBy(eve, hall.audience());
+    Epoch epoch = Epoch.madeBy(eve, hall.audience(), conference.nowMillis);
     RoomEvent post = hall.post(eve, "first");
     KeyShare share = epoch.sharesFor(hall.audience()).get(0);
     KeyShare grant = epoch.grantTo(List.of(ben.enrolment()));
@@ -352,7 +358,8 @@ class SealingTest {
     hall.history = new History(ana.venue(), counted, Notary.PLAIN, new History.Observer() {});
 
     assertThat(hall.read(ben, post)).isEqualTo("first");
-    assertThat(Sealing.of(hall.history).grants.dueFrom(ben, hall.room())).hasSize(1);
+    assertThat(Sealing.of(hall.history).grants.dueFrom(ben, hall.room()))
+        .hasSizeBetween(1, Grants.FAVOURS_MAX);
 
     assertThat(calls[0]).isLessThan(2 * flood);
   }
