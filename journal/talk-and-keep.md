@@ -53,6 +53,11 @@ No rule reads either.
 Ten bytes are 2^40 signatures from a collision, which an author can afford. If a link meant "whichever came first", nodes would differ. So for a cut it leads to the lowest id, and `TalkCuts` starts again when a twin arrives.
 For retention it means all of them, since the lowest could change after a node has refused the other. There a link is a node of its own, so retained talk takes about 150 bytes of memory where an act takes under 80.
 
+## One parent instead of two
+
+The new envelope averaged up to 131 bytes, against a limit of 128. Parents are only hints from which sync learns of a gap, and in a busy room most events had two. With one, seed 1 of `crowd`, `hall`, `crowd-links`, `forty` and `keynote-narrow` went from 130, 128, 127, 122 and 118 bytes to three fewer each.
+The fear was that a concurrent message which nobody names would be found later. Over those five and `gateways`, on three seeds each, the geometric means were 0.95 of the old p90, 0.93 of the p99, 0.93 of the catch-up and 1.01 of the airtime, which is all within the draws.
+
 ## Which levels talk names
 
 The first writer named the current levels whenever they differed from its basis's. Talk inherits from the join and not from the last message, so after any promotion in a room every message of every earlier member was 20 bytes longer, for good.
