@@ -63,6 +63,14 @@ final class LabFuzzCommand implements Callable<Integer> {
       description = "Draw venues whose talk never stops, and whose links change for good.")
   boolean endless;
 
+  // Finds what strands or jams a phone that is far behind. It is off so that a seed keeps naming
+  // the same venue. Turn it on after any change to catching up. See
+  // journal/fuzzing-the-third-day.md.
+  @Option(
+      names = "--third-day",
+      description = "Draw venues with long histories, many small rooms, latecomers and sleepers.")
+  boolean thirdDay;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -85,7 +93,10 @@ final class LabFuzzCommand implements Callable<Integer> {
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     if (last < first || threads < 1) throw new Failure("that leaves nothing to run");
     if (endless && !extras.isEmpty()) throw new Failure("--endless takes no extras");
-    if (endless) Campaign.runEndless(first, last, threads, this::report);
+    if (thirdDay && (endless || !extras.isEmpty()))
+      throw new Failure("--third-day takes neither extras nor --endless");
+    if (thirdDay) Campaign.runThirdDay(first, last, threads, this::report);
+    else if (endless) Campaign.runEndless(first, last, threads, this::report);
     else Campaign.run(first, last, extras, threads, this::report);
     out().println(failed + " of " + (last - first + 1) + " seeds failed");
     return failed == 0 ? ExitCode.OK : ExitCode.SOFTWARE;

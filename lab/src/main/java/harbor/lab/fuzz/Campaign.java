@@ -44,6 +44,12 @@ public final class Campaign {
     run(firstSeed, lastSeed, EndlessTalk::scenario, " --endless", threads, failures);
   }
 
+  /** As {@link #run}, with the scenarios of {@link ThirdDay}. */
+  public static void runThirdDay(
+      long firstSeed, long lastSeed, int threads, Consumer<Failure> failures) {
+    run(firstSeed, lastSeed, ThirdDay::scenario, " --third-day", threads, failures);
+  }
+
   private static void run(
       long firstSeed,
       long lastSeed,

@@ -18,34 +18,6 @@ public final class EndlessTalk {
   private static final String HOME = "home";
   private static final String ONLINE = "online";
 
-  private enum Radio {
-    BROADCASTS("bluetooth", "broadcast", 2_000),
-    CONNECTIONS("bluetooth", "unicast", 300),
-    FLOOR("bluetooth", "both", 2_000),
-    /** As Android's: quick to answer, and slow to broadcast. */
-    SLOW_FLOOR("bluetooth", "both", 300),
-    WIFI("wifi", "broadcast", 20),
-    FILTERED_WIFI("wifi", "unicast", 20);
-
-    final String kind;
-    final String mode;
-    final int roundTripMillis;
-
-    Radio(String kind, String mode, int roundTripMillis) {
-      this.kind = kind;
-      this.mode = mode;
-      this.roundTripMillis = roundTripMillis;
-    }
-
-    boolean isWifi() {
-      return kind.equals("wifi");
-    }
-
-    boolean isFloor() {
-      return mode.equals("both");
-    }
-  }
-
   private record Cell(String id, List<String> nodes, Figures figures) {}
 
   private final Dice dice;
@@ -99,14 +71,8 @@ public final class EndlessTalk {
       nodes.add(phone);
       members.add(phone);
     }
-    Figures figures = new Figures(radio.isWifi() ? 1_000 : 100, radio.roundTripMillis, 0.1, 0);
-    ObjectNode cell = draft.cell(id, "kind", radio.kind, "mode", radio.mode, "nodes", nodes);
-    Draft.with(cell, figures.fields());
-    cell.put("mtu", radio.isWifi() ? 1_400 : 244);
-    cell.put("channel_kbit", radio.isWifi() ? 6_000 : 1_000);
-    if (radio.isFloor()) cell.put("range_m", 15).put("fringe_m", 20);
-    if (radio == Radio.SLOW_FLOOR) cell.put("broadcast_kbit", 18);
-    cells.add(new Cell(id, nodes, figures));
+    radio.cell(draft, id, nodes);
+    cells.add(new Cell(id, nodes, radio.figures()));
     line(id + "line", gateway);
   }
 
