@@ -16,16 +16,13 @@ import org.jspecify.annotations.Nullable;
 public record Session(Device device, String client) {
   public static final int TRANSACTION_LENGTH_MAX = 255;
 
-  /** Composing an event takes a key. The browser replaces the signature that this one makes. */
-  private static final SigningKey PLACEHOLDER = new SigningKey(Secrets.draw(SigningKey.SEED_BYTES));
-
   /** A device whose key is in a browser, and not on this node. */
   static Device browserDevice(Venue venue, Enrolment enrolment) {
-    return new Device(venue, enrolment, PLACEHOLDER);
+    return new Device(venue, enrolment, SigningKey.PLACEHOLDER);
   }
 
   public boolean keyInBrowser() {
-    return device.key().equals(PLACEHOLDER);
+    return device.key().isPlaceholder();
   }
 
   public UserId user() {

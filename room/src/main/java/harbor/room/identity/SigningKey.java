@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class SigningKey {
   public static final int SEED_BYTES = 32;
 
+  /** For a draft that someone else is to sign. Its signatures are zeros, which cost no work. */
+  public static final SigningKey PLACEHOLDER = new SigningKey(new byte[SEED_BYTES]);
+
   private final byte[] seed;
   private final VerifyingKey verifyingKey;
 
@@ -34,8 +37,14 @@ public final class SigningKey {
 
   public byte[] sign(byte[] message) {
     byte[] signature = new byte[VerifyingKey.SIGNATURE_BYTES];
+    if (isPlaceholder()) return signature;
     Ed25519.sign(seed, 0, verifyingKey.bytes(), 0, message, 0, message.length, signature, 0);
     return signature;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A real key with the same seed does sign.
+  public boolean isPlaceholder() {
+    return this == PLACEHOLDER;
   }
 
   /** 32 bytes that only this secret's holder can know: HMAC-SHA256 of a purpose and an input. */
