@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A slice has no result.
 final class Fanout {
   private static final int WRITES_PER_SLICE = 64;
+  private static final int WRITES_PER_MILLISECOND = 64;
+  private static final long WRITE_GAP_MILLIS_MAX = 50;
   private static final long HOST_GAP_MILLIS = 500;
 
   /** So many are told of a count or a status at once. More are told with their next write. */
@@ -115,6 +117,14 @@ final class Fanout {
 
   long nowMillis() {
     return Clock.SYSTEM.steadyMillis();
+  }
+
+  /**
+   * What comes this soon after a stream's last write is gathered, since a write costs as much as
+   * ten kilobytes do. It is about the time that one write to every stream takes.
+   */
+  long writeGapMillis() {
+    return Math.min(WRITE_GAP_MILLIS_MAX, audience.all().size() / WRITES_PER_MILLISECOND);
   }
 
   /** Of the last edition. */

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** One stream: what it has yet to write, and when. On its connection's loop, but where noted. */
 @SuppressWarnings("FutureReturnValueIgnored") // A timer that outlasts the stream does nothing.
 final class Subscriber {
-  /** A write costs as much as ten kilobytes do, so what comes this soon after one is gathered. */
-  private static final long WRITE_GAP_MILLIS = 25;
 
   /** Beyond what the system holds for a reader who is slow. It can resume from its cursor. */
   static final int UNWRITTEN_BYTES_MAX = 64 << 10;
@@ -53,7 +51,7 @@ final class Subscriber {
   }
 
   void start() {
-    writtenAt = fanout.nowMillis() - WRITE_GAP_MILLIS;
+    writtenAt = fanout.nowMillis() - fanout.writeGapMillis();
     outflow.onReady(this::writeSoon);
     fanout.loop().schedule(this::beat, heartbeatMillis, MILLISECONDS);
   }
@@ -110,7 +108,7 @@ final class Subscriber {
   void writeSoon() {
     if (isDue || unwritten.isEmpty()) return;
     isDue = true;
-    long waitMillis = writtenAt + WRITE_GAP_MILLIS - fanout.nowMillis();
+    long waitMillis = writtenAt + fanout.writeGapMillis() - fanout.nowMillis();
     if (waitMillis <= 0) fanout.enqueue(this);
     else fanout.loop().schedule(() -> fanout.enqueue(this), waitMillis, MILLISECONDS);
   }
