@@ -18,6 +18,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -154,7 +155,7 @@ public final class HttpServer implements AutoCloseable {
     private void addTls(SslContext https, Channel channel, InetAddress peer) {
       SslHandler handler =
           https.newHandler(channel.alloc(), handshakes.forConnection(channel, peer));
-      CheapGroups.imposeOn(handler.engine());
+      if (https instanceof JdkSslContext) CheapGroups.imposeOn(handler.engine());
       // One record of TLS 1.3 can hold 3,000 key updates, and the JDK works them all out at once.
       handler.engine().setEnabledProtocols(new String[] {"TLSv1.2"});
       channel.pipeline().addLast(handler);

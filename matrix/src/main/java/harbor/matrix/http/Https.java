@@ -2,8 +2,10 @@ package harbor.matrix.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +60,11 @@ public final class Https {
           KeyFactory.getInstance(certified.getAlgorithm())
               .generatePrivate(new PKCS8EncodedKeySpec(encoded));
       if (!arePair(key, certified)) throw new IOException(mismatch);
-      return SslContextBuilder.forServer(key, chain).build();
+      // Netty prefers BoringSSL, which signs on the event loop. With RSA, that takes too long.
+      return SslContextBuilder.forServer(key, chain)
+          .sslProvider(key.getAlgorithm().equals("RSA") ? SslProvider.JDK : null)
+          .option(OpenSslContextOption.GROUPS, new String[] {"X25519", "P-256", "P-384"})
+          .build();
     } catch (GeneralSecurityException e) {
       throw new IOException(mismatch, e);
     }
