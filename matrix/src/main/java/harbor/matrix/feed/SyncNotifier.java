@@ -220,6 +220,7 @@ final class SyncNotifier implements Listener {
   private void notePersonal(UserId user) {
     feed.add(new FeedItem.Personal(user));
     usersChanged.add(user);
+    unread.forgetName(user);
   }
 
   @Override

@@ -44,6 +44,8 @@ final class UnreadCounter {
 
   private static final int BYTES_MAX = 128 << 10;
   private static final int STEP = 32;
+  private static final long JSON_KEPT =
+      Math.max(2 * EVENTS_MAX, Runtime.getRuntime().maxMemory() >> 18);
 
   /** To read an event takes about as long as to try one rule on this many bytes. */
   private static final int READ_WORK = 4_096;
@@ -76,6 +78,7 @@ final class UnreadCounter {
   /** The same events are judged for every reader, so each is put into JSON once. */
   private final Map<EventId, JsonNode> eventJson = new HashMap<>();
 
+  private final Map<UserId, String> names = new HashMap<>();
   private long workDone;
 
   UnreadCounter(Replica replica, ReadCache cache, Feed feed) {
@@ -101,6 +104,10 @@ final class UnreadCounter {
         accounts.remove(user);
       if (item.type().equals(Receipts.TYPE)) account.tallies().remove(Ids.parseRoom(item.room()));
     }
+  }
+
+  void forgetName(UserId user) {
+    names.remove(user);
   }
 
   /** By thread: {@link Receipts#MAIN}, or the id of a root. The user must be in the room. */
@@ -258,13 +265,15 @@ final class UnreadCounter {
           sender.equals(room.creation().roomEvent().sender())
               || view.hasEveryRight(sender)
               || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
-      if (eventJson.size() > 2 * EVENTS_MAX) eventJson.clear();
+      if (eventJson.size() > JSON_KEPT) eventJson.clear();
       JsonNode json =
           room.isSealed()
               ? EventJson.bare(view.line(entry))
               : eventJson.computeIfAbsent(
                   entry.placed().id(), id -> EventJson.bare(view.line(entry)));
-      String name = Objects.toString(replica.history().displayName(user), "");
+      String name =
+          names.computeIfAbsent(
+              user, same -> Objects.toString(replica.history().displayName(user), ""));
       return new PushEvaluator.Facts(json, room.joinedCount(), name, mayNotifyRoom);
     }
 
