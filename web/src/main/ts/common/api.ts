@@ -19,6 +19,9 @@ export class Refusal extends Error {
   }
 }
 
+/** The node, or a proxy before it, has closed an answer that was to go on. */
+export class StreamEnded extends Error {}
+
 export interface CallOptions {
   token?: string;
   body?: unknown;
@@ -55,7 +58,7 @@ async function readLines(
   for (let unfinished = ""; ;) {
     onProgress?.();
     const { done, value } = await reader.read();
-    if (done) throw new Error("The stream has ended.");
+    if (done) throw new StreamEnded();
     const lines = decoder.decode(value, { stream: true }).split("\n");
     lines[0] = unfinished + lines[0];
     unfinished = lines.pop()!;

@@ -1,5 +1,5 @@
 import { batch, signal } from "@preact/signals";
-import { Refusal } from "../../common/api";
+import { Refusal, StreamEnded } from "../../common/api";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
 import type { SealedRooms } from "../sealing/opening";
@@ -117,7 +117,9 @@ export class Session {
         if (signal.aborted) continue;
         const refused = failure instanceof Refusal && failure.status === 401;
         if (refused) this.refusal = failure;
-        this.connection.value = refused ? "refused" : "lost";
+        // A stream may end while all is well. Only the next try can tell.
+        const mayBeWell = failure instanceof StreamEnded && failures === 0;
+        if (!mayBeWell) this.connection.value = refused ? "refused" : "lost";
         if (refused) return this.stop();
         if (!this.ready.value) this.showSavedHistory();
         await pauseAfter(failure, failures++);

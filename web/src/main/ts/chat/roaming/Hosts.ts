@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { HARBOR, Refusal } from "../../common/api";
+import { HARBOR, Refusal, StreamEnded } from "../../common/api";
 import {
   type Follower,
   Moved,
@@ -164,6 +164,7 @@ export class Hosts {
       if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
       if (to === this.last && !abort.signal.aborted) this.search();
+      if (failure instanceof StreamEnded) throw failure;
       throw new (to === this.last ? Error : Moved)("The host is gone.");
     } finally {
       this.underway.delete(abort);
