@@ -11,6 +11,8 @@ final class Attendance {
   /** Longer than the longest poll, during which a client that is there makes no call. */
   private static final long LATELY_MILLIS = 360_000;
 
+  private static final long PRECISION_MILLIS = 10_000;
+
   private final Clock clock;
   private final Map<UserId, Long> calledAt = new ConcurrentHashMap<>();
 
@@ -19,7 +21,9 @@ final class Attendance {
   }
 
   Session note(Session session) {
-    calledAt.put(session.user(), clock.steadyMillis());
+    long now = clock.steadyMillis();
+    Long last = calledAt.get(session.user());
+    if (last == null || now - last > PRECISION_MILLIS) calledAt.put(session.user(), now);
     return session;
   }
 
