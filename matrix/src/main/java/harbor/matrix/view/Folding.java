@@ -1,6 +1,7 @@
 package harbor.matrix.view;
 
 import java.text.Normalizer;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -23,6 +24,7 @@ public final class Folding {
 
   /** Each letter alone, so a final sigma becomes an ordinary one. */
   public static String lower(String text) {
+    if (isAscii(text)) return text.toLowerCase(Locale.ROOT);
     StringBuilder lower = new StringBuilder(text.length());
     for (int at = 0; at < text.length(); ) {
       int letter = text.codePointAt(at);
@@ -30,6 +32,11 @@ public final class Folding {
       lower.appendCodePoint(letter == 'ς' ? 'σ' : Character.toLowerCase(letter));
     }
     return lower.toString();
+  }
+
+  private static boolean isAscii(String text) {
+    for (int at = 0; at < text.length(); at++) if (text.charAt(at) > 0x7f) return false;
+    return true;
   }
 
   /** In lower case, and without accents. */
