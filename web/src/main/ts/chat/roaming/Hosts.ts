@@ -277,7 +277,9 @@ export class Hosts {
         this.connection = result;
       };
       const tryHost = async (address: string) => {
-        if (address === askedLast && addresses.length > 1) await pause(ASKING_PATIENCE_MILLIS);
+        // One host may answer at two addresses, and must not get the page back by the other.
+        const isLastResort = address === askedLast || this.distrusted.has(address);
+        if (isLastResort && addresses.length > 1) await pause(ASKING_PATIENCE_MILLIS);
         if (address !== preferred) await pause(HEAD_START_MILLIS);
         for (let failures = 0; !over && !this.stopped; failures++) {
           try {
