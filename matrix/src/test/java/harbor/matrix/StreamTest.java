@@ -146,6 +146,26 @@ class StreamTest {
   }
 
   @Test
+  void aCursorHoldsAtAnotherHostThatWasInStep() {
+    try (Phone west = Phone.gateway(31)) {
+      olga.tells(west);
+      Client there = anaAt(west);
+      west.receive(List.of(gateway.node().ask(replica -> replica.device().enrolment()).join()));
+      gateway.receive(List.of(west.node().ask(replica -> replica.device().enrolment()).join()));
+      olgaSays("one");
+      olga.tells(west);
+      String cursor = follow(ana).cursor();
+      olga.says(room, "two");
+      olga.tells(west);
+
+      JsonNode first = new StreamReader(there, cursor).until(FIRST);
+
+      assertThat(textsIn(first)).containsExactly("two");
+      assertThat(isLimited(first)).isFalse();
+    }
+  }
+
+  @Test
   void anotherHostPassesOverNothingThatOnlyItHad() {
     try (Phone west = Phone.gateway(31)) {
       anasPhone.says(room, "early, and only in the west");
