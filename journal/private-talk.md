@@ -46,6 +46,7 @@ What went wrong on the way:
 - The test of that then showed each honest member signing 256 grants for one flood, which would have spent their allowances. A device that did not write under an epoch now stops at 32.
 - 25 random histories passed, and 400 found two faults. In seed 49 an epoch's maker had lost her own invitation, and her shares were passed over. In seed 51 a restored device derived an old secret again and published it later, so a member who was invited in between was granted older talk. The time now goes into the secret.
   The 400 then had 53,888 readings at once, 2,359 by a grant, 1,014 by someone overlooked, and 16,241 that were rightly denied to a former or later member.
+- An attack by a second model, which had written none of this, found what the histories had not, since they then changed no levels. An overlooked invitee was granted an epoch, a concurrent demotion then felled her invitation, and the audience was again the one that the epoch had been made for. She read all new talk. The digest now covers events of any verdict, and so never repeats.
 
 ## 10,000 messages in a browser
 

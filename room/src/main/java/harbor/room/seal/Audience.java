@@ -68,6 +68,7 @@ public record Audience(
     for (Placed each : invited.isEmpty() ? List.<Placed>of() : store.revocations())
       if (invited.contains(each.subject())) grounds.add(each.id());
     WireWriter all = new WireWriter().list(grounds, EventId::write).list(revoked, DeviceId::write);
+    all.list(invitations.actsOfInsiders(), EventId::write);
     return new Audience(room.id(), EventId.hashOf(all.toBytes()), devices, invited, revoked);
   }
 

@@ -93,6 +93,7 @@ public final class Grants {
 
   private List<Due> dueFrom(DeviceId granter, Room room, boolean withOverlooked) {
     if (room.membership(granter.user()) != Membership.JOINED) return List.of();
+    if (!history.couldPost(room.id(), granter)) return List.of();
     Survey survey = surveyOf(room);
     if (survey.settled().contains(granter)) return List.of();
     Audience audience = Audience.of(history, store, room, Audience.Exclusions.NONE);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.room.History;
 import harbor.room.Room;
+import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
@@ -21,6 +22,7 @@ public final class Invitations {
   /** The rules let a leaver come back by citing an old join. Keys take a new invitation. */
   private final Set<UserId> left = new HashSet<>();
 
+  private final List<Placed> acts;
   private final Placed creation;
   private final Set<UserId> reached;
 
@@ -34,7 +36,8 @@ public final class Invitations {
 
   public Invitations(Room room, History history) {
 
-    for (Placed each : history.stateEvents(room.id())) {
+    acts = history.stateEvents(room.id());
+    for (Placed each : acts) {
       UserId sender = each.roomEvent().sender();
       if (each.kind() == Kind.LEAVE || each.kind() == Kind.KICK || each.kind() == Kind.BAN)
         everGone.add(requireNonNull(each.subject()));
@@ -69,6 +72,20 @@ public final class Invitations {
   /** Whoever may have passed for a member on some node. */
   Set<UserId> everInvited() {
     return reach(anyBySender).keySet();
+  }
+
+  /**
+   * Their memberships and power events, whatever the verdicts. An audience can return to what it
+   * was, when an invitation falls, but these only grow. So an epoch that was granted meanwhile
+   * never fits again.
+   */
+  List<EventId> actsOfInsiders() {
+    Set<UserId> insiders = everInvited();
+    List<EventId> ids = new ArrayList<>();
+    for (Placed each : acts)
+      if (each.kind() != Kind.SETTING && insiders.contains(each.roomEvent().sender()))
+        ids.add(each.id());
+    return ids;
   }
 
   boolean admit(UserId user) {

@@ -25,7 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random histories with splits, racing invitations and bans, new devices and wiped phones. */
 class SealedHistoriesTest {
@@ -47,9 +48,10 @@ class SealedHistoriesTest {
   private int keptFromRemoved;
   private int readThoughOverlooked;
 
-  @Test
-  void membersReadWhatWasSentToThemAndThoseSeenRemovedDoNot() throws Refused {
-    for (int seed = 0; seed < SEEDS; seed++) new Run(seed).check();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersReadWhatWasSentToThemAndThoseSeenRemovedDoNot(boolean changesLevels) throws Refused {
+    for (int seed = 0; seed < SEEDS; seed++) new Run(seed, changesLevels).check();
 
     System.out.printf(
         "%d read at once, %d by a grant, %d though overlooked, %d kept from the removed%n",
@@ -60,6 +62,7 @@ class SealedHistoriesTest {
 
   private final class Run {
     private final int seed;
+    private final boolean changesLevels;
     private final Hall.Conference conference;
     private final Random random;
     private final List<Device> devices = new ArrayList<>();
@@ -67,7 +70,8 @@ class SealedHistoriesTest {
     private final Map<Device, Hall> places = new HashMap<>();
     private final List<Sent> sent = new ArrayList<>();
 
-    Run(int seed) throws Refused {
+    Run(int seed, boolean changesLevels) throws Refused {
+      this.changesLevels = changesLevels;
       this.seed = seed;
       conference = new Hall.Conference(seed);
       random = conference.random;
@@ -98,6 +102,14 @@ class SealedHistoriesTest {
         hall.act(actor, new Action.Join());
         return;
       }
+      if (changesLevels && dice >= 37) {
+        int level = random.nextInt(3) == 0 ? -1 : 0;
+        hall.act(
+            actor,
+            new Action.SetPower(
+                hall.room().levels().with(new UserId(1 + random.nextInt(6)), level)));
+        return;
+      }
       switch (dice) {
         case 0, 1, 2, 3, 4, 5, 6, 7 -> hall.act(actor, new Action.Invite(other));
         case 8, 9 -> hall.act(actor, new Action.Kick(other));
@@ -111,6 +123,7 @@ class SealedHistoriesTest {
         case 17 -> hall.restart();
         case 18, 19, 20 -> hall.hear(any(halls));
         case 21, 22 -> hall.grant(actor);
+
         default -> say(actor, hall);
       }
     }
@@ -238,6 +251,7 @@ class SealedHistoriesTest {
 
     private boolean isIn(Device device, Hall hall) {
       return hall.room().membership(device.user()) == Membership.JOINED
+          && hall.history.couldPost(hall.roomId, device.id())
           && hall.audience().includes(device.id());
     }
 

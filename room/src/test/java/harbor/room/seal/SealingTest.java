@@ -15,6 +15,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
+import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Relation;
@@ -130,6 +131,24 @@ class SealingTest {
 
     assertThat(hall.read(cleo, post)).isEqualTo("to all");
     assertThat(hall.grant(ben)).isZero();
+  }
+
+  @Test
+  void anEpochThatWasGrantedIsNotUsedAgainOnceThatInvitationHasFallen() throws Refused {
+    PowerLevels strict = PowerLevels.USUAL.requiring(Right.INVITE, 50);
+    hall.act(ana, new Action.SetPower(strict.with(ben.user(), 50)));
+    Hall bens = hall.split();
+    Hall anas = hall.split();
+    Device cleo = conference.attendee();
+    bens.act(ben, new Action.Invite(cleo.user()));
+    hall.post(eve, "first");
+    bens.act(cleo, new Action.Join());
+    hall.hear(bens);
+    assertThat(hall.grant(eve)).isOne();
+    anas.act(ana, new Action.SetPower(strict));
+    hall.hear(anas);
+
+    assertThat(hall.read(cleo, hall.post(eve, "without Cleo"))).isEqualTo("NO_KEY");
   }
 
   @Test
