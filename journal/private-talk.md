@@ -63,3 +63,5 @@ Opening 10,000 short posts takes 145 ms in Node.js once it is warm, of which the
 ## Left open
 
 There is no forward secrecy. A room's name and topic are plain, since settings are acts that an invitation must show. Signing out revokes nothing, so dead devices stay in each audience. A browser checks the signatures of shares, and not of each post.
+
+`small-rooms` has not yet kept its promises with its 300 rooms sealed. One seed was run, on an early version of the pull that missed the same seven checks without sealing. Plain and sealed, the p90 was 13 and 11 s, the p99 31 and 52 s, a newcomer's newest talk took 107 and 151 s, and 14 and 18 messages were undelivered.
