@@ -140,6 +140,7 @@ final class Congress {
 
   private void findRooms(Store store) {
     rooms.clear();
+    lastSaid.clear();
     store.events().creations().stream()
         .sorted(Comparator.comparingLong(each -> each.event().clock()))
         .forEach(each -> rooms.add(each.id()));

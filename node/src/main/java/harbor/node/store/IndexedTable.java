@@ -2,6 +2,7 @@ package harbor.node.store;
 
 import static harbor.node.store.Summaries.BLOCK_ROWS;
 
+import harbor.node.store.Summaries.Summary;
 import harbor.room.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -153,8 +154,8 @@ final class IndexedTable<R> {
     OpenBlock block = openBlocks.remove(number);
     if (block == null && firstOf(number) > length) block = new OpenBlock(new ArrayList<>());
     if (block == null) {
-      List<byte[]> summary = summaries.read(number, number).get(number);
-      block = new OpenBlock(summary != null ? summary : entriesFromRows(number));
+      Summary summary = summaries.read(number, number).get(number);
+      block = new OpenBlock(summary != null ? summary.entries() : entriesFromRows(number));
       outdatedSummaries.add(number);
     }
     openBlocks.put(number, block);
@@ -187,17 +188,14 @@ final class IndexedTable<R> {
 
   /** Of each row that is not vacant, by position. The visitor may read, but not write. */
   void forEachEntry(ObjIntConsumer<WireReader> visitor) {
-    Map<Integer, List<byte[]>> read = Map.of();
+    Map<Integer, Summary> read = Map.of();
     for (int block = 0; block < blockCount(); block++) {
       if (block % SUMMARIES_PER_QUERY == 0)
         read = summaries.read(block, block + SUMMARIES_PER_QUERY - 1);
       OpenBlock open = openBlocks.get(block);
-      List<byte[]> entries = open != null ? open.entries : read.get(block);
-      int position = firstOf(block);
-      for (byte[] entry : entries != null ? entries : open(block).entries) {
-        if (entry.length > 0) visitor.accept(new WireReader(entry), position);
-        position++;
-      }
+      Summary summary = open != null ? new Summary(open.entries) : read.get(block);
+      if (summary == null) summary = new Summary(open(block).entries);
+      summary.forEach(firstOf(block), visitor);
     }
   }
 
@@ -218,8 +216,8 @@ final class IndexedTable<R> {
   void verify(int block) {
     List<byte[]> entries = entriesFromRows(block);
     if (openBlocks.containsKey(block)) return;
-    List<byte[]> summary = summaries.read(block, block).get(block);
-    if (summary == null || !Arrays.deepEquals(summary.toArray(), entries.toArray()))
+    Summary summary = summaries.read(block, block).get(block);
+    if (summary == null || !Arrays.deepEquals(summary.entries().toArray(), entries.toArray()))
       throw group.damaged("a summary of " + format.table() + " does not match its rows");
   }
 

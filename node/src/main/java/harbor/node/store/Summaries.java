@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,38 @@ final class Summaries {
   /** How many rows a table has, and how many summaries. */
   record Length(int rows, int summaries) {}
 
+  /** The entries of one block. A vacant row's is empty. */
+  static final class Summary {
+    private final byte[] bytes;
+
+    private Summary(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    Summary(List<byte[]> entries) {
+      this(
+          new WireWriter()
+              .list(entries, (entry, out) -> out.varint(entry.length).bytes(entry))
+              .toBytes());
+    }
+
+    List<byte[]> entries() {
+      return new WireReader(bytes).list(BLOCK_ROWS, in -> in.bytes(in.varint()));
+    }
+
+    /** Of each row that is not vacant, without a copy. */
+    void forEach(int firstPosition, ObjIntConsumer<WireReader> visitor) {
+      WireReader rest = new WireReader(bytes);
+      int count = rest.varint();
+      for (int i = 0, end = bytes.length - rest.remaining(); i < count; i++) {
+        WireReader next = new WireReader(bytes, end, bytes.length);
+        int length = next.varint();
+        end = bytes.length - next.remaining() + length;
+        if (length > 0) visitor.accept(new WireReader(bytes, end - length, end), firstPosition + i);
+      }
+    }
+  }
+
   Length readLength() {
     Length found =
         group.first(
@@ -56,18 +89,16 @@ final class Summaries {
     return group.damaged("the length of " + table + " is missing");
   }
 
-  /** The entries of those blocks in a range that have a summary. A vacant row's entry is empty. */
-  Map<Integer, List<byte[]>> read(int firstBlock, int lastBlock) {
-    Map<Integer, List<byte[]>> found = new HashMap<>();
+  /** Of those blocks in a range that have one. */
+  Map<Integer, Summary> read(int firstBlock, int lastBlock) {
+    Map<Integer, Summary> found = new HashMap<>();
     group.visit(
         "SELECT entries, checksum, position FROM summaries WHERE position BETWEEN ? AND ?",
         row -> {
           byte[] summary = row.bytes(0);
           if (summary == null || Checksum.ofRow(row.number(2), (Object) summary) != row.number(1))
             throw StorageException.damaged("a summary of " + table + " fails its checksum");
-          found.put(
-              (int) row.number(2) - positionOf(0),
-              new WireReader(summary).list(BLOCK_ROWS, in -> in.bytes(in.varint())));
+          found.put((int) row.number(2) - positionOf(0), new Summary(summary));
         },
         positionOf(firstBlock),
         positionOf(lastBlock));
@@ -84,11 +115,8 @@ final class Summaries {
   void write(Map<Integer, List<byte[]>> blocks) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     blocks.forEach(
-        (block, entries) -> {
-          WireWriter summary =
-              new WireWriter().list(entries, (entry, out) -> out.varint(entry.length).bytes(entry));
-          rows.add(Checksum.seal(positionOf(block), (Object) summary.toBytes()));
-        });
+        (block, entries) ->
+            rows.add(Checksum.seal(positionOf(block), (Object) new Summary(entries).bytes)));
     group.updateEach("INSERT INTO summaries (entries, checksum, position) VALUES (?, ?, ?)", rows);
   }
 
