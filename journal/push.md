@@ -43,6 +43,19 @@ It signs on the event loop, so RSA keys stay with the JDK, whose handshakes run 
 
 A draft used to be signed with a placeholder key. That was 25% of the node's thread in a profile, and is now 3%.
 
+## At full size
+
+[The manual](../docs/performance.md#a-server-under-a-crowd-of-clients) has the last runs. The earlier ones with 15,000 readers, each of 10 s after 10 s of warming up, were worse:
+
+| | 1,000 a second: p50, p99, ms | 2,000 a second |
+| --- | --- | --- |
+| The stream, on the old store, with the JDK's TLS and signed drafts | 493, 1,433 | 48% refused |
+| With the new store and unsigned drafts | 53, 127 | 125, 602; 4% refused |
+| With BoringSSL too | 37, 142 | 69, 284 |
+
+Not measured: 30,000 readers on two hosts, which needs a second process of clients; a home server with gateways at this size; and ejabberd or InspIRCd in the same run.
+Why sign-ins are slow after the first start on a filled store is not known. The home server may be signing receipts for all of it.
+
 ## What failed
 
 - **A profile misled us.** Starting the flight recorder in a running server throws away its compiled code, so the JDK's AES-GCM showed as 30% in plain Java. We took that for the cost of TLS. The profiles of the draft and of the loops were taken so too, and are rough. Start the recorder with the JVM.
