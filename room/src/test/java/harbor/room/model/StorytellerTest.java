@@ -20,6 +20,8 @@ class StorytellerTest {
     Map<Object, Integer> reached = new LinkedHashMap<>();
     for (Situation situation : Situation.values()) reached.put(situation, 0);
     for (Verdict verdict : Verdict.values()) reached.put(verdict, 0);
+    // Only a node that has had a gap gives this one, and the reference has none.
+    reached.remove(Verdict.STRANDED);
 
     for (long seed : new Random(3).longs(STORIES).toArray()) {
       Story story = Storyteller.mixed(seed);
