@@ -82,7 +82,9 @@ public final class Offers {
         nextRipeAt = Math.min(nextRipeAt, offer.ripeAt());
       }
     }
-    if (!offers.isEmpty()) {
+    if (offers.isEmpty()) {
+      clear();
+    } else {
       Offer next = offers.values().iterator().next();
       turn.after(
           nextRipeAt - timers.now() + turnMillis(next.tone(), next.ripeAt() - next.madeAt()));

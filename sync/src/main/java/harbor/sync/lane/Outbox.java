@@ -147,6 +147,8 @@ final class Outbox {
           if (!some.isEmpty()) frame.bytes(Frame.encode(new Item.Have(tone, some)));
           riderBytes -= 4 * some.size();
         });
+    // An emptied set keeps its largest table, which memoryBytes does not count.
+    mentions.values().removeIf(Set::isEmpty);
     if (riderBytes == 0) ridersDueAt = Timers.NEVER;
   }
 

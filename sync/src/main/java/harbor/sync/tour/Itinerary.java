@@ -13,6 +13,7 @@ import harbor.sync.held.Local;
 import harbor.sync.time.Fading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,11 +39,44 @@ final class Itinerary {
   /** Of a chain that is deeper still, the start is left to reconciliation. */
   private static final int DEPTH_MAX = 50_000;
 
-  /** The event is to be read, or else all that it needs has been named. */
-  private record Step(@Nullable EventId toRead, int hint) {}
+  /**
+   * A stack of events: each is to be read, or else all that it needs has been named. It is kept in
+   * arrays, since a stranger's one question can make it as deep as the longest chain.
+   */
+  private static final class Steps {
+    @Nullable EventId[] toRead = {};
+    int[] hints = {};
+    int size;
+
+    void push(@Nullable EventId id, int hint) {
+      if (size == hints.length) resize();
+      toRead[size] = id;
+      hints[size++] = hint;
+    }
+
+    int topHint() {
+      return hints[size - 1];
+    }
+
+    @Nullable EventId pop() {
+      EventId id = toRead[--size];
+      toRead[size] = null;
+      if (2 * fittingLength() < hints.length) resize();
+      return id;
+    }
+
+    private int fittingLength() {
+      return size + size / 4 + 16;
+    }
+
+    private void resize() {
+      toRead = Arrays.copyOf(toRead, fittingLength());
+      hints = Arrays.copyOf(hints, fittingLength());
+    }
+  }
 
   private final class Walk {
-    final ArrayDeque<Step> steps = new ArrayDeque<>();
+    final Steps steps = new Steps();
     final long beganAt = local.timers.now();
     @Nullable Supplier<Highlights> start;
 
@@ -55,21 +89,23 @@ final class Itinerary {
         Highlights highlights = start.get();
         start = null;
         reads.add(highlights.reads());
-        for (EventId id : highlights.ids()) steps.add(new Step(id, id.hint()));
+        List<EventId> ids = highlights.ids();
+        for (int i = ids.size() - 1; i >= 0; i--) steps.push(ids.get(i), ids.get(i).hint());
         return;
       }
-      Step step = steps.pop();
-      if (step.toRead == null) page.add(step.hint);
-      else if (isNew(step.toRead)) read(step.toRead);
+      int hint = steps.topHint();
+      EventId toRead = steps.pop();
+      if (toRead == null) page.add(hint);
+      else if (isNew(toRead)) read(toRead);
     }
 
     private void read(EventId id) {
       reads.add(1);
       Placed placed = local.holdings.placed(id);
       if (placed == null) return;
-      steps.push(new Step(null, id.hint()));
-      if (steps.size() < DEPTH_MAX)
-        for (EventId need : needsOf(placed)) steps.push(new Step(need, need.hint()));
+      steps.push(null, id.hint());
+      if (steps.size < DEPTH_MAX)
+        for (EventId need : needsOf(placed)) steps.push(need, need.hint());
     }
 
     boolean isStale() {
@@ -77,7 +113,7 @@ final class Itinerary {
     }
 
     boolean isOver() {
-      return start == null && steps.isEmpty();
+      return start == null && steps.size == 0;
     }
   }
 
