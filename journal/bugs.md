@@ -135,7 +135,7 @@ Each row links to the bug's own file, which says how it showed, what caused it a
 | [N72](bug-n72-damaged-name-in-a-backup.md) | A backup with a damaged name in its directory was restored without that key | fixed | `BackupTest.damageToTheDirectoryOfABackupIsReportedOrHarmless` | `restore` inflates the file twice |
 | [N73](bug-n73-failed-backup-leaves-a-draft.md) | A backup that filled the disk left its draft there for good | fixed | `DataFolderTest.aWriteThatFailsLeavesNoDraftBehind` | None |
 | [N74](bug-n74-finding-damage-changed-the-files.md) | A node that found damage rewrote its database and deleted its log | fixed | `DamagedFileContract.damageThatIsFoundAfterAKillChangesNoFile`, on the desktop and on Android | After a kill, the checkpoint delays the first write and not the start |
-| [N75](bug-n75-damaged-index-under-a-running-node.md) | A flipped bit in an index silently hid messages from a running node | **partly fixed** | `DamagedIndexContract`, on the desktop and on Android, `DamagedIndexTest.aNodeThatIsAwakeFindsItUnaskedAndStops` and `whatHasArrivedIsNeverServedWithAGap`. What remains: `DamagedIndexTest.anEventThatIsHeldIsNeverSaidToBeMissing`, expected to fail | 8 bytes of memory for each event of a room whose history has been read, and one pass over an index at its first page (15 ms for 20,000 events); 8 more bytes and two more passes if its arrivals are read; a check of 200 rows, at most once a second (about 1 ms on a desktop; not measured on a phone) |
+| [N75](bug-n75-damaged-index-under-a-running-node.md) | A flipped bit in an index silently hid messages from a running node | fixed | `DamagedIndexContract`, `DamagedIndexTest` | [The indexes are in memory](indexes-in-memory.md) |
 | [N80](bug-n80-full-postgres-claims-room.md) | A home server whose PostgreSQL disk was full said that it had room, and a revocation by it withdrew honest messages | fixed | `PostgresStoreTest.aNoteThatFitsIsNotTakenForRoomForEvents` | While its database is full, a home server tries to make and drop a small table once a second |
 | [N81](bug-n81-long-migration-loses-its-lease.md) | A large PostgreSQL store could not be upgraded from schema 5 | fixed | `SavedStoresTest.inPostgresALongMigrationKeepsItsLease` | None measured |
 | [N82](bug-n82-waiting-events-starve-claims.md) | Sixteen waiting events from one browser kept other guests' messages marked as unsent | fixed | `ReceiptsTest.laterEventsThatWaitForEverDoNotKeepAnEarlierOneFromBeingClaimed` | None measured |
