@@ -44,6 +44,9 @@ On eight cores of a quiet machine, with 300,000 events, old and new in turn:
 | Written for each, by a browser and by the server | 162 and 176 kB | 0.8 and 2.7 kB |
 | Start | 4.2; 5.8; 4.9 s | 2.0; 2.0; 2.2 s |
 
+With two million events, six runs of three starts there had medians of 3.57, 3.58, 5.86, 3.56, 3.62 and 5.26 s. The worst start took 7.4 s. Two runs of six thus miss the limit of 5 s, for no known reason.
+The first sync is that of the server's own user, who is in no room.
+
 On PostgreSQL 15 over loopback, with 80,000 events, on the busy machine, browsers' sends went from 598, 1,441 and 856 a second to 3,892, 4,704 and 6,415. The server's own went from 258, 643 and 290 to 1,936, 1,905 and 2,240.
 
 **Beside the roofline.** Seven cores could check 77,000 signatures a second, and SQLite takes 120,000 bare rows. Sends are at about a tenth of that: what is left is the one thread that judges, places and answers.
@@ -77,5 +80,8 @@ With the new store it still took only 2,200 events a second (1,500 before), and 
 | Old events' references are not followed meanwhile | 8,000 on average up to the 930,000th, where the run was ended. Both nodes shared four cores of a machine at a load of 100 |
 
 Each reference led to one more a round trip later, so 5,000 chains, walking backwards, took all the room for wants.
+
+On eight quiet cores, shared by both nodes, the first 30 s gave 10,799, 9,023 and 9,066 events a second, against 1,966, 1,930 and 2,053 before the pull and the pages. **The limit of 10,000 is missed in two runs of three.**
+Those seconds include the first comparison and 30,000 enrolments. No run went on to the end of two million.
 
 **Still open:** sync's `HeldSet` is a sorted array, so an event with an old clock, as every enrolment has, moves all two million entries.
