@@ -30,6 +30,7 @@ It costs clients a fresh `/sync`.
 
 After every start a home server holds its sends for 9.5 s, in case it was restored from a backup. With the lease that is 13.5 s, which is too long.
 So a holder notes in the lease that it has settled, along with the database server's start time and the table's file number. A restore changes one or the other.
+That note was first written by the lease's thread, just after the first confirmation. `PostgresIT` once killed a server at that moment, and the takeover took 14.3 s; the race was found by reading, and not reproduced. The first confirmation now waits for the note, for half a second at most.
 If both still match, the successor does not hold. A database that was only restarted looks restored, and costs the 9.5 s.
 
 The first version made the note once the node had *caught up*, and looked once a second. Reading it again showed the gap: a server that confirms messages,

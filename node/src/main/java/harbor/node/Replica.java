@@ -66,6 +66,7 @@ public final class Replica {
   private final List<Duty> duties = new ArrayList<>();
   private final Readers readers = new Readers();
   private final RequestQueue requests;
+  private Runnable beforeAnswers = () -> {};
   private final List<Write> chores = new ArrayList<>();
   private boolean enrolled;
   private long dueAt = Timers.NEVER;
@@ -128,6 +129,11 @@ public final class Replica {
   /** Whether its store may be an old copy, for reasons that a successor would not find in it. */
   public boolean doubtsItsStore() {
     return readiness.doubtsStore();
+  }
+
+  /** Runs after each commit, before any of its writes is confirmed. */
+  public void beforeAnswering(Runnable step) {
+    beforeAnswers = step;
   }
 
   /** Whether it has company, and has had time to hear what it missed while it had none. */
@@ -377,6 +383,7 @@ public final class Replica {
     for (Arrival each : group.stored) deliveries.heldAtHome.note(each.event());
     inquiry.note(group);
     readiness.note(group);
+    readers.run(beforeAnswers);
     group.answers.forEach(readers::run);
     if (!group.stored.isEmpty())
       readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));

@@ -8,6 +8,7 @@ import harbor.node.store.StorageException;
 import harbor.node.store.Store;
 import harbor.node.store.Tenure;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -30,6 +31,7 @@ final class Term implements Tenure {
   private final Store store;
   private final CompletableFuture<String> lost = new CompletableFuture<>();
   private final Semaphore news = new Semaphore(0);
+  private final CountDownLatch settlementSaved = new CountDownLatch(1);
   private final Thread keeper = new Thread(this::keep, "harbor-lease");
   private volatile long sureUntilNanos;
   private volatile boolean settled;
@@ -83,7 +85,9 @@ final class Term implements Tenure {
   private boolean renew() {
     if (!nodeAnswers.getAsBoolean()) lose("the node's own thread does not answer");
     long askedAtNanos = System.nanoTime();
-    Long bytes = holds() ? lease.renew(grant, settled, migrated) : null;
+    boolean savesSettlement = settled;
+    Long bytes = holds() ? lease.renew(grant, savesSettlement, migrated) : null;
+    if (savesSettlement) settlementSaved.countDown();
     if (bytes == null || !holds()) return false;
     usedBytes = bytes;
     sureUntilNanos = askedAtNanos + SURE_NANOS;
@@ -132,6 +136,12 @@ final class Term implements Tenure {
     if (settled) return;
     settled = true;
     news.release();
+    try {
+      // Or a crash just after the first confirmation would have the standby hold its sends.
+      boolean unused = settlementSaved.await(RENEWAL_MILLIS, MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

@@ -78,9 +78,14 @@ public final class Assembly implements AutoCloseable {
     this.node = new Node(replica);
     this.monitor = new Monitor(node, clock, tenure::space);
     this.network = new Network(tenure::holds);
-    node.watch(
+    Runnable settle =
         () -> {
           if (!replica.doubtsItsStore()) tenure.settle();
+        };
+    replica.beforeAnswering(settle);
+    node.watch(
+        () -> {
+          settle.run();
           return Long.MAX_VALUE;
         });
   }
