@@ -9,6 +9,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
+import harbor.sync.reconcile.Aftermath;
 import harbor.sync.relay.Cell;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** This node on a link where everyone in range may hear a frame. */
 final class BroadcastStation extends Station implements Cell.Freight {
   final Cell cell;
+  private final Aftermath aftermath;
   private final SleeperDigests sleepers;
 
   BroadcastStation(
       Lane lane, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
     super(lane, local, fetcher, custodian);
+    aftermath = new Aftermath(lane, describer, local.timers);
     sleepers = new SleeperDigests(lane, local, attachments, describer);
     cell =
         new Cell(
@@ -35,11 +38,7 @@ final class BroadcastStation extends Station implements Cell.Freight {
   @Override
   public void send(Arrival arrival, boolean regardless) {
     server.volunteer(arrival, regardless);
-  }
-
-  @Override
-  public void passOnRush(Arrival arrival) {
-    server.passOnRush(arrival);
+    aftermath.expect();
   }
 
   @Override
@@ -56,6 +55,9 @@ final class BroadcastStation extends Station implements Cell.Freight {
   void observe(Item item, Neighbour from) {
     cell.heard(item, from);
     if (item instanceof Item.Summary summary) sleepers.heard(summary, from, cell.isHub());
+    if (item instanceof Item.Share
+        || (item instanceof Item.Want want && want.bulk() && lane.isGivingCatchUp()))
+      aftermath.expect();
   }
 
   /** It is only named, so that one answer serves all who lack it. */

@@ -82,7 +82,7 @@ public final class Sync {
     guide = new Guide(local);
     visitor = new Visitor(local, gatherer.fetcher);
     census = new Census(local.timers, this::lanes);
-    allowance = new FrameAllowance(local);
+    allowance = new FrameAllowance(local, gatherer::solverSteps);
     outlook = new Outlook(local, this::lanes);
   }
 
@@ -236,6 +236,8 @@ public final class Sync {
       gatherer.heard(slice, from, station);
     } else if (item instanceof Item.Bead bead) {
       gatherer.heard(bead, from, station);
+    } else if (item instanceof Item.Repair repair) {
+      gatherer.heard(repair, from, station);
     } else if (item instanceof Item.Share share) {
       gatherer.unpacker.heard(share, from);
     } else if (item instanceof Item.Sketch sketch) {

@@ -53,7 +53,10 @@ public final class RandomItems {
               to(), random.nextInt(Item.More.MIXES_MAX + 1), flag() ? cell() : Item.More.NO_NAMES);
       case 0 -> new Item.Slice(null, event().bytes(), flag(), flag(), random.nextInt(4));
       case 1 -> new Item.Slice(piece(), bytes(400), flag(), flag(), random.nextInt(4));
-      case 2 -> new Item.Bead(piece(), bytes(255), random.nextLong(), flag());
+      case 2 ->
+          flag()
+              ? new Item.Bead(piece(), bytes(255), random.nextLong(), flag())
+              : new Item.Repair(pieces(), random.nextInt(1 << 16), bytes(255), flag());
       case 3 -> new Item.Have(Item.Tone.values()[random.nextInt(3)], hints());
       case 4 ->
           new Item.Want(to(), hints(), pieces(), flag(), Item.Manner.values()[random.nextInt(3)]);

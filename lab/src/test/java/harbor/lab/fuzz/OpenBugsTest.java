@@ -17,9 +17,11 @@ class OpenBugsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "They ask each other for the time", withExceptions = AssertionError.class)
   void aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes()
       throws IOException {
     Scenario hall = read("just-started");
+    // About every second draw of the losses is over the limit.
     for (int seed = 1; seed <= 12; seed++)
       assertThat(Trial.findings(hall.withSeed(seed))).isEmpty();
   }

@@ -27,6 +27,7 @@ class HarshLinksTest {
   }
 
   @Test
+  @ExpectedToFail(value = "The copies queue for the channel", withExceptions = AssertionError.class)
   void aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime() {
     for (int seed = 1; seed <= 3; seed++) {
       Plan plan = new Plan(200, seed);

@@ -74,15 +74,11 @@ public sealed interface Item {
     }
   }
 
-  /** One share of a parcel of catch-up. Any {@code size} of them give the whole. */
-  record Share(int parcel, int size, int index, byte[] bytes) implements Item {
-    /** The bit of a parcel's number which says that a hub sends it unasked, as part of a rush. */
-    public static final int RUSH = 1 << 15;
+  /** A random linear mix of pieces. Whoever lacks only one of them can work it out. */
+  record Repair(List<Piece> pieces, int seed, byte[] mix, boolean bulk) implements Item {}
 
-    public boolean isOfRush() {
-      return (parcel & RUSH) != 0;
-    }
-  }
+  /** One share of a parcel of catch-up. Any {@code size} of them give the whole. */
+  record Share(int parcel, int size, int index, byte[] bytes) implements Item {}
 
   /** I lack so many shares of your parcel. */
   record Shortage(@Nullable DeviceId to, int parcel, int count) implements Addressed {}
@@ -159,11 +155,11 @@ public sealed interface Item {
       implements Addressed {}
 
   enum Manner {
-    /** Others heard these and I did not. */
+    /** Others heard these and I did not, so they may be mixed with what others lack. */
     LOST,
     /** These have not been on the air for me at all, or others depend on my having them soon. */
     PLAIN,
-    /** Two answers have failed, and may have been poisoned: in beads, and twice. */
+    /** Two answers have failed, and may have been poisoned: unmixed, in beads, and twice. */
     INSISTENT
   }
 
@@ -211,8 +207,7 @@ public sealed interface Item {
    *
    * @param brisk I am beaconing at the faster of the two paces
    * @param slow my radio broadcasts far more slowly than its connections send
-   * @param frames from a hub, how many it has sent on the link, modulo 256. From a leaf, how many
-   *     of 255 it hears from its parent, or 0 if it has none
+   * @param frames how many I have sent on the link, modulo 256
    * @param crowd how many neighbours a new hub had heard when it took office, up to 255; else 0
    * @param landmarks the hubs on this link, and the faster networks, that I reach directly
    */

@@ -27,7 +27,6 @@ public final class Neighbour {
   private final long metAt;
   private long heardAt;
   private long gaveCatchUpAt = Timers.LONG_AGO;
-  private long parcelledRushAt = Timers.LONG_AGO;
   private long onlineAt = Timers.LONG_AGO;
   private long guidedAt = Timers.LONG_AGO;
   private long asleepAt = Timers.LONG_AGO;
@@ -51,7 +50,6 @@ public final class Neighbour {
     for (Item item : frame.items()) {
       if (item instanceof Item.Share || (item instanceof Item.Slice slice && slice.bulk()))
         gaveCatchUpAt = heardAt;
-      if (item instanceof Item.Share share && share.isOfRush()) parcelledRushAt = heardAt;
       if (item instanceof Item.Presence presence) {
         speaker = presence.office().isHub() || presence.office() == Item.Office.BRIDGE;
         onlineAt = presence.reachesInternet() ? heardAt : Timers.LONG_AGO;
@@ -110,11 +108,6 @@ public final class Neighbour {
 
   public boolean gaveCatchUpWithin(long millis) {
     return timers.since(gaveCatchUpAt) <= millis;
-  }
-
-  /** A pause of over a round trip may only be the wait for a shortage to be reported. */
-  public boolean isParcellingRush() {
-    return timers.since(parcelledRushAt) < lane.bulkRoundTripMillis() * 3L / 2;
   }
 
   public long knownMillis() {

@@ -76,7 +76,7 @@ final class Candidacy {
   }
 
   void review() {
-    if (!election.lacksHub()) {
+    if (!isOrphan(election::believes)) {
       if (solicitations > 1 && unserved.count() == 0) retract();
       putOff();
     } else if (!solicit.isSet() && election.isEligible())
@@ -128,7 +128,7 @@ final class Candidacy {
    * beacons in a rush or a fresh election, and further hubs would lose more.
    */
   private boolean isGapDoubtful() {
-    if (election.isDense() || election.isInOneRush()) return true;
+    if (election.isDense()) return true;
     return lane.isHurried()
         && election.networks().isEmpty()
         && (lane.isCongested()
@@ -192,7 +192,7 @@ final class Candidacy {
    * since no candidate would be heard before all had stood.
    */
   private void solicit() {
-    if (!election.lacksHub() || !election.isEligible() || lane.holdsBack(solicit)) return;
+    if (!isOrphan(election::believes) || !election.isEligible() || lane.holdsBack(solicit)) return;
     if (++solicitations > 2) {
       election.takeOffice(true);
       return;
@@ -247,9 +247,7 @@ final class Candidacy {
       if (hub.office() == Office.LEAVING_HUB) {
         if (needed == null || Landmarks.outranks(hub.neighbour.device, needed.neighbour.device))
           needed = hub;
-      } else if (hub.office() != Office.PASSING_HUB
-          && election.believes(hub)
-          && hubs.suffices(hub)) {
+      } else if (hub.office() != Office.PASSING_HUB && election.believes(hub)) {
         if (--hubsNeeded == 0) return 0;
       }
     }

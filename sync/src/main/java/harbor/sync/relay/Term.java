@@ -158,23 +158,14 @@ final class Term {
   }
 
   private boolean canTakeOver(Speaker hub) {
-    if (!hub.isProved() || !hub.isEstablished() || !hubs.suffices(hub)) return false;
+    if (!hub.isProved() || !hub.isEstablished()) return false;
     return switch (hub.office()) {
       case HUB -> true;
       // Of two that could each leave the work to the other, one must stay.
       case LEAVING_HUB -> Landmarks.outranks(hub.neighbour.device, local.self());
-      case NEW_HUB -> election.isPassing() || isFeeder(hub) || standsStill(hub);
+      case NEW_HUB -> election.isPassing() || isFeeder(hub);
       default -> false;
     };
-  }
-
-  /** A crowd that has just sat down elects too many, and each would repeat all of a rush. */
-  private boolean standsStill(Speaker hub) {
-    return !election.keepsSpares()
-        && !lane.isHurried()
-        && hub.servedMillis() > SETTLED_MILLIS / 4
-        && hubs.leftBehindCount() == 0
-        && hubs.where(each -> each.office() == Office.PASSING_HUB).isEmpty();
   }
 
   private boolean isTimeToTry(Set<Speaker> substitutes) {
