@@ -65,6 +65,8 @@ final class Basin {
   private static final int ADOPTED_MAX = 16;
   private static final int REPORTED_AT_ONCE = 100;
 
+  final List<Runnable> onFeederChanged = new ArrayList<>();
+
   private final Local local;
   private final List<Partner> partners;
   private final Link link;
@@ -421,7 +423,9 @@ final class Basin {
         || local.timers.since(caughtUpAt) < FLOW_MILLIS
         || partners.stream().anyMatch(partner -> partner.queue.lag() > Flood.BACKLOG_MIN))
       topics.noteBacklog();
+    Partner before = feeder;
     findPlace();
+    if (feeder != before) onFeederChanged.forEach(Runnable::run);
     adoptedAt.values().removeIf(at -> local.timers.since(at) > ADOPTION_MILLIS);
     List<Partner> crossings = chooseCrossings();
     // Twice, since what it wants depends on which of its choices are returned.
