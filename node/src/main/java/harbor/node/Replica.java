@@ -61,6 +61,7 @@ public final class Replica {
   private final Sync sync;
   private final Recovery recovery;
   private final HomeCount homeCount;
+  private final CargoNote cargoNote;
   private final Readiness readiness;
   private final Contact contact;
   private final ClockInquiry inquiry;
@@ -95,6 +96,7 @@ public final class Replica {
     contact = new Contact(sync, clock);
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
+    cargoNote = new CargoNote(store, sync);
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
@@ -369,6 +371,7 @@ public final class Replica {
     if (canStore()) for (Duty duty : duties) duty.write(!readiness.isHolding());
     if (canStore()) recovery.write(archive, device.id());
     if (canStore()) homeCount.write(archive);
+    if (canStore()) cargoNote.write(archive);
     deliveries.takeEarlyReceipts();
   }
 

@@ -10,6 +10,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
 import harbor.sync.reconcile.Aftermath;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.relay.Cell;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,13 @@ final class BroadcastStation extends Station implements Cell.Freight {
   private final SleeperDigests sleepers;
 
   BroadcastStation(
-      Lane lane, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
-    super(lane, local, fetcher, custodian);
+      Lane lane,
+      Local local,
+      Fetcher fetcher,
+      Custodian custodian,
+      Appetites appetites,
+      Attachments attachments) {
+    super(lane, local, fetcher, custodian, appetites);
     aftermath = new Aftermath(lane, describer, local.timers);
     sleepers = new SleeperDigests(lane, local, attachments, describer);
     cell =

@@ -9,6 +9,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class Port {
   private final Local local;
   private final Fetcher fetcher;
   private final Custodian custodian;
+  private final Appetites appetites;
 
   private final Budgets budgets;
   private final QueueLimit queueLimit;
@@ -52,6 +54,7 @@ final class Port {
       Local local,
       Fetcher fetcher,
       Custodian custodian,
+      Appetites appetites,
       Ports attachments,
       QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
@@ -59,6 +62,7 @@ final class Port {
     this.local = local;
     this.fetcher = fetcher;
     this.custodian = custodian;
+    this.appetites = appetites;
     this.channel = new SharedChannel(link.medium(), local.timers);
     this.mesh = new Mesh(link, local, attachments, channel);
     boolean isMesh = link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
@@ -68,7 +72,8 @@ final class Port {
     if (link.mode() == Link.Mode.BROADCAST) {
       Lane lane = new Lane(link, Link.EVERYONE, local, budgets.take());
       stations.put(
-          Link.EVERYONE, new BroadcastStation(lane, local, fetcher, custodian, attachments));
+          Link.EVERYONE,
+          new BroadcastStation(lane, local, fetcher, custodian, appetites, attachments));
     }
     if (link.medium() == Link.Medium.INTERNET) watch.after(0);
   }
@@ -98,7 +103,12 @@ final class Port {
     peerLeft(peer);
     UnicastStation station =
         new UnicastStation(
-            new Lane(link, peer, local, budgets.take(), channel), local, fetcher, custodian, mesh);
+            new Lane(link, peer, local, budgets.take(), channel),
+            local,
+            fetcher,
+            custodian,
+            appetites,
+            mesh);
     stations.put(peer, station);
   }
 

@@ -1,8 +1,11 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
+import harbor.sync.custody.Porter;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
 import harbor.sync.relay.Cell;
@@ -53,6 +56,25 @@ final class Ports implements Attachments {
       if (port.link.medium() == medium && port.cell() != null)
         return port.stations.get(Link.EVERYONE);
     return null;
+  }
+
+  /** Whom cargo can be offered to. */
+  List<Porter.Way> ways() {
+    List<Porter.Way> ways = new ArrayList<>();
+    for (Port port : all()) {
+      for (Station station : port.stations.values()) {
+        Lane lane = station.lane;
+        if (station.isIgnored() || lane.crowd.lastHeard() == null) continue;
+        Neighbour to = station.hub() != null ? station.hub() : lane.crowd.lastHeard();
+        if (lane.isBroadcast())
+          ways.add(new Porter.Way(lane, station.isResponsible() ? null : to, true));
+        else
+          ways.add(
+              new Porter.Way(
+                  lane, to, station.isFeeder() || station.isCrossing() || lane.isStream()));
+      }
+    }
+    return ways;
   }
 
   Set<Link> links() {

@@ -10,6 +10,7 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.Describer;
 import harbor.sync.reconcile.RoomReconciler;
 import harbor.sync.time.Timers;
@@ -32,10 +33,10 @@ abstract class Station {
   private final Timers timers;
   private long summarisedAt;
 
-  Station(Lane lane, Local local, Fetcher fetcher, Custodian custodian) {
+  Station(Lane lane, Local local, Fetcher fetcher, Custodian custodian, Appetites appetites) {
     this.lane = lane;
     this.server = new Server(lane, local);
-    this.describer = new Describer(lane, local);
+    this.describer = new Describer(lane, local, appetites);
     this.rooms = new RoomReconciler(lane, local, this::repair);
     this.listener = fetcher.listenTo(lane);
     this.custodian = custodian;

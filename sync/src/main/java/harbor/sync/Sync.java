@@ -9,6 +9,7 @@ import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
+import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
 import harbor.sync.custody.Receipted;
 import harbor.sync.custody.Reminder;
@@ -23,8 +24,8 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.HomeLag;
-import harbor.sync.reconcile.Reconciler;
 import harbor.sync.reconcile.Tally;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
@@ -51,6 +52,9 @@ public final class Sync {
   private final Ports ports;
   private final Gatherer gatherer;
   private final Custodian custodian;
+  private final SpareAir air;
+  private final Appetites appetites;
+  private final Porter porter;
   private final Claimant claimant;
   private final Recall recall;
   private final Reminder reminder;
@@ -69,9 +73,12 @@ public final class Sync {
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
-    gatherer = new Gatherer(local, notary, this::stationOf, new Scope());
-    ports = new Ports(local, gatherer.reconciler::isLevel);
-    custodian = new Custodian(local);
+    ports = new Ports(local, this::isLevel);
+    air = new SpareAir(ports);
+    appetites = new Appetites(local, air);
+    gatherer = new Gatherer(local, notary, this::stationOf, appetites, air);
+    porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways);
+    custodian = new Custodian(local, gatherer.fetcher, appetites::isPartial);
     claimant = new Claimant(local, this::custodians);
     recall = new Recall(local, this::lanes, ports.links());
     reminder = new Reminder(local);
@@ -119,7 +126,7 @@ public final class Sync {
   }
 
   public void attach(Link link) {
-    ports.add(new Port(link, local, gatherer.fetcher, custodian, ports, queueLimit));
+    ports.add(new Port(link, local, gatherer.fetcher, custodian, appetites, ports, queueLimit));
     recall.laneOpened();
   }
 
@@ -175,10 +182,9 @@ public final class Sync {
     Neighbour from = station.lane.heard(frame, bytes.length);
     census.heard(from.device);
     if (station.isIgnored()) {
-      for (Item item : frame.items()) {
-        if (compares(item) && isByRoom(from.lane)) leaveToRooms(item, from);
-        else gatherer.reconciler.noteGaps(item, from);
-      }
+      for (Item item : frame.items())
+        if (item instanceof Item.Summary summary && !appetites.isPartial())
+          gatherer.reconciler.noteGaps(gatherer.reconciler.narrow(summary, from), from);
       return;
     }
     if (wasAlone) claimant.restart();
@@ -199,6 +205,9 @@ public final class Sync {
         continue;
       }
       station.lane.budget.open(item);
+      if (item instanceof Item.Listing listing && !gatherer.reconciler.heeds(listing, from))
+        continue;
+      if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
         gatherer.reconciler.heardHub(from);
       station.observe(item, from);
@@ -215,10 +224,7 @@ public final class Sync {
   }
 
   private void take(Item item, Neighbour from, Station station) {
-    if (compares(item) && isByRoom(from.lane)) {
-      leaveToRooms(item, from);
-      return;
-    }
+    if (item instanceof Item.Cargo cargo) porter.heard(cargo, from);
     if (item instanceof Item.Summary summary && station.leavesCatchUpToConnections())
       diversion.heard(summary, from.lane, from == station.hub());
     if (isLeftToOthers(item, from, station)) {
@@ -246,7 +252,7 @@ public final class Sync {
       gatherer.heard(span, from, station);
     } else if (item instanceof Item.Have have) {
       boolean bulk = have.tone() == Item.Tone.BULK;
-      if (bulk && from.lane.isBroadcast() && isByRoom(from.lane)) return;
+      if (bulk && from.lane.isBroadcast() && air.isSwamped(from.lane)) return;
       if (bulk) gatherer.reconciler.offered(have.hints(), from);
       if (bulk && have.hints().size() >= BACKLOG_FROM && from.lane.floor.isLeftToTour()) return;
       // A speaker names an event only when no repair of it is coming, and a peer when no push is.
@@ -282,18 +288,6 @@ public final class Sync {
   }
 
   /**
-   * In a flood, a comparison of everything would fetch all that the feeds have left out, at no set
-   * pace. A node that has just started must still prove that it has lost nothing.
-   */
-  private boolean isByRoom(Lane lane) {
-    Port connections = ports.connectionsOn(lane.link.medium());
-    if (connections == null || !connections.mesh.isFlooded()) return false;
-    boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
-    if (lane.isBroadcast() && !(lane.isSlow() && hasOtherWay)) return false;
-    return !isTakingStock() && !(local.startedEmpty && !isLevel());
-  }
-
-  /**
    * In a flood, a leaf on a faster network asks for nothing on the broadcasts. What they name is on
    * its way over that network, or is a hub's to bring there.
    */
@@ -304,23 +298,15 @@ public final class Sync {
   }
 
   /** To follow such an event's references would fetch its whole room, a step at a time. */
-  private boolean lacksPastOnPurpose(Event event, Lane lane) {
-    if (!lane.isBroadcast() || !isByRoom(lane)) return false;
-    Port connections = Objects.requireNonNull(ports.connectionsOn(lane.link.medium()));
-    int room = HeldRooms.roomOf(event);
-    return room != HeldRooms.VENUE && !connections.mesh.wantedRooms().contains(room);
+  private boolean lacksPastOnPurpose(Event event) {
+    return appetites.isPartial() && !wants(event);
   }
 
-  private void leaveToRooms(Item item, Neighbour from) {
-    // What it lacks on purpose is no reason to tell its user that it is catching up. But what a
-    // listing names may be of its own rooms.
-    if (!isLevel() || item instanceof Item.Listing) gatherer.reconciler.noteGaps(item, from);
-    Port connections = ports.connectionsOn(from.lane.link.medium());
-    if (connections == null || !(item instanceof Item.Summary summary)) return;
-    long more = 0;
-    for (Item.Digest digest : summary.digests())
-      more += (long) digest.count() - local.held.count(digest.range());
-    connections.mesh.heardCount(from.lane, more);
+  private boolean wants(Event event) {
+    int room = HeldRooms.roomOf(event);
+    return local.isServer
+        || room == HeldRooms.VENUE
+        || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
   }
 
   private void compareRoom(Item.RoomSketch sketch, Neighbour from, Station station) {
@@ -355,7 +341,7 @@ public final class Sync {
     } else if (item instanceof Item.Stops page) {
       visitor.heard(page, from);
     } else if (item instanceof Item.Claim claim) {
-      custodian.claimed(claim.hint(), from);
+      custodian.pressed(claim.hint(), from);
       gatherer.heardOf(claim.hint(), from, false, 0);
     } else if (item instanceof Item.Ask ask) {
       // A listing of what is still coming in would only be answered with offers of it.
@@ -450,6 +436,8 @@ public final class Sync {
         gatherer.intake.enrolled(enrolment.device());
     }
     for (Arrival arrival : arrivals) {
+      porter.stored(arrival);
+      if (arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();
       for (Port port : ports.all()) port.spread(arrival);
       Neighbour from = arrival.from();
       Station station = from == null ? null : stationOf(from.lane);
@@ -459,13 +447,13 @@ public final class Sync {
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp(arrival);
         if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress(arrival);
         station.noteClaim(arrival);
+        custodian.stored(arrival.event());
         // A tour names all needs, and parents would lead away from it. Talk cannot wait for it.
         boolean leadsAway =
             (arrival.bulk() && !gatherer.isNeededByTalk(arrival.event()))
                 || station.leavesCatchUpToConnections();
         if ((!leadsAway || !station.lane.floor.isLeftToTour())
-            && !lacksPastOnPurpose(arrival.event(), station.lane))
-          gatherer.followReferences(arrival, station);
+            && !lacksPastOnPurpose(arrival.event())) gatherer.followReferences(arrival, station);
       }
     }
   }
@@ -513,6 +501,21 @@ public final class Sync {
     local.proofs.reload();
     local.rooms.clear();
     local.proofs.markers().forEach(gatherer.fetcher::got);
+  }
+
+  /** The clock of the oldest event that this node has yet to see to a server. */
+  public long oldestCargoClock() {
+    return local.held.oldestCargoClock();
+  }
+
+  /** Whether it will be, once it is stored. */
+  public boolean isCargo(Arrival arrival) {
+    return porter.isCargo(arrival);
+  }
+
+  /** For a start: all that is held from this clock on may be at no server. */
+  public void carryFrom(long clock) {
+    if (!local.isServer) local.held.carryFrom(clock);
   }
 
   /** Presses for a receipt for an own event, until {@link #hasLeft}. */
@@ -712,17 +715,5 @@ public final class Sync {
 
   private Port port(Link link) {
     return ports.of(link);
-  }
-
-  private final class Scope implements Reconciler.Scope {
-    @Override
-    public boolean isFed(Lane lane) {
-      return port(lane.link).mesh.isFed();
-    }
-
-    @Override
-    public boolean isByRoom(Lane lane) {
-      return Sync.this.isByRoom(lane);
-    }
   }
 }

@@ -9,6 +9,7 @@ import harbor.room.identity.UserId;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -208,7 +209,11 @@ class HostileItemsTest {
   private Item anyItem() {
     boolean flag = random.nextBoolean();
     return switch (random.nextInt(9)) {
-      case 0 -> new Item.Behind();
+      case 0 ->
+          flag
+              ? new Item.Offer(to(), true, hints(random.nextInt(45)))
+              : new Item.Manifest(
+                  to(), true, random.nextBoolean(), Range.ALL, hints(1 + random.nextInt(40)));
       case 1 -> new Item.Asleep();
       case 2 -> new Item.Storage(flag);
       case 3 -> new Item.TimeQuery(to(), random.nextInt(1 << 24));

@@ -62,8 +62,13 @@ public final class RandomItems {
           new Item.Want(to(), hints(), pieces(), flag(), Item.Manner.values()[random.nextInt(3)]);
       case 5 -> new Item.Claim(to(), hint());
       case 6 -> new Item.Receipt(hint(), random.nextLong() >>> 16);
-      case 7 -> new Item.Summary(salt(), digests());
-      case 8 -> new Item.Ask(to(), range(), count(), flag());
+      case 7 ->
+          new Item.Summary(
+              salt(),
+              digests(),
+              flag() ? null : new Item.Digest(range(), count(), random.nextLong(), count()),
+              appetite());
+      case 8 -> new Item.Ask(to(), range(), count(), flag(), appetite());
       case 9 -> new Item.Listing(range(), salt(), random.nextInt(), hints(), to(), to());
       case 10 -> presence();
       case 11 ->
@@ -86,10 +91,21 @@ public final class RandomItems {
     };
   }
 
+  private Item.Appetite appetite() {
+    return flag() ? Item.Appetite.WIDEST : new Item.Appetite(random.nextInt(5_000), flag());
+  }
+
+  private Item cargo() {
+    List<Integer> hints = new ArrayList<>(some(Item.Manifest.SUMS_MAX - 1, this::hint));
+    hints.add(hint());
+    if (flag()) return new Item.Manifest(to(), flag(), flag(), range(), hints);
+    return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
+  }
+
   private Item ofARoom() {
     int room = random.nextInt(3);
     List<Integer> hints = new ArrayList<>(some(Item.RoomSketch.SUMS_MAX - 1, this::hint));
-    if (flag()) return flag() ? new Item.Behind() : new Item.RoomWant(to(), room, flag(), hints);
+    if (flag()) return flag() ? cargo() : new Item.RoomWant(to(), room, flag(), hints);
     hints.add(hint());
     int bits = flag() ? 0 : random.nextInt(Item.Part.BITS_MAX + 1);
     Item.Part part = new Item.Part(bits, random.nextInt(1 << bits));

@@ -87,7 +87,7 @@ final class Liar {
     boolean carried = random.nextBoolean();
     int heldInAll = carried ? count : 0;
     say(new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room), true));
-    say(new Item.Behind());
+
     say(new Item.RoomSketch(addressee(), room, carried, heldInAll, Item.Part.WHOLE, count, said));
   }
 

@@ -62,7 +62,6 @@ final class Signpost {
     boolean flooded = means.agenda().nowSeconds() % 120 >= 60;
     int basin = Item.Partition.ofNetwork(0xffffff).name();
     say(new Item.Stand(basin, 0, Item.Role.NONE, false, List.of(), flooded));
-    if (flooded && number % 2 == 0) say(new Item.Behind());
   }
 
   /** It wants everything: in turn as a child, and as a crossing to another basin. */

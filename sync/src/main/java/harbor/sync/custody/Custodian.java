@@ -3,24 +3,41 @@ package harbor.sync.custody;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Latest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Gives receipts: only for an event that is durable here together with all that it needs. */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
+  private static final int STEPS_MAX = 64;
 
   private final Local local;
   private final Seals seals;
   private final Map<Integer, Integer> answers = new Latest<>(64);
   private final Map<Integer, Neighbour> pending = new Latest<>(PENDING_MAX);
 
-  public Custodian(Local local) {
+  /** What is being fetched so that a claim can be answered, and from whom. */
+  private final Map<Integer, Neighbour> sought = new Latest<>(PENDING_MAX);
+
+  private final Fetcher fetcher;
+  private final BooleanSupplier isPartial;
+
+  public Custodian(Local local, Fetcher fetcher, BooleanSupplier isPartial) {
+    this.fetcher = fetcher;
+    this.isPartial = isPartial;
     this.local = local;
     this.seals = new Seals(local.device);
   }
@@ -30,6 +47,39 @@ public final class Custodian {
     // Only the claimant can tell which of two events with one hint it means.
     for (Event event : local.withHint(hint)) {
       if (local.holdings.holdsWithItsPast(event.id())) answer(claimant, event.id());
+    }
+  }
+
+  /**
+   * The claimant has had to ask, so nobody who had the event's past has answered. A node that is
+   * not in its room fetches that past for no other reason.
+   */
+  public void pressed(int hint, Neighbour claimant) {
+    claimed(hint, claimant);
+    if (pending.containsKey(hint) && isPartial.getAsBoolean()) seekPast(hint, claimant);
+  }
+
+  public void stored(Event event) {
+    Neighbour claimant = sought.remove(event.id().hint());
+    if (claimant != null) seekPast(event.id().hint(), claimant);
+  }
+
+  private void seekPast(int first, Neighbour claimant) {
+    Set<Integer> seen = new HashSet<>();
+    for (Deque<Integer> open = new ArrayDeque<>(List.of(first));
+        !open.isEmpty() && seen.size() < STEPS_MAX; ) {
+      int hint = open.remove();
+      if (!seen.add(hint)) continue;
+      if (!local.held.hasHint(hint)) {
+        sought.put(hint, claimant);
+        if (hint != first) fetcher.wantIfReal(hint, claimant, true, 0);
+      }
+      for (Event event : local.withHint(hint)) {
+        if (local.holdings.holdsWithItsPast(event.id())) continue;
+        open.addAll(local.holdings.missingNeeds(event));
+        for (EventId need : event.needs()) open.add(need.hint());
+        if (event instanceof RoomEvent linked) linked.previousHint().ifPresent(open::add);
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ExtensionCodec {
   private static final int ROOM_SKETCH = 1;
   private static final int ROOM_WANT = 2;
-  private static final int BEHIND = 3;
+
   private static final int ASLEEP = 4;
 
   private static final int NAMES_DEVICE = 0x80;
@@ -23,9 +23,10 @@ final class ExtensionCodec {
   /** An extension of an unknown kind is returned as it is. */
   static Item unwrap(Item.Extension extension) {
     if (TimeCodec.knows(extension.kind())) return TimeCodec.unwrap(extension);
-    if (extension.kind() == BEHIND || extension.kind() == ASLEEP) {
+    if (CargoCodec.knows(extension.kind())) return CargoCodec.unwrap(extension);
+    if (extension.kind() == ASLEEP) {
       Malformed.unless(extension.body().length == 0, Flaw.BAD_SHAPE);
-      return extension.kind() == BEHIND ? new Item.Behind() : new Item.Asleep();
+      return new Item.Asleep();
     }
     if (extension.kind() != ROOM_SKETCH && extension.kind() != ROOM_WANT) return extension;
     WireReader in = new WireReader(extension.body());
@@ -64,10 +65,6 @@ final class ExtensionCodec {
 
   static Item.Extension asleep() {
     return new Item.Extension(ASLEEP, new byte[0]);
-  }
-
-  static Item.Extension behind() {
-    return new Item.Extension(BEHIND, new byte[0]);
   }
 
   private static WireWriter head(@Nullable DeviceId to, int room, boolean carried, int bits) {

@@ -171,11 +171,44 @@ public sealed interface Item {
     public static final int SEAL_BYTES = 6;
   }
 
-  /** How many events I hold in a range, and a hash of their ids. */
-  record Digest(Range range, int count, long hash) {}
+  /**
+   * How many events I hold in a range, and a hash of their ids.
+   *
+   * @param delivered so many of the first of them are known to be at a server
+   */
+  record Digest(Range range, int count, long hash, int delivered) {
+    public Digest(Range range, int count, long hash) {
+      this(range, count, hash, 0);
+    }
+  }
 
-  /** Digests of ranges in ascending order. */
-  record Summary(int salt, List<Digest> digests) implements Item {}
+  /**
+   * How large a difference between our stores the spare air here can mend.
+   *
+   * @param events rounded down to a square, which travels as its root
+   * @param wantsAll I am a server, and take what I lack however much it is
+   */
+  record Appetite(int events, boolean wantsAll) {
+    public static final int EVENTS_MAX = 4_096;
+    public static final Appetite WIDEST = new Appetite(EVENTS_MAX, false);
+
+    public Appetite {
+      int root = (int) Math.sqrt(Math.min(events, EVENTS_MAX));
+      events = root * root;
+    }
+  }
+
+  /**
+   * Digests of ranges in ascending order.
+   *
+   * @param newest of the end of the first range, for those who let the rest of it go
+   */
+  record Summary(int salt, List<Digest> digests, @Nullable Digest newest, Appetite appetite)
+      implements Item {
+    public Summary(int salt, List<Digest> digests) {
+      this(salt, digests, null, Appetite.WIDEST);
+    }
+  }
 
   /** How many events I hold in some drawers, and the first power sums of their hints. */
   record Sketch(int from, int to, int count, List<Integer> sums) implements Item {}
@@ -185,7 +218,47 @@ public sealed interface Item {
    *
    * @param brief probably by so few that a sketch would show them
    */
-  record Ask(@Nullable DeviceId to, Range range, int count, boolean brief) implements Addressed {}
+  record Ask(@Nullable DeviceId to, Range range, int count, boolean brief, Appetite appetite)
+      implements Addressed {
+    public Ask(@Nullable DeviceId to, Range range, int count, boolean brief) {
+      this(to, range, count, brief, Appetite.WIDEST);
+    }
+  }
+
+  /** Items about events that no server is known to have. */
+  sealed interface Cargo extends Item {}
+
+  /**
+   * My cargo in a range. Its hints are sorted by their remainders, and each sort is added up.
+   *
+   * @param cutOff I have not heard of a server for a while
+   * @param reply it differs from yours, so offer me that
+   */
+  record Manifest(
+      @Nullable DeviceId to, boolean cutOff, boolean reply, Range range, List<Integer> sums)
+      implements Cargo {
+    public static final int SUMS_MAX = 40;
+
+    public Manifest {
+      Malformed.unless(!sums.isEmpty() && sums.size() <= SUMS_MAX, Flaw.OUT_OF_RANGE);
+    }
+  }
+
+  /** I hold these, and know of no server that does. Take them along, or tell me that one has. */
+  record Offer(@Nullable DeviceId to, boolean cutOff, List<Integer> hints) implements Cargo {
+    public static final int HINTS_MAX = 44;
+
+    public Offer {
+      Malformed.unless(hints.size() <= HINTS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
+  /** A server has these. */
+  record Delivered(List<Integer> hints) implements Cargo {
+    public Delivered {
+      Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);
+    }
+  }
 
   /**
    * All that I hold in a range.
@@ -530,9 +603,6 @@ public sealed interface Item {
       Malformed.unless(hints.size() <= RoomSketch.SUMS_MAX, Flaw.TOO_MANY);
     }
   }
-
-  /** You lack so much that fetching it all would jam the air here. Compare single rooms. */
-  record Behind() implements Item {}
 
   /**
    * I hear about a tenth of the broadcasts, and have no connection. Repeat what is meant for me.

@@ -27,6 +27,7 @@ public enum Traffic {
         Item item = ItemCodec.read(in);
         if (item instanceof Item.RoomSketch || item instanceof Item.RoomWant)
           traffic = RECONCILIATION;
+        if (item instanceof Item.Cargo) traffic = RECEIPTS;
         bytesByOrdinal[traffic.ordinal()] += left - in.remaining();
       }
     } catch (Malformed e) {

@@ -7,9 +7,7 @@ import harbor.sync.frame.Scramble;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
-import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Link;
@@ -63,7 +61,7 @@ final class Basin {
 
   private static final long ADOPTION_MILLIS = 60_000;
   private static final int ADOPTED_MAX = 16;
-  private static final int REPORTED_AT_ONCE = 100;
+  private static final int BACKLOG_MIN = 30;
 
   final List<Runnable> onFeederChanged = new ArrayList<>();
 
@@ -73,14 +71,13 @@ final class Basin {
   private final Attachments attachments;
   private final Runnable onLeaving;
   private final Topics topics;
-  private final Flood flood;
-  private final Unreported unreported = new Unreported();
+
   private final Map<Integer, Long> adoptedAt = new Latest<>(ADOPTED_MAX);
   private final Timers.Alarm review;
   private Link.Reliance reliance = Link.Reliance.USUAL;
   private long starvedAt = Timers.LONG_AGO;
   private int name;
-  private boolean wasSwamped;
+
   private int depth = Item.Stand.NO_DEPTH;
   private @Nullable Partner feeder;
   private int wellName;
@@ -103,7 +100,7 @@ final class Basin {
     this.partners = partners;
     this.attachments = attachments;
     this.topics = new Topics(local);
-    this.flood = new Flood(link, local.timers);
+
     this.review = local.timers.alarm(this::review);
   }
 
@@ -132,83 +129,27 @@ final class Basin {
     return topics.latestOf(room, count);
   }
 
-  /** Whether this node is behind on purpose in the rooms that it does not want. */
+  /** Whether talk leaves this radio no air to spare. */
   boolean isFlooded() {
-    return link.isLossless() && (isSwamped() || flood.hasLeftBacklog());
+    return link.isLossless() && isSwamped();
   }
 
-  /** Whether broadcasts cannot carry what is being said, or the backlog that it has left. */
+  /** Whether broadcasts cannot carry what is being said. */
   private boolean isSwamped() {
-    return isSwampedHere() || isToldOfFlood();
-  }
-
-  private boolean isSwampedHere() {
-    return topics.isSwamped() || staysForBacklog();
-  }
-
-  /**
-   * Listeners that are each behind in their own way would have their hubs broadcast the whole
-   * backlog, at no set pace. So a crowd keeps to its feeds until it has caught up, unless its own
-   * talk needs the broadcasts.
-   */
-  private boolean staysForBacklog() {
-    return wasSwamped && flood.hasLeftBacklog() && !topics.needsBroadcasts();
-  }
-
-  /**
-   * A peer's word that this node is behind can keep it from the broadcasts, but not take it off
-   * them.
-   */
-  private void reviewFlood() {
-    topics.weighOwn(link.radiosInRange(), Item.Partition.isOfNetwork(name));
-    if (topics.isSwamped() || isToldOfFlood()) {
-      wasSwamped = true;
-      // Until its neighbours have had time to say how far behind it is.
-      heardBehind();
-    } else if (!flood.hasLeftBacklog() || (feeder != null && isFloodDoubtful())) {
-      wasSwamped = false;
-    }
+    return topics.isSwamped() || isToldOfFlood();
   }
 
   private boolean isToldOfFlood() {
     return feeder != null && feeder.tie.heard().flooded() && !isFloodDoubtful();
   }
 
-  boolean hadCrowdsRush() {
-    return topics.hadCrowdsRush();
-  }
-
   boolean isDense() {
-    return flood.isDense();
+    return link.isInDenseCrowd();
   }
 
   /** Whether the peer is this node's feeder, and is working through a backlog for it. */
   boolean isSendingBacklog(Partner partner) {
     return partner == feeder && !hasTrees() && local.timers.since(caughtUpAt) < FLOW_MILLIS;
-  }
-
-  /**
-   * A phone in a pocket sights only part of a crowd. It must still compare as its feeder does,
-   * which heeds no digests.
-   */
-  void heardBehind(Partner from) {
-    if (from == feeder && !isFloodDoubtful()) flood.noteBacklog();
-    else heardBehind();
-  }
-
-  private void heardBehind() {
-    if (flood.isDense()) flood.noteBacklog();
-  }
-
-  /** A neighbour on the lane holds so many more events than this node, or fewer if negative. */
-  void heardCount(Lane lane, long more) {
-    if (isFlooded() && flood.wouldJam(more)) {
-      flood.noteBacklog();
-      // The broadcasts will not bring it, and a listener's one peer may lack it too.
-      if (lane.isBroadcast() && feeder == null && !isOnNetwork()) seekPeers();
-    }
-    for (Partner partner : partners)
-      if (partner.lane == lane && flood.wouldJam(-more)) flood.noteBacklogOf(partner);
   }
 
   boolean isOnNetwork() {
@@ -236,12 +177,6 @@ final class Basin {
     review.within(REVIEW_MILLIS);
   }
 
-  void tellBacklogs() {
-    for (Partner partner : partners)
-      if (flood.isBehind(partner)) partner.lane.send(Priority.RECONCILIATION, new Item.Behind());
-    if (feeder != null) feeder.nameSurely(unreported.take(REPORTED_AT_ONCE), Item.Tone.BULK);
-  }
-
   /** A feeder that brings nothing is not believed against a peer that knows of no flood. */
   private boolean isFloodDoubtful() {
     return local.timers.since(fedAt) > 3 * FLOW_MILLIS
@@ -252,7 +187,7 @@ final class Basin {
   }
 
   boolean isHeavy() {
-    return topics.isHeavy() || isFlooded() || flood.hasPeerBehind();
+    return topics.isHeavy() || isFlooded();
   }
 
   boolean isIdle(Partner partner) {
@@ -295,9 +230,6 @@ final class Basin {
       topics.weigh(arrival, link.radiosInRange());
     // A node that has no peer must look for one.
     if (link.isLossless() && topics.isSwamped()) review.within(REVIEW_MILLIS);
-    // A child's rooms count too: they are compared only for as long as the child stays.
-    if (!topics.own().contains(Topics.roomOf(arrival.event())))
-      unreported.add(arrival.event().id().hint(), feeder != null || isOnNetwork());
   }
 
   /** Sees to the peers that are in a basin, and takes them out of the audience. */
@@ -421,7 +353,7 @@ final class Basin {
     // On a full channel a feeder's backlog comes as a trickle, and would be lost by leaving it.
     if (local.held.hasJustCaughtUp()
         || local.timers.since(caughtUpAt) < FLOW_MILLIS
-        || partners.stream().anyMatch(partner -> partner.queue.lag() > Flood.BACKLOG_MIN))
+        || partners.stream().anyMatch(partner -> partner.queue.lag() > BACKLOG_MIN))
       topics.noteBacklog();
     Partner before = feeder;
     findPlace();
@@ -449,7 +381,7 @@ final class Basin {
     boolean feedsNobody =
         !isDense() && partners.stream().noneMatch(partner -> partner.tie.isChild());
     boolean isFar = feeder == null || depth > SWAMPED_DEPTH;
-    if (isSwampedHere() && (isOnNetwork() ? feedsNobody : isFar)) starvedAt = local.timers.now();
+    if (topics.isSwamped() && (isOnNetwork() ? feedsNobody : isFar)) starvedAt = local.timers.now();
     Link.Reliance now =
         prefersFeed()
             ? Link.Reliance.CONNECTIONS_ONLY
@@ -504,15 +436,10 @@ final class Basin {
     boolean takesPart = local.canStore() && isActive();
     int ownDepth = takesPart && isWell() ? wellDepth : Item.Stand.NO_DEPTH;
     feeder = takesPart ? nearestPeer(ownDepth) : null;
-    reviewFlood();
-    // A well is part of the flood for as long as it has a backlog to take in, or to pass on.
-    if (isOnNetwork()
-        && isFlooded()
-        && (local.held.hasJustCaughtUp() || partners.stream().anyMatch(flood::isFarBehind)))
-      heardBehind();
+
     depth = feeder == null ? ownDepth : feeder.tie.heard().depth() + 1;
     name = feeder == null ? wellName : feeder.tie.heard().basin();
-    if (feeder != null || (isInside() && isOnNetwork())) unreported.enter(name);
+
     greatestWellInReach = 0;
     for (Partner partner : partners)
       if (partner.tie.heard().depth() == 0)

@@ -3,7 +3,6 @@ package harbor.sync.mesh;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
@@ -88,7 +87,6 @@ public final class Partner {
     else if (item instanceof Item.Origin origin) mesh.heard(origin);
     else if (item instanceof Item.Routes told) heard(told);
     else if (item instanceof Item.Stand stand) heard(stand);
-    else if (item instanceof Item.Behind) mesh.basin.heardBehind(this);
     else if (item instanceof Item.Want want) tellTrees(want.hints());
   }
 
@@ -130,33 +128,25 @@ public final class Partner {
 
   /** Queues an event that a comparison has shown the peer to lack. */
   public void repair(Event event, boolean bulk, boolean carried) {
-    queue.repair(event, bulk, carried);
+    queue.repair(event, bulk);
   }
 
-  /**
-   * While the air is short, catch-up that the peer asks for waits its turn like any other.
-   *
-   * @return whether the request has been seen to
-   */
-  public boolean takesOn(Item.Want want) {
-    boolean canWait = want.bulk() && want.pieces().isEmpty();
-    if (canWait && mesh.scheduler.airShare.isShort()) return queue.answer(want.hints());
+  /** The peer has asked for these, and gets them another way. */
+  public void withdraw(Item.Want want) {
     if (lane.link.isLossless()) queue.withdraw(want.hints());
-    return false;
   }
 
   /** Whether the peer has yet to be sent so much that a comparison would only find it again. */
   public boolean isOwedBacklog(int room, boolean carried) {
-    boolean waitsLong = carried && room != HeldRooms.RECEIPTS;
-    return queue.hasBacklogOf(room) || (waitsLong && queue.unwantedCount() > Flood.BACKLOG_MIN);
+    return queue.hasBacklogOf(room);
   }
 
   boolean isInBasin() {
     return mesh.basin.isInside();
   }
 
-  boolean isTalkHeavy() {
-    return mesh.basin.isHeavy();
+  int crowd() {
+    return mesh.crowd();
   }
 
   public boolean isFeeder() {

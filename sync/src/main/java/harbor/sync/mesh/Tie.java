@@ -63,8 +63,10 @@ final class Tie {
   }
 
   boolean wants(int room) {
-    if (room == HeldRooms.RECEIPTS && !partner.isTalkHeavy()) return true;
-    return room == HeldRooms.VENUE || isTrunk() || heard.rooms().contains(room);
+    return room == HeldRooms.VENUE
+        || room == HeldRooms.RECEIPTS
+        || isTrunk()
+        || heard.rooms().contains(room);
   }
 
   /** Whether the peer wants everything, since it is on the way to others. */

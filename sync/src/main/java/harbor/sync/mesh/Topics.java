@@ -48,12 +48,8 @@ final class Topics {
   /** Half of a Bluetooth channel. */
   private static final double COPIES_BYTES_PER_SECOND_MAX = 60_000;
 
-  /** With no network, the rest of that goes to the parts of the backlog that phones exchange. */
-  private static final double SHARE_WITHOUT_NETWORK = 1 / 3.0;
-
   private static final double RUSH_PER_SECOND = 4;
-  private static final double CROWDS_RUSH_PER_SECOND = 6;
-  private static final long RUSH_MEMORY_MILLIS = 30_000;
+
   private static final long RUSH_SPAN_MILLIS = 3_000;
   private static final long CATCH_UP_MILLIS = 30_000;
   private static final int ROOMS_MAX = 256;
@@ -64,23 +60,21 @@ final class Topics {
   private final Fading foreignTalk;
   private final Fading steadyTalk;
   private final Fading bytes;
-  private final Fading ownBytes;
+
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
   private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
   private final Map<Integer, ArrayDeque<Integer>> latest = new Latest<>(ROOMS_MAX);
   private @Nullable Set<Integer> own;
-  private long crowdsRushAt = Timers.LONG_AGO;
+
   private long heavyAt = Timers.LONG_AGO;
   private long backlogAt = Timers.LONG_AGO;
   private long swampedAt = Timers.LONG_AGO;
-  private long neededBroadcastsAt = Timers.LONG_AGO;
 
   Topics(Local local) {
     this.local = local;
     this.foreignTalk = new Fading(local.timers, SPAN_MILLIS);
     this.steadyTalk = new Fading(local.timers, SPAN_MILLIS);
     this.bytes = new Fading(local.timers, BYTES_SPAN_MILLIS);
-    this.ownBytes = new Fading(local.timers, SPAN_MILLIS);
   }
 
   static int roomOf(Event event) {
@@ -104,9 +98,7 @@ final class Topics {
     }
     Fading inRoom = talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS));
     inRoom.add(1);
-    if (own().contains(room)) ownBytes.add(Math.min(event.bytes().length, COUNTED_BYTES_MAX));
-    else foreignTalk.add(1);
-    if (inRoom.perSecond() > CROWDS_RUSH_PER_SECOND) crowdsRushAt = local.timers.now();
+    if (!own().contains(room)) foreignTalk.add(1);
     // A rush in one room, or a crowd that joins the next sessions, is soon over.
     if (!own().contains(room) && isCalm(room) && event.kind() != Kind.JOIN) steadyTalk.add(1);
     // It ends at a lower rate than it begins, or talk near the limit would switch to and fro.
@@ -134,21 +126,6 @@ final class Topics {
       swampedAt = local.timers.now();
   }
 
-  /**
-   * Notes whether a copy of its own rooms' talk for each radio in range would be too much.
-   *
-   * @param fedByNetwork its feeders lead to a faster network
-   */
-  void weighOwn(int radiosInRange, boolean fedByNetwork) {
-    double most = COPIES_BYTES_PER_SECOND_MAX * (fedByNetwork ? 1 : SHARE_WITHOUT_NETWORK);
-    if (ownBytes.perSecond() * radiosInRange > most) neededBroadcastsAt = local.timers.now();
-  }
-
-  /** Whether its own rooms have lately had more talk than connections carry for such a crowd. */
-  boolean needsBroadcasts() {
-    return local.timers.since(neededBroadcastsAt) < CATCH_UP_MILLIS;
-  }
-
   List<Integer> latestOf(int room, int count) {
     List<Integer> hints = new ArrayList<>(latest.getOrDefault(room, new ArrayDeque<>()));
     return hints.subList(Math.max(0, hints.size() - count), hints.size());
@@ -174,11 +151,6 @@ final class Topics {
   /** The node is still taking in a backlog, or passing one on. */
   void noteBacklog() {
     if (isHeavy()) backlogAt = local.timers.now();
-  }
-
-  /** Whether one room has lately had more talk than any but a whole crowd makes. */
-  boolean hadCrowdsRush() {
-    return local.timers.since(crowdsRushAt) < RUSH_MEMORY_MILLIS;
   }
 
   boolean isHeavyNow() {

@@ -27,7 +27,8 @@ public final class Describer {
   private static final int SKETCH_SLACK = 14;
   private static final double LONG_ANSWER_ROUND_TRIPS = 2.2;
   private static final int PARTS = 8;
-  private static final int DIGEST_BYTES_MAX = 29;
+  private static final int DIGEST_BYTES_MAX = 31;
+  private static final int[] NEWEST_COUNTS = {16, 64, 256, 1_024};
   private static final int LISTING_OVERHEAD_BYTES = 42;
   private static final int DEPUTIES_MAX = 7;
   private static final int EVENTS_PER_DEPUTY = 200;
@@ -37,6 +38,7 @@ public final class Describer {
   private final Lane lane;
   private final Local local;
   private final HeldSet held;
+  private final Appetites appetites;
   private final int hintsPerListing;
   private long delegatedAt = Timers.LONG_AGO;
   private final ArrayDeque<Answered> answered = new ArrayDeque<>(0);
@@ -49,7 +51,8 @@ public final class Describer {
   private long repaidAt = Timers.LONG_AGO;
   private int turns;
 
-  public Describer(Lane lane, Local local) {
+  public Describer(Lane lane, Local local, Appetites appetites) {
+    this.appetites = appetites;
     this.lane = lane;
     this.local = local;
     this.held = local.held;
@@ -84,7 +87,16 @@ public final class Describer {
       if (count > 0 && local.random.nextInt(total) < count) other = gap;
     }
     if (other != null) chosen.add(other);
-    return summaryOf(chosen);
+    return summaryOf(chosen, newestOf(chosen.get(0)));
+  }
+
+  /** Each listener has kept up since some other time, so the length is drawn anew. */
+  private @Nullable Range newestOf(Range settled) {
+    boolean allIsCompared =
+        2 * held.count(settled) < appetites.limitOn(lane) && !appetites.isPartial();
+    if (allIsCompared) return null;
+    Range newest = held.tail(settled, NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)]);
+    return newest.equals(settled) ? null : newest;
   }
 
   public boolean hasDelegated() {
@@ -109,8 +121,16 @@ public final class Describer {
   }
 
   public void answer(Item.Ask ask, Neighbour asker) {
-    if (ask.brief()) answerBriefly(Math.abs((long) held.count(ask.range()) - ask.count()));
+    appetites.heard(ask.appetite(), asker);
+    long deficit = ask.count() - (long) held.count(ask.range());
+    if (!appetites.mends(asker, ask.range(), deficit)) decline(ask.range());
+    else if (ask.brief()) answerBriefly(Math.abs(deficit));
     else answerInFull(ask, asker);
+  }
+
+  /** The digest shows the asker what this node has seen: that the difference is to be let go. */
+  private void decline(Range range) {
+    if (lane.budget.affordsNames(DIGEST_BYTES_MAX)) send(summaryOf(List.of(range)));
   }
 
   private void answerBriefly(long surplus) {
@@ -232,7 +252,7 @@ public final class Describer {
       if (part.equals(rest)) break;
       rest = new Range(part.to() + 1, rest.to());
     }
-    int perFrame = Math.min(32, (lane.room() - 4) / DIGEST_BYTES_MAX);
+    int perFrame = Math.min(32, (lane.room() - 5) / DIGEST_BYTES_MAX);
     for (int at = 0; at < parts.size(); at += perFrame) {
       if (!lane.budget.affordsNames(perFrame * DIGEST_BYTES_MAX)) return;
       send(summaryOf(parts.subList(at, Math.min(parts.size(), at + perFrame))));
@@ -253,11 +273,24 @@ public final class Describer {
   }
 
   private Item.Summary summaryOf(List<Range> ranges) {
+    return summaryOf(ranges, null);
+  }
+
+  private Item.Summary summaryOf(List<Range> ranges, @Nullable Range newest) {
     int salt = HeldSet.drawSalt(local.random);
     List<Item.Digest> digests = new ArrayList<>();
-    for (Range range : ranges)
-      digests.add(new Item.Digest(range, held.count(range), held.hash(range, salt)));
-    return new Item.Summary(salt, digests);
+    for (Range range : ranges) digests.add(digestOf(range, salt));
+    return new Item.Summary(
+        salt,
+        digests,
+        newest == null ? null : digestOf(newest, salt),
+        appetites.own(lane, ranges.get(0)));
+  }
+
+  private Item.Digest digestOf(Range range, int salt) {
+    int count = held.count(range);
+    return new Item.Digest(
+        range, count, held.hash(range, salt), local.isServer ? count : held.deliveredCount(range));
   }
 
   private void send(Item item) {

@@ -109,6 +109,10 @@ public final class HomeLag {
     if (isHome(speaker) && stocktake != null) stocktake.prove(range, lacking);
   }
 
+  void waive(Neighbour speaker) {
+    if (isHome(speaker)) clear();
+  }
+
   private Stocktake fallBehind() {
     Stocktake open = stocktake == null ? begin() : stocktake;
     behind = true;

@@ -20,6 +20,7 @@ final class Inquiry {
   private final Neighbour speaker;
   private final Local local;
   private final Fetcher fetcher;
+  private final Appetites appetites;
   private final Timers.Alarm turn;
   private List<Range> open = new ArrayList<>();
   private long askedAt = Timers.LONG_AGO;
@@ -40,7 +41,8 @@ final class Inquiry {
   private int tries;
   private int deferrals;
 
-  Inquiry(Neighbour speaker, Local local, Fetcher fetcher) {
+  Inquiry(Neighbour speaker, Local local, Fetcher fetcher, Appetites appetites) {
+    this.appetites = appetites;
     this.speaker = speaker;
     this.local = local;
     this.fetcher = fetcher;
@@ -104,6 +106,11 @@ final class Inquiry {
     }
   }
 
+  /** Whatever was asked about this range and more has had its answer. */
+  void letGo(Range range) {
+    open.removeIf(each -> each.contains(range.from()));
+  }
+
   void lead() {
     leads = true;
     answered = true;
@@ -156,7 +163,13 @@ final class Inquiry {
       askedAt = local.timers.now();
       deferrals = 0;
       for (Range range : brief ? open.subList(0, 1) : open) {
-        Item ask = new Item.Ask(speaker.address(), range, local.held.count(range), brief);
+        Item ask =
+            new Item.Ask(
+                speaker.address(),
+                range,
+                local.held.count(range),
+                brief,
+                appetites.own(speaker.lane, range));
         boolean pays = farBehind && (tries > 1 || doubt.isGrave());
         for (int i = pays ? fetcher.copiesThatPay() : 1; i > 0; i--)
           speaker.lane.send(Priority.CONTROL, ask);

@@ -32,14 +32,6 @@ import org.jspecify.annotations.Nullable;
  * all.
  */
 public final class Reconciler {
-  /** Where a comparison of everything would find events that are missing on purpose. */
-  public interface Scope {
-    /** Whether a feed is bringing what this node lacks. */
-    boolean isFed(Lane lane);
-
-    /** Whether only single rooms may be compared: see {@link RoomReconciler}. */
-    boolean isByRoom(Lane lane);
-  }
 
   private static final int SLIGHT = 8;
   private static final long STRANGER_MILLIS = 10_000;
@@ -57,7 +49,8 @@ public final class Reconciler {
   private final HomeLag homeLag;
   private final Shortfall shortfall;
   private final IntPredicate isAtHand;
-  private final Scope scope;
+  private final Appetites appetites;
+  private final Appetites.Air air;
   private final Map<Neighbour, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<Integer, Integer> guesses = new Latest<>(64);
   private final Map<DeviceId, Integer> inquiriesWhileFull = new Latest<>(256);
@@ -73,8 +66,10 @@ public final class Reconciler {
   /**
    * @param isAtHand whether an event has come, and waits to be stored
    */
-  public Reconciler(Local local, Fetcher fetcher, IntPredicate isAtHand, Scope scope) {
-    this.scope = scope;
+  public Reconciler(
+      Local local, Fetcher fetcher, IntPredicate isAtHand, Appetites appetites, Appetites.Air air) {
+    this.appetites = appetites;
+    this.air = air;
     this.local = local;
     this.held = local.held;
     this.fetcher = fetcher;
@@ -176,7 +171,8 @@ public final class Reconciler {
   }
 
   private void suspectBacklog(Neighbour neighbour) {
-    if (neighbour.lane.isBusy()
+    if (appetites.isApart(neighbour)
+        || neighbour.lane.isBusy()
         || neighbour.lane.isCongested()
         || isInquiring()
         || fetcher.credibleBulkCount() > 3 * SLIGHT
@@ -199,6 +195,66 @@ public final class Reconciler {
   public void supplied(Neighbour neighbour) {
     shortfall.supplied(neighbour);
     if (neighbour.isSpeaker() && held.hasJustCaughtUp()) supplier = neighbour;
+  }
+
+  /** See {@link Appetites#isPartial}. */
+  public boolean isPartial() {
+    return appetites.isPartial();
+  }
+
+  /**
+   * Every summary passes through here first. Returns it without the digests that are let go, so
+   * that nothing takes those for a sign that this node is behind.
+   */
+  public Item.Summary narrow(Item.Summary summary, Neighbour speaker) {
+    appetites.heard(summary.appetite(), speaker);
+    List<Item.Digest> heeded = new ArrayList<>();
+    for (Item.Digest digest : summary.digests()) {
+      if (heeds(digest, summary.salt(), speaker)) {
+        heeded.add(digest);
+        continue;
+      }
+      letGo(digest.range(), speaker);
+      Item.Digest newest = summary.newest();
+      if (heeded.isEmpty() && newest != null && heeds(newest, summary.salt(), speaker))
+        heeded.add(newest);
+      if (!local.isServer || !isInquiringOf(speaker)) break;
+    }
+    return new Item.Summary(summary.salt(), heeded, null, summary.appetite());
+  }
+
+  /** Whether a listing concerns this node. A partial one reads only those that it has asked for. */
+  public boolean heeds(Item.Listing listing, Neighbour speaker) {
+    return local.isServer
+        || !isPartial()
+        || isInquiringOf(speaker)
+        || local.self().equals(listing.asker());
+  }
+
+  private boolean heeds(Item.Digest digest, int salt, Neighbour speaker) {
+    Range range = digest.range();
+    long deficit = digest.count() - (long) held.count(range);
+    if (deficit != 0 || held.hash(range, salt) != digest.hash())
+      return appetites.mends(speaker, range, deficit);
+    if (digest.count() > 0) appetites.noteMatch(speaker, range);
+    held.deliver(range, digest.delivered());
+    return true;
+  }
+
+  /** A server proves nothing by a phone that holds little. A phone has nothing more to prove. */
+  private void letGo(Range range, Neighbour speaker) {
+    comparisonCount++;
+    appetites.noteLetGo(speaker);
+    Inquiry inquiry = inquiries.get(speaker);
+    if (local.isServer) {
+      if (inquiry != null) inquiry.explained(range);
+      stocktakes.makeDo(speaker);
+    } else {
+      if (inquiry != null) inquiry.letGo(range);
+      stocktakes.waive(speaker);
+      homeLag.waive(speaker);
+      shortfall.holdsOnly(speaker, Set.of());
+    }
   }
 
   public void heard(Item.Summary summary, Neighbour speaker) {
@@ -243,6 +299,14 @@ public final class Reconciler {
     }
     Set<Integer> surplus = new LinkedHashSet<>(mine);
     listing.hints().forEach(surplus::remove);
+    if (!appetites.admits(speaker, listing.range(), lacking, surplus)) {
+      if (local.isServer) for (int hint : lacking) want(hint, speaker, listing.deputy(), 0);
+      else if (appetites.isServer(speaker)) offer(surplus, lane, asked && leads);
+      letGo(local.isServer ? listing.range() : Range.ALL, speaker);
+      if (!local.isServer && inquiries.containsKey(speaker))
+        inquiries.get(speaker).explained(Range.ALL);
+      return false;
+    }
     // A few may be this node's loss alone.
     long patience = lacking.size() < SLIGHT ? 0 : lane.floor.patienceMillis();
     for (int hint : lacking) want(hint, speaker, listing.deputy(), patience);
@@ -347,7 +411,7 @@ public final class Reconciler {
   private void crossCheck(Neighbour source) {
     // What a feed has yet to send is most likely in its queue, with much that was never asked for.
     if (isInquiring()
-        || scope.isFed(source.lane)
+        || isPartial()
         || source.lane.isCongested()
         || local.timers.since(crossCheckedAt) < SUSPICION_GAP_MILLIS) return;
     crossCheckedAt = local.timers.now();
@@ -453,13 +517,15 @@ public final class Reconciler {
   /** A sketch is blind to two events with one hint, so what it has failed to end goes by ranges. */
   private boolean fitsSketch(Item.Digest digest, int salt, int deficit, Neighbour speaker) {
     int hintSum = (int) (digest.hash() - held.hash(digest.range(), salt));
-    return Drawers.suit(Math.abs((long) deficit), digest.count())
+    return (digest.range().from() == 0 || !appetites.isApart(speaker))
+        && Drawers.suit(Math.abs((long) deficit), digest.count())
         && hintSum != 0
         && !stalemates.isStubborn(speaker.device, hintSum);
   }
 
   private void inquire(Neighbour speaker, Range range, int deficit, boolean fitsSketch) {
-    if (scope.isByRoom(speaker.lane)) return;
+    // The answer is known, unless a stocktake has yet to hear it.
+    if ((air.isSwamped(speaker.lane) && !local.isServer && !isTakingStock())) return;
     // Whoever is guided finds the differences itself, and needs its share of the air for requests.
     if (speaker.lane.floor.isLeftToTour() || (speaker.isGuided() && deficit <= 0)) return;
     inquiries.values().removeIf(inquiry -> !inquiry.isOpen());
@@ -467,12 +533,16 @@ public final class Reconciler {
     int places = speaker.isSpeaker() ? 2 * INQUIRIES_MAX : INQUIRIES_MAX;
     if (inquiries.size() >= places && !inquiries.containsKey(speaker)) return;
     if (!inquiries.containsKey(speaker) && !mayInquire(speaker.device)) return;
-    Inquiry inquiry = inquiries.computeIfAbsent(speaker, each -> new Inquiry(each, local, fetcher));
+    Inquiry inquiry =
+        inquiries.computeIfAbsent(speaker, each -> new Inquiry(each, local, fetcher, appetites));
 
     boolean slight = Math.abs(deficit) < SLIGHT;
     // After a split, what the speaker left out as unsettled is missing here too.
     inquiry.differs(
-        slight || inquiry.isOpen() ? range : Range.ALL, slight, deficit > 0, fitsSketch);
+        slight || inquiry.isOpen() || appetites.isApart(speaker) ? range : Range.ALL,
+        slight,
+        deficit > 0,
+        fitsSketch);
   }
 
   /** A full node will never agree with anyone, but may hold what nobody else does. */

@@ -26,12 +26,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** How rooms that nobody there has joined reach the phones of a crowd. This node has two peers. */
+/** How a backlog reaches the phones of a crowd. This node has two peers. */
 class CrowdedFeedTest {
   private static final EventId WANTED = new EventId(1L << 32, 0, 0);
-  private static final EventId CARRIED = new EventId(2L << 32, 0, 0);
 
-  /** One peer's share of the air, among twenty radios. */
+  /** The least that one peer must get of a free channel, among twenty radios. */
   private static final int SHARE_BYTES_PER_SECOND = 1_250;
 
   private final Bench bench = new Bench();
@@ -41,8 +40,8 @@ class CrowdedFeedTest {
   private final Partner first = mesh.add(bench.lane(radio, 1, channel));
   private final Partner second = mesh.add(bench.lane(radio, 2, channel));
   private int radiosInRange = 20;
-  private OptionalInt partition = OptionalInt.of(1);
-  private Link.Reliance reliance = Link.Reliance.USUAL;
+  private final OptionalInt partition = OptionalInt.of(1);
+
   private boolean lossless = true;
   private int clock;
   private int sentBytes;
@@ -51,15 +50,7 @@ class CrowdedFeedTest {
   @Test
   void aChildGetsItsWholeShare() {
     oweABacklog();
-    assertThat(bytesPerSecond(60, 0))
-        .isBetween(SHARE_BYTES_PER_SECOND * 97 / 100, SHARE_BYTES_PER_SECOND * 103 / 100);
-  }
-
-  @Test
-  void oneWantedEventHoldsUpTheRestOnlyBriefly() {
-    oweABacklog();
-    first.queue.owe(store(WANTED), true);
-    assertThat(bytesPerSecond(10, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+    assertThat(bytesPerSecond(60, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND * 97 / 100);
   }
 
   @Test
@@ -165,7 +156,7 @@ class CrowdedFeedTest {
     oweABacklog();
     Random random = new Random(1);
     for (int minute = 0; minute < 20; minute++) {
-      for (int i = 0; i < 700; i++) first.queue.owe(store(CARRIED), true);
+      for (int i = 0; i < 700; i++) first.queue.owe(store(WANTED), true);
       sentBytes = 0;
       for (int step = 0; step < 60; step++) {
         stamp(random.nextBoolean() ? first : second, random.nextInt(1_500));
@@ -176,45 +167,13 @@ class CrowdedFeedTest {
     }
   }
 
-  @Test
-  void aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes() {
-    radiosInRange = 10;
-    partition = OptionalInt.empty();
-    hear(first, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
-    hear(second, new Item.Stand(1, 1, Item.Role.NONE, false, List.of()));
-    bench.pass(5_000);
-    mesh.spread(new Arrival(store(WANTED), speak(first), false, false, 1));
-
-    hear(second, new Item.Behind());
-    assertThat(mesh.isFlooded()).isFalse();
-    hear(first, new Item.Behind());
-    assertThat(mesh.isFlooded()).isTrue();
-
-    // A feeder that brings nothing cannot keep it from comparing everything with the other peer.
-    for (int round = 0; round < 20; round++) {
-      hear(first, new Item.Behind());
-      bench.pass(6_000);
-    }
-    assertThat(mesh.isFlooded()).isFalse();
-  }
-
-  @Test
-  void aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile() {
-    bench.pass(5_000);
-    hear(first, new Item.Behind());
-    mesh.heardCount(bench.broadcastLane(), 1_000);
-    bench.pass(2_000);
-    assertThat(reliance).isEqualTo(Link.Reliance.MORE_CONNECTIONS);
-    bench.pass(65_000);
-    assertThat(reliance).isEqualTo(Link.Reliance.USUAL);
-  }
-
   /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
   private void oweABacklog() {
     hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
     bench.pass(5_000);
-    for (int i = 0; i < 3_000; i++) first.queue.owe(store(CARRIED), true);
+    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
     bytesPerSecond(30, 0);
+    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
   }
 
   /** What is sent while every frame comes so much later than at first. */
@@ -304,11 +263,6 @@ class CrowdedFeedTest {
     @Override
     public boolean isLossless() {
       return lossless;
-    }
-
-    @Override
-    public void setReliance(Reliance now) {
-      reliance = now;
     }
 
     @Override

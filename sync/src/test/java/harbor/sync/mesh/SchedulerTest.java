@@ -63,19 +63,18 @@ class SchedulerTest {
   }
 
   @Test
-  void whatOnePeerWantsGoesBeforeWhatAnotherOnlyCarries() {
-    List<Event> carried = owe(first, CARRIED, 20);
+  void aPeerIsNeverSentTheBacklogOfARoomThatItDoesNotWant() {
+    owe(first, CARRIED, 20);
     List<Event> wanted = owe(second, WANTED, 20);
-    passUntilSent(40);
-    assertThat(sent.subList(0, 20)).extracting(Sent::event).isEqualTo(wanted);
-    assertThat(sentTo(first)).isEqualTo(carried);
+    bench.pass(600_000);
+    assertThat(sent).extracting(Sent::event).isEqualTo(wanted);
   }
 
   @Test
-  void aRoomThatThePeerJoinsMovesAhead() {
+  void aRoomThatThePeerJoinsDoesNotWaitBehindAnother() {
     owe(first, WANTED, 60);
-    List<Event> joined = owe(first, CARRIED, 10);
     want(first, CARRIED);
+    List<Event> joined = owe(first, CARRIED, 10);
     passUntilSent(20);
     assertThat(sentTo(first)).containsAll(joined);
   }
@@ -90,14 +89,26 @@ class SchedulerTest {
   }
 
   @Test
-  void aHoldStopsOnlyWhatIsCarriedAndEndsByItself() {
-    mesh.scheduler.holdSpare();
-    Event carried = talk(first, CARRIED);
-    List<Event> wanted = owe(first, WANTED, 1);
-    bench.pass(3_000);
-    assertThat(sentTo(first)).isEqualTo(wanted);
+  void otherRoomsTalkGoesOnlyWhileNothingWantedWaitsAndIsNeverOwed() {
+    List<Event> wanted = owe(first, WANTED, 20);
+    talk(first, CARRIED);
     bench.pass(120_000);
+    assertThat(sentTo(first)).isEqualTo(wanted);
+    Event carried = talk(first, CARRIED);
+    bench.pass(500);
     assertThat(sentTo(first)).endsWith(carried);
+  }
+
+  @Test
+  void inACrowdOtherRoomsTalkKeepsToASmallShare() {
+    radiosInRange = 100;
+    for (int second = 0; second < 200; second++) {
+      talk(first, CARRIED);
+      bench.pass(1_000);
+    }
+    bench.pass(600_000);
+    int bytes = sentTo(first).stream().mapToInt(event -> event.bytes().length).sum();
+    assertThat(bytes * radiosInRange / 200).isBetween(7_000, 9_500);
   }
 
   @Test
@@ -133,41 +144,13 @@ class SchedulerTest {
   }
 
   @Test
-  void afterARushInAJammedCrowdCatchUpKeepsASmallShareAndIsQuickAgainAMinuteLater() {
+  void lateRepairsOfARushKeepToTheRateAndNewTalkDoesNot() {
     radiosInRange = 100;
-    List<Event> asked = new ArrayList<>();
-    while (asked.size() < 30) asked.add(store(message(WANTED), true));
-    for (int i = 0; i < 30; i++)
-      mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
-    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
-    List<Integer> hints = asked.stream().map(event -> event.id().hint()).toList();
-    assertThat(first.takesOn(new Item.Want(null, hints, List.of(), true, Item.Manner.PLAIN)))
-        .isTrue();
-    for (int second = 0; second < 60; second++) {
-      mesh.overheardQueue(1_000);
-      bench.pass(1_000);
-      if (second == 20) assertThat(sentTo(first)).hasSizeBetween(10, 22);
-    }
-    assertThat(sentTo(first)).isEqualTo(asked);
-
-    bench.pass(60_000);
-    assertThat(mesh.scheduler.airShare.isShort()).isFalse();
-  }
-
-  @Test
-  void lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot() {
-    radiosInRange = 100;
-    for (int i = 0; i < 30; i++)
-      mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
-    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
     Lane air = bench.broadcastLane();
     bench.local.ages.keepTimeBy(millis -> true);
-    for (int second = 0; second < 10; second++) {
-      for (int i = 0; i < 3; i++) hearOn(air, message(WANTED));
-      mesh.overheardQueue(1_000);
-      bench.pass(1_000);
-    }
-    assertThat(sentTo(first)).hasSizeBetween(1, 15);
+    for (int i = 0; i < 100; i++) hearOn(air, message(WANTED));
+    bench.pass(1_000);
+    assertThat(sentTo(first)).hasSizeBetween(1, 29);
 
     bench.local.ages.keepTimeBy(millis -> false);
     Event talk = message(WANTED);

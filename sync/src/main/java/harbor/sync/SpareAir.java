@@ -1,0 +1,41 @@
+package harbor.sync;
+
+import harbor.sync.lane.Lane;
+import harbor.sync.reconcile.Appetites;
+
+/** What this node's links show of the air that is left for rooms which nobody here wants. */
+final class SpareAir implements Appetites.Air {
+  private final Ports ports;
+
+  SpareAir(Ports ports) {
+    this.ports = ports;
+  }
+
+  @Override
+  public int copies(Lane lane) {
+    if (lane.isBroadcast() && !lane.isSlow()) return 1;
+    Port connections =
+        lane.isBroadcast() ? ports.connectionsOn(lane.link.medium()) : ports.of(lane.link);
+    return Math.max(lane.crowd.size(), connections == null ? 1 : connections.mesh.crowd());
+  }
+
+  @Override
+  public boolean isSwamped(Lane lane) {
+    Port connections = ports.connectionsOn(lane.link.medium());
+    if (connections == null || !connections.mesh.isFlooded()) return false;
+    boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
+    return !lane.isBroadcast() || (lane.isSlow() && hasOtherWay);
+  }
+
+  @Override
+  public boolean servesAllAtOnce(Lane lane) {
+    Station station = ports.of(lane.link).stations.get(lane.peer);
+    return lane.isBroadcast() && station != null && !station.leavesCatchUpToConnections();
+  }
+
+  @Override
+  public boolean isFed() {
+    for (Port port : ports.all()) if (port.mesh.isFed()) return true;
+    return false;
+  }
+}

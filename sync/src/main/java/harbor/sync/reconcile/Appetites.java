@@ -1,0 +1,161 @@
+package harbor.sync.reconcile;
+
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Timers;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+
+/**
+ * Which differences between two stores are mended. A server gets all that it lacks. A phone gets it
+ * only if spare air carries the whole difference. A larger one is let go, and nobody owes it: a
+ * phone pulls its own rooms, and what no server has yet travels as cargo.
+ *
+ * <p>Each digest is judged by itself, so a false count voids nothing but the digest that has it.
+ */
+public final class Appetites {
+  /** What this node knows of the air on its lanes. */
+  public interface Air {
+    /** How many nodes would each need a copy of their own, if all lacked the same. At least 1. */
+    int copies(Lane lane);
+
+    /** Whether talk leaves no air to spare. */
+    boolean isSwamped(Lane lane);
+
+    /** Whether what this node has missed while it listened is best broadcast once, for all. */
+    boolean servesAllAtOnce(Lane lane);
+
+    /** Whether a feeder is leaving out the rooms that this node does not want. */
+    boolean isFed();
+  }
+
+  /** So many copies of an event take about ten seconds of a Bluetooth channel. */
+  private static final int COPIES_MAX = 5_000;
+
+  private static final long REFILL_MILLIS = 120_000;
+  private static final long LISTINGS_MEMORY_MILLIS = 60_000;
+  private static final long ABANDONED_MILLIS = 300_000;
+
+  /** How this node's store stands to one neighbour's. */
+  private static final class Standing {
+    Item.Appetite appetite = Item.Appetite.WIDEST;
+    boolean apart;
+    Set<Integer> listed = Set.of();
+    long listedAt = Timers.LONG_AGO;
+    long abandonedAt = Timers.LONG_AGO;
+    long abandonedTo;
+  }
+
+  private final Local local;
+  private final Air air;
+  private final Map<Neighbour, Standing> standings = new WeakHashMap<>();
+  private final Fading taken;
+
+  /** The earliest start of a digest that has matched: from there on, this node has kept up. */
+  private long levelFrom = Long.MAX_VALUE;
+
+  private boolean partial;
+
+  public Appetites(Local local, Air air) {
+    this.local = local;
+    this.air = air;
+    this.taken = new Fading(local.timers, REFILL_MILLIS);
+  }
+
+  /** Whether it lacks events on purpose, so that digests do not vouch for its own rooms. */
+  public boolean isPartial() {
+    return partial || air.isFed();
+  }
+
+  /** Whether the last comparison of whole stores with this neighbour was let go. */
+  public boolean isApart(Neighbour neighbour) {
+    Standing standing = standings.get(neighbour);
+    return standing != null && standing.apart;
+  }
+
+  /** Whether the neighbour has said that it is a gateway or a home server. */
+  public boolean isServer(Neighbour neighbour) {
+    Standing standing = standings.get(neighbour);
+    return standing != null && standing.appetite.wantsAll();
+  }
+
+  /** An old event of a room that this node does not want has come. */
+  public void noteTaken() {
+    taken.add(1);
+  }
+
+  Item.Appetite own(Lane lane, Range range) {
+    boolean isShared = range.from() >= levelFrom && air.servesAllAtOnce(lane);
+    int spare = air.isSwamped(lane) ? 0 : COPIES_MAX / (isShared ? 1 : air.copies(lane));
+    int left = local.isServer ? spare : Math.max(0, spare - (int) taken.count());
+    return new Item.Appetite(left, local.isServer);
+  }
+
+  /** The largest difference that a newcomer to the lane would mend. */
+  int limitOn(Lane lane) {
+    return COPIES_MAX / air.copies(lane);
+  }
+
+  void heard(Item.Appetite appetite, Neighbour neighbour) {
+    of(neighbour).appetite = appetite;
+  }
+
+  /** Whether to look into a range in which the neighbour holds so many more events, or fewer. */
+  boolean mends(Neighbour neighbour, Range range, long deficit) {
+    Standing standing = of(neighbour);
+    boolean theyWantAll = standing.appetite.wantsAll();
+    if (local.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
+    if (range.from() <= standing.abandonedTo
+        && local.timers.since(standing.abandonedAt) < ABANDONED_MILLIS) return false;
+    return Math.max(1, Math.abs(deficit)) <= limit(neighbour, range);
+  }
+
+  /**
+   * Counts can be near and stores far apart, which only listings show. Returns whether all that
+   * those have lately shown a phone to lack is still little enough.
+   */
+  boolean admits(
+      Neighbour neighbour, Range range, Set<Integer> lacking, Collection<Integer> surplus) {
+    Standing standing = of(neighbour);
+    if (local.timers.since(standing.listedAt) > LISTINGS_MEMORY_MILLIS)
+      standing.listed = new HashSet<>();
+    standing.listedAt = local.timers.now();
+    int limit = limit(neighbour, range) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
+    if (standing.listed.size() <= limit) {
+      if (!local.isServer) standing.listed.addAll(lacking);
+      if (!standing.appetite.wantsAll()) standing.listed.addAll(surplus);
+    }
+    if (standing.listed.size() <= limit) return true;
+    standing.abandonedAt = local.timers.now();
+    standing.abandonedTo = range.from();
+    return false;
+  }
+
+  void noteMatch(Neighbour neighbour, Range range) {
+    levelFrom = Math.min(levelFrom, range.from());
+    if (range.from() > 0 || 2L * local.held.count(range) < local.held.size()) return;
+    partial = false;
+    of(neighbour).apart = false;
+  }
+
+  void noteLetGo(Neighbour neighbour) {
+    partial = true;
+    of(neighbour).apart = true;
+  }
+
+  /** Either end may be the one that knows of a crowd. */
+  private int limit(Neighbour neighbour, Range range) {
+    return Math.min(own(neighbour.lane, range).events(), of(neighbour).appetite.events());
+  }
+
+  private Standing of(Neighbour neighbour) {
+    return standings.computeIfAbsent(neighbour, each -> new Standing());
+  }
+}
