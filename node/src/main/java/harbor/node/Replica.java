@@ -483,6 +483,7 @@ public final class Replica {
     deliveries.note(own);
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) sync.seekCustody(own.id());
     else sync.hasLeft(own.id());
+    sync.setAwaitsHome(own.id(), own.delivery() != Delivery.REACHED_HOME);
   }
 
   private Sync sync() {

@@ -11,6 +11,7 @@ import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
 import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
+import harbor.sync.custody.ReceiptFinder;
 import harbor.sync.custody.Receipted;
 import harbor.sync.custody.Reminder;
 import harbor.sync.fetch.Listener;
@@ -55,6 +56,7 @@ public final class Sync {
   private final SpareAir air;
   private final Appetites appetites;
   private final Porter porter;
+  private final ReceiptFinder receiptFinder;
   private final Claimant claimant;
   private final Recall recall;
   private final Reminder reminder;
@@ -78,6 +80,7 @@ public final class Sync {
     appetites = new Appetites(local, air);
     gatherer = new Gatherer(local, notary, this::stationOf, appetites, air);
     porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways);
+    receiptFinder = new ReceiptFinder(local, appetites::isPartial, ports::ways);
     custodian = new Custodian(local, gatherer.fetcher, appetites::isPartial);
     claimant = new Claimant(local, this::custodians);
     recall = new Recall(local, this::lanes, ports.links());
@@ -205,8 +208,10 @@ public final class Sync {
         continue;
       }
       station.lane.budget.open(item);
-      if (item instanceof Item.Listing listing && !gatherer.reconciler.heeds(listing, from))
+      if (item instanceof Item.Listing listing && !gatherer.reconciler.heeds(listing, from)) {
+        if (!from.isApart()) gatherer.reconciler.noteGaps(item, from);
         continue;
+      }
       if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
         gatherer.reconciler.heardHub(from);
@@ -340,6 +345,8 @@ public final class Sync {
       guide.answer(question, from, station.server);
     } else if (item instanceof Item.Stops page) {
       visitor.heard(page, from);
+    } else if (item instanceof Item.Awaited question) {
+      receiptFinder.heard(question, from);
     } else if (item instanceof Item.Claim claim) {
       custodian.pressed(claim.hint(), from);
       gatherer.heardOf(claim.hint(), from, false, 0);
@@ -432,6 +439,7 @@ public final class Sync {
       else local.held.add(arrival.event(), !arrival.bulk());
       local.rooms.add(arrival.event());
       gatherer.fetcher.got(arrival.event().id().hint());
+      receiptFinder.stored(arrival.event());
       if (arrival.event() instanceof Enrolment enrolment)
         gatherer.intake.enrolled(enrolment.device());
     }
@@ -521,6 +529,11 @@ public final class Sync {
   /** Presses for a receipt for an own event, until {@link #hasLeft}. */
   public void seekCustody(EventId id) {
     claimant.add(id);
+  }
+
+  /** Whether an own event has yet to be named by a receipt of the home server. */
+  public void setAwaitsHome(EventId id, boolean awaits) {
+    receiptFinder.setAwaited(id.hint(), awaits);
   }
 
   public void hasLeft(EventId id) {

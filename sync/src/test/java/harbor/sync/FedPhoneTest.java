@@ -89,8 +89,8 @@ class FedPhoneTest {
       rig.hear(radio, Samples.GATEWAY, new Item.Slice(null, elsewhere(i).bytes(), false, false, 0));
       rig.pass(1_000);
     }
-    assertThat(radio.sent(Item.Have.class))
-        .anyMatch(have -> have.hints().contains(said.id().hint()));
+    assertThat(radio.sent(Item.Offer.class))
+        .anyMatch(offer -> offer.hints().contains(said.id().hint()));
   }
 
   @Test

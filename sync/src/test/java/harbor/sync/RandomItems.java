@@ -99,6 +99,7 @@ public final class RandomItems {
     List<Integer> hints = new ArrayList<>(some(Item.Manifest.SUMS_MAX - 1, this::hint));
     hints.add(hint());
     if (flag()) return new Item.Manifest(to(), flag(), flag(), range(), hints);
+    if (flag()) return new Item.Awaited(to(), hints);
     return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
   }
 

@@ -17,9 +17,9 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,11 @@ public final class Porter {
    * @param to null for a hub, which speaks to the hubs and servers around it
    * @param leadsUp a server is more likely that way than any other
    */
-  public record Way(Lane lane, @Nullable Neighbour to, boolean leadsUp) {}
+  public record Way(Lane lane, @Nullable Neighbour to, boolean leadsUp) {
+    @Nullable DeviceId address() {
+      return to == null ? null : to.address();
+    }
+  }
 
   private static final long ROUND_MILLIS = 15_000;
 
@@ -61,7 +65,7 @@ public final class Porter {
   private final Appetites appetites;
   private final Appetites.Air air;
   private final Supplier<List<Way>> ways;
-  private final Map<Lane, Said> said = new WeakHashMap<>();
+  private final Map<Lane, Said> said = new HashMap<>();
   private final Timers.Alarm round;
   private final Timers.Alarm reply;
   private final Fading fetched;
@@ -108,6 +112,7 @@ public final class Porter {
 
   private void runRound() {
     round.after(ROUND_MILLIS);
+    said.keySet().removeIf(lane -> !lane.isOpen());
     List<Way> all = ways.get();
     boolean hasWayUp = all.stream().anyMatch(Way::leadsUp);
     boolean isPartial = appetites.isPartial();
@@ -118,7 +123,7 @@ public final class Porter {
     List<Integer> cargo = local.held.cargo(range);
     for (Way way : all) {
       if (!isDue(way, cargo.hashCode())) continue;
-      DeviceId to = way.to() == null ? null : way.to().address();
+      DeviceId to = way.address();
       if (cargo.size() <= Item.Offer.HINTS_MAX)
         send(new Item.Offer(to, isCutOff(), cargo), way.lane());
       else {

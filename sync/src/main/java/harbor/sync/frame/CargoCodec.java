@@ -12,6 +12,7 @@ final class CargoCodec {
   private static final int MANIFEST = 20;
   private static final int OFFER = 21;
   private static final int DELIVERED = 22;
+  private static final int AWAITED = 19;
 
   private static final int NAMES_DEVICE = 0x80;
   private static final int CUT_OFF = 1;
@@ -20,7 +21,7 @@ final class CargoCodec {
   private CargoCodec() {}
 
   static boolean knows(int kind) {
-    return kind >= MANIFEST && kind <= DELIVERED;
+    return kind >= AWAITED && kind <= DELIVERED;
   }
 
   static Item unwrap(Item.Extension extension) {
@@ -43,6 +44,11 @@ final class CargoCodec {
       Fields.hints(offer.hints(), out);
       return new Item.Extension(OFFER, out.toBytes());
     }
+    if (item instanceof Item.Awaited awaited) {
+      head(awaited.to(), 0, out);
+      Fields.hints(awaited.hints(), out);
+      return new Item.Extension(AWAITED, out.toBytes());
+    }
     Fields.hints(((Item.Delivered) item).hints(), out);
     return new Item.Extension(DELIVERED, out.toBytes());
   }
@@ -50,9 +56,10 @@ final class CargoCodec {
   private static Item read(int kind, WireReader in) {
     if (kind == DELIVERED) return new Item.Delivered(Fields.hints(in));
     int flags = in.u8();
-    int known = NAMES_DEVICE | CUT_OFF | (kind == MANIFEST ? REPLY : 0);
+    int known = NAMES_DEVICE | (kind == AWAITED ? 0 : CUT_OFF) | (kind == MANIFEST ? REPLY : 0);
     Malformed.unless((flags & ~known) == 0, Flaw.BAD_SHAPE);
     DeviceId to = (flags & NAMES_DEVICE) != 0 ? DeviceId.read(in) : null;
+    if (kind == AWAITED) return new Item.Awaited(to, Fields.hints(in));
     boolean cutOff = (flags & CUT_OFF) != 0;
     return kind == OFFER
         ? new Item.Offer(to, cutOff, Fields.hints(in))

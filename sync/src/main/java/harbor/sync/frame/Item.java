@@ -253,6 +253,13 @@ public sealed interface Item {
     }
   }
 
+  /** Name me the home server's receipts for these events. */
+  record Awaited(@Nullable DeviceId to, List<Integer> hints) implements Cargo, Addressed {
+    public Awaited {
+      Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
   /** A server has these. */
   record Delivered(List<Integer> hints) implements Cargo {
     public Delivered {

@@ -21,6 +21,7 @@ public final class Neighbour {
 
   public final Lane lane;
   public final DeviceId device;
+  private @Nullable Standing standing;
   final Distance distance = new Distance();
 
   private final Timers timers;
@@ -127,5 +128,21 @@ public final class Neighbour {
   /** Whether it last said that it is a hub or a bridge. */
   public boolean isSpeaker() {
     return speaker;
+  }
+
+  /** Made when it is first wanted, since most neighbours in a crowd are never compared with. */
+  public Standing standing() {
+    if (standing == null) standing = new Standing();
+    return standing;
+  }
+
+  /** Whether the last comparison of whole stores with it was let go. */
+  public boolean isApart() {
+    return standing != null && standing.apart;
+  }
+
+  /** Whether it has said that it is a gateway or a home server. */
+  public boolean saysServer() {
+    return standing != null && standing.appetite.wantsAll();
   }
 }

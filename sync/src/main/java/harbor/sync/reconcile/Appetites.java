@@ -5,13 +5,12 @@ import harbor.sync.frame.Range;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Standing;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 
 /**
  * Which differences between two stores are mended. A server gets all that it lacks. A phone gets it
@@ -43,25 +42,20 @@ public final class Appetites {
   private static final long LISTINGS_MEMORY_MILLIS = 60_000;
   private static final long ABANDONED_MILLIS = 300_000;
 
-  /** How this node's store stands to one neighbour's. */
-  private static final class Standing {
-    Item.Appetite appetite = Item.Appetite.WIDEST;
-    boolean apart;
-    Set<Integer> listed = Set.of();
-    long listedAt = Timers.LONG_AGO;
-    long abandonedAt = Timers.LONG_AGO;
-    long abandonedTo;
-  }
-
   private final Local local;
   private final Air air;
-  private final Map<Neighbour, Standing> standings = new WeakHashMap<>();
+
   private final Fading taken;
 
   /** The earliest start of a digest that has matched: from there on, this node has kept up. */
   private long levelFrom = Long.MAX_VALUE;
 
   private boolean partial;
+
+  /** What listings have lately shown phones to lack. */
+  private Set<Integer> listed = Set.of();
+
+  private long listedAt = Timers.LONG_AGO;
 
   public Appetites(Local local, Air air) {
     this.local = local;
@@ -76,14 +70,12 @@ public final class Appetites {
 
   /** Whether the last comparison of whole stores with this neighbour was let go. */
   public boolean isApart(Neighbour neighbour) {
-    Standing standing = standings.get(neighbour);
-    return standing != null && standing.apart;
+    return neighbour.isApart();
   }
 
   /** Whether the neighbour has said that it is a gateway or a home server. */
   public boolean isServer(Neighbour neighbour) {
-    Standing standing = standings.get(neighbour);
-    return standing != null && standing.appetite.wantsAll();
+    return neighbour.saysServer();
   }
 
   /** An old event of a room that this node does not want has come. */
@@ -104,12 +96,12 @@ public final class Appetites {
   }
 
   void heard(Item.Appetite appetite, Neighbour neighbour) {
-    of(neighbour).appetite = appetite;
+    neighbour.standing().appetite = appetite;
   }
 
   /** Whether to look into a range in which the neighbour holds so many more events, or fewer. */
   boolean mends(Neighbour neighbour, Range range, long deficit) {
-    Standing standing = of(neighbour);
+    Standing standing = neighbour.standing();
     boolean theyWantAll = standing.appetite.wantsAll();
     if (local.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
     if (range.from() <= standing.abandonedTo
@@ -123,16 +115,18 @@ public final class Appetites {
    */
   boolean admits(
       Neighbour neighbour, Range range, Set<Integer> lacking, Collection<Integer> surplus) {
-    Standing standing = of(neighbour);
-    if (local.timers.since(standing.listedAt) > LISTINGS_MEMORY_MILLIS)
-      standing.listed = new HashSet<>();
-    standing.listedAt = local.timers.now();
-    int limit = limit(neighbour, range) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
-    if (standing.listed.size() <= limit) {
-      if (!local.isServer) standing.listed.addAll(lacking);
-      if (!standing.appetite.wantsAll()) standing.listed.addAll(surplus);
+    Standing standing = neighbour.standing();
+    if (local.timers.since(listedAt) > LISTINGS_MEMORY_MILLIS) {
+      listed = new HashSet<>();
+      listedAt = local.timers.now();
     }
-    if (standing.listed.size() <= limit) return true;
+    int limit = limit(neighbour, range) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
+    if (listed.size() <= limit) {
+      if (!local.isServer) listed.addAll(lacking);
+      if (!standing.appetite.wantsAll()) listed.addAll(surplus);
+    }
+    if (listed.size() <= limit) return true;
+    listedAt = Timers.LONG_AGO;
     standing.abandonedAt = local.timers.now();
     standing.abandonedTo = range.from();
     return false;
@@ -142,20 +136,16 @@ public final class Appetites {
     levelFrom = Math.min(levelFrom, range.from());
     if (range.from() > 0 || 2L * local.held.count(range) < local.held.size()) return;
     partial = false;
-    of(neighbour).apart = false;
+    neighbour.standing().apart = false;
   }
 
   void noteLetGo(Neighbour neighbour) {
     partial = true;
-    of(neighbour).apart = true;
+    neighbour.standing().apart = true;
   }
 
   /** Either end may be the one that knows of a crowd. */
   private int limit(Neighbour neighbour, Range range) {
-    return Math.min(own(neighbour.lane, range).events(), of(neighbour).appetite.events());
-  }
-
-  private Standing of(Neighbour neighbour) {
-    return standings.computeIfAbsent(neighbour, each -> new Standing());
+    return Math.min(own(neighbour.lane, range).events(), neighbour.standing().appetite.events());
   }
 }
