@@ -63,10 +63,7 @@ final class Tie {
   }
 
   boolean wants(int room) {
-    return room == HeldRooms.VENUE
-        || room == HeldRooms.RECEIPTS
-        || isTrunk()
-        || heard.rooms().contains(room);
+    return room == HeldRooms.VENUE || isTrunk() || heard.rooms().contains(room);
   }
 
   /** Whether the peer wants everything, since it is on the way to others. */

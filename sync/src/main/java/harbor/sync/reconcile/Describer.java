@@ -94,7 +94,7 @@ public final class Describer {
   private @Nullable Range newestOf(Range settled) {
     boolean allIsCompared =
         2 * held.count(settled) < appetites.limitOn(lane) && !appetites.isPartial();
-    if (allIsCompared) return null;
+    if (allIsCompared || lane.crowd.lastHeard() == null) return null;
     Range newest = held.tail(settled, NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)]);
     return newest.equals(settled) ? null : newest;
   }
