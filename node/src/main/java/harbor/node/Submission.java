@@ -39,6 +39,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
   }
 
   RoomEvent checkAndSign() throws Refused {
+    archive.backfill.check(request);
     readiness.check(request, archive.history());
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
     return sign();
