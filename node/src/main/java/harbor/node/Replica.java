@@ -88,7 +88,8 @@ public final class Replica {
     this.device = device;
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
-    Holdings holdings = new StoredHoldings(store.events(), archive::history, archive.linkGaps);
+    Holdings holdings =
+        new StoredHoldings(store.events(), archive::history, archive.linkGaps, archive.backfill);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);

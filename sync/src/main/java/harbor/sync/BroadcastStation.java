@@ -66,12 +66,6 @@ final class BroadcastStation extends Station implements Cell.Freight {
       aftermath.expect();
   }
 
-  /** It is only named, so that one answer serves all who lack it. */
-  @Override
-  void repair(Event event, boolean many, boolean carried) {
-    lane.mentionWithin(0, Item.Tone.LIVE, event.id().hint());
-  }
-
   @Override
   @Nullable Neighbour anotherHub() {
     return cell.anotherHub();

@@ -37,9 +37,6 @@ final class Port {
   final Mesh mesh;
   final SharedChannel channel;
 
-  /** Null unless the link has connections on a radio. */
-  final @Nullable RoomRounds rounds;
-
   private final Local local;
   private final Fetcher fetcher;
   private final Custodian custodian;
@@ -65,8 +62,6 @@ final class Port {
     this.appetites = appetites;
     this.channel = new SharedChannel(link.medium(), local.timers);
     this.mesh = new Mesh(link, local, attachments, channel);
-    boolean isMesh = link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
-    this.rounds = isMesh ? new RoomRounds(local, this, attachments) : null;
     this.budgets = new Budgets(local, link.mode());
     this.watch = local.timers.alarm(this::watchStreams);
     if (link.mode() == Link.Mode.BROADCAST) {
@@ -81,6 +76,11 @@ final class Port {
   /** Null unless the link broadcasts. */
   @Nullable Cell cell() {
     return stations.get(Link.EVERYONE) instanceof BroadcastStation station ? station.cell : null;
+  }
+
+  /** Whether the link is a radio's connections. */
+  boolean hasConnections() {
+    return link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
   }
 
   boolean hasPeers() {
@@ -124,7 +124,6 @@ final class Port {
 
   void spread(Arrival arrival) {
     mesh.spread(arrival);
-    if (rounds != null) rounds.stir();
     for (Station station : stations.values()) {
       if (station instanceof BroadcastStation broadcast) broadcast.cell.spread(arrival);
       else if (station instanceof UnicastStation unicast) unicast.stir();

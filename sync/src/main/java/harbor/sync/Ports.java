@@ -47,7 +47,7 @@ final class Ports implements Attachments {
 
   /** The port of a medium's connections, if it has one. */
   @Nullable Port connectionsOn(Link.Medium medium) {
-    for (Port port : all()) if (port.link.medium() == medium && port.rounds != null) return port;
+    for (Port port : all()) if (port.link.medium() == medium && port.hasConnections()) return port;
     return null;
   }
 

@@ -5,6 +5,9 @@ import harbor.sync.reconcile.Appetites;
 
 /** What this node's links show of the air that is left for rooms which nobody here wants. */
 final class SpareAir implements Appetites.Air {
+  /** Slow broadcasts are needed for talk. Beside connections they mend no more than in a hall. */
+  private static final int COPIES_BESIDE_CONNECTIONS = 200;
+
   private final Ports ports;
 
   SpareAir(Ports ports) {
@@ -16,6 +19,8 @@ final class SpareAir implements Appetites.Air {
     if (lane.isBroadcast() && !lane.isSlow()) return 1;
     Port connections =
         lane.isBroadcast() ? ports.connectionsOn(lane.link.medium()) : ports.of(lane.link);
+    Station station = ports.of(lane.link).stations.get(lane.peer);
+    if (station != null && station.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
     return Math.max(lane.crowd.size(), connections == null ? 1 : connections.mesh.crowd());
   }
 

@@ -12,7 +12,6 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.Describer;
-import harbor.sync.reconcile.RoomReconciler;
 import harbor.sync.time.Timers;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,6 @@ abstract class Station {
   final Lane lane;
   final Server server;
   final Describer describer;
-  final RoomReconciler rooms;
   final Listener listener;
   private final Custodian custodian;
   private final Fetcher fetcher;
@@ -37,7 +35,6 @@ abstract class Station {
     this.lane = lane;
     this.server = new Server(lane, local);
     this.describer = new Describer(lane, local, appetites);
-    this.rooms = new RoomReconciler(lane, local, this::repair);
     this.listener = fetcher.listenTo(lane);
     this.custodian = custodian;
     this.fetcher = fetcher;
@@ -55,14 +52,6 @@ abstract class Station {
   abstract long patienceMillis();
 
   abstract @Nullable Neighbour hub();
-
-  /** Has an event sent that a comparison of its room has shown the other end to lack. */
-  abstract void repair(Event event, boolean many, boolean carried);
-
-  /** Whether so much of a room has yet to be sent that a comparison would only find it again. */
-  boolean isSending(int room, boolean carried) {
-    return false;
-  }
 
   /** Whether the other end is working through a backlog for this node, unasked. */
   boolean isBringingBacklog() {

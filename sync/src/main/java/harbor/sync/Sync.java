@@ -25,13 +25,12 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.HomeLag;
 import harbor.sync.reconcile.Tally;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
-import harbor.sync.tour.Guide;
-import harbor.sync.tour.Visitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class Sync {
   private static final int BACKLOG_FROM = 8;
 
+  /** So many take over half a minute of a Bluetooth link, so their order matters. */
+  private static final int FAR_BEHIND_FROM = 3_000;
+
   private final Local local;
   private final Ports ports;
   private final Gatherer gatherer;
@@ -60,10 +62,8 @@ public final class Sync {
   private final Claimant claimant;
   private final Recall recall;
   private final Reminder reminder;
-  private final Guide guide;
-  private final Visitor visitor;
-
-  private final Diversion diversion;
+  private final Bearings bearings;
+  private final Pull pull;
   private final Census census;
   private final Outlook outlook;
   private final FrameAllowance allowance;
@@ -78,7 +78,9 @@ public final class Sync {
     ports = new Ports(local, this::isLevel);
     air = new SpareAir(ports);
     appetites = new Appetites(local, air);
-    gatherer = new Gatherer(local, notary, this::stationOf, appetites, air);
+    bearings = new Bearings(local, ports);
+    gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
+    pull = gatherer.pull;
     porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways);
     receiptFinder = new ReceiptFinder(local, appetites::isPartial, ports::ways);
     custodian = new Custodian(local, gatherer.fetcher, appetites::isPartial);
@@ -86,11 +88,7 @@ public final class Sync {
     recall = new Recall(local, this::lanes, ports.links());
     reminder = new Reminder(local);
 
-    diversion = new Diversion(local, ports, gatherer.reconciler);
-    gatherer.onFarAhead = diversion::suspect;
     gatherer.isLeftToNetwork = this::isLeftToNetwork;
-    guide = new Guide(local);
-    visitor = new Visitor(local, gatherer.fetcher);
     census = new Census(local.timers, this::lanes);
     allowance = new FrameAllowance(local, gatherer::solverSteps);
     outlook = new Outlook(local, this::lanes);
@@ -124,6 +122,7 @@ public final class Sync {
   /** Does what is due, and returns when it must next be called. */
   public long advance() {
     if (badgeCheck != null) badgeCheck.reviewIfDue();
+    pull.look();
     long next = local.timers.ring();
     return gatherer.intake.isEmpty() ? next : local.timers.now();
   }
@@ -215,6 +214,7 @@ public final class Sync {
       if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
         gatherer.reconciler.heardHub(from);
+      if (item instanceof Item.Presence presence) bearings.heard(presence, from);
       station.observe(item, from);
       if (!(item instanceof Item.Addressed addressed)) take(item, from, station);
       else if (addressed.to() != null && !local.self().equals(addressed.to()))
@@ -222,24 +222,17 @@ public final class Sync {
       else if (from.isAsleep()) from.lane.repeatForSleepers(() -> answer(addressed, from, station));
       else answer(addressed, from, station);
     }
-    // A tour's answers come in parcels, of which a sleeper would hear too little.
-    if ((station.isResponsible() || fromHub) && !station.lane.isAsleep()) visitor.met(from);
-    RoomRounds rounds = port(station.lane.link).rounds;
-    if (rounds != null) rounds.stir();
   }
 
   private void take(Item item, Neighbour from, Station station) {
     if (item instanceof Item.Cargo cargo) porter.heard(cargo, from);
-    if (item instanceof Item.Summary summary && station.leavesCatchUpToConnections())
-      diversion.heard(summary, from.lane, from == station.hub());
     if (isLeftToOthers(item, from, station)) {
       gatherer.reconciler.noteGaps(item, from);
       return;
     }
-    if (item instanceof Item.Summary summary) visitor.heard(summary, from);
 
     // It would find that the others lack what it has yet to send, and have them all ask for it.
-    if (compares(item) && (from.lane.ownTalk.isWaiting() || from.lane.floor.isLeftToTour())) {
+    if (compares(item) && from.lane.ownTalk.isWaiting()) {
       gatherer.reconciler.noteGaps(item, from);
       return;
     }
@@ -259,7 +252,6 @@ public final class Sync {
       boolean bulk = have.tone() == Item.Tone.BULK;
       if (bulk && from.lane.isBroadcast() && air.isSwamped(from.lane)) return;
       if (bulk) gatherer.reconciler.offered(have.hints(), from);
-      if (bulk && have.hints().size() >= BACKLOG_FROM && from.lane.floor.isLeftToTour()) return;
       // A speaker names an event only when no repair of it is coming, and a peer when no push is.
       boolean prompt = bulk || from.isSpeaker() || !from.lane.isBroadcast() || recall.isHolding();
       long patience = prompt ? from.lane.roundTripMillis() / 8 : station.patienceMillis();
@@ -273,6 +265,7 @@ public final class Sync {
       // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
       if (from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary))
         gatherer.reconciler.heard(summary, from);
+      if (gatherer.reconciler.missingCount() >= FAR_BEHIND_FROM) pull.compareAll();
     } else if (item instanceof Item.Listing listing) {
       if (gatherer.reconciler.heard(listing, from))
         station.describer.listInReturn(listing.range(), from);
@@ -304,7 +297,7 @@ public final class Sync {
 
   /** To follow such an event's references would fetch its whole room, a step at a time. */
   private boolean lacksPastOnPurpose(Event event) {
-    return appetites.isPartial() && !wants(event);
+    return appetites.isPartial() && !pull.keepsUpWith(HeldRooms.roomOf(event));
   }
 
   private boolean wants(Event event) {
@@ -312,15 +305,6 @@ public final class Sync {
     return local.isServer
         || room == HeldRooms.VENUE
         || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
-  }
-
-  private void compareRoom(Item.RoomSketch sketch, Neighbour from, Station station) {
-    Port connections = ports.connectionsOn(from.lane.link.medium());
-    RoomRounds rounds = connections == null ? null : connections.rounds;
-    if (rounds == null || !rounds.accepts(sketch, station)) return;
-    List<Integer> lacking = station.rooms.heard(sketch, from);
-    if (!sketch.carried() && lacking.size() >= BACKLOG_FROM)
-      gatherer.reconciler.offered(lacking, from);
   }
 
   private static boolean compares(Item item) {
@@ -333,20 +317,15 @@ public final class Sync {
     if (item.to() == null && !station.isResponsible()) return;
     if (item instanceof Item.Want want) {
       station.answer(want, from);
-    } else if (item instanceof Item.RoomSketch sketch) {
-      compareRoom(sketch, from, station);
-    } else if (item instanceof Item.RoomWant want) {
-      station.rooms.heard(want);
+    } else if (item instanceof Item.Pulling pulling) {
+      pull.heard(pulling, from);
     } else if (item instanceof Item.Shortage shortage) {
       station.server.take(shortage);
     } else if (item instanceof Item.WhoIs question) {
       station.server.take(question);
-    } else if (item instanceof Item.Tour question) {
-      guide.answer(question, from, station.server);
-    } else if (item instanceof Item.Stops page) {
-      visitor.heard(page, from);
     } else if (item instanceof Item.Awaited question) {
       receiptFinder.heard(question, from);
+
     } else if (item instanceof Item.Claim claim) {
       custodian.pressed(claim.hint(), from);
       gatherer.heardOf(claim.hint(), from, false, 0);
@@ -444,24 +423,25 @@ public final class Sync {
         gatherer.intake.enrolled(enrolment.device());
     }
     for (Arrival arrival : arrivals) {
-      porter.stored(arrival);
-      if (arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();
-      for (Port port : ports.all()) port.spread(arrival);
+      pull.stored(arrival);
+      boolean wasPulled = pull.wasPulled(arrival.event());
+      if (!wasPulled) porter.stored(arrival);
+      if (!wasPulled && arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();
+      // The mesh learns this node's rooms from its user's own acts.
+      boolean isOwnAct =
+          arrival.event().kind().isState() && local.self().user().equals(arrival.event().author());
+      if (!wasPulled || isOwnAct) for (Port port : ports.all()) port.spread(arrival);
       Neighbour from = arrival.from();
       Station station = from == null ? null : stationOf(from.lane);
       if (station != null) {
         station.lane.gained(arrival);
         if (badgeCheck != null) badgeCheck.gained(station.lane);
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp(arrival);
-        if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress(arrival);
         station.noteClaim(arrival);
         custodian.stored(arrival.event());
-        // A tour names all needs, and parents would lead away from it. Talk cannot wait for it.
-        boolean leadsAway =
-            (arrival.bulk() && !gatherer.isNeededByTalk(arrival.event()))
-                || station.leavesCatchUpToConnections();
-        if ((!leadsAway || !station.lane.floor.isLeftToTour())
-            && !lacksPastOnPurpose(arrival.event())) gatherer.followReferences(arrival, station);
+        // The pull names all needs, and parents would lead away from its order.
+        if (!wasPulled && !lacksPastOnPurpose(arrival.event()))
+          gatherer.followReferences(arrival, station);
       }
     }
   }
@@ -509,6 +489,7 @@ public final class Sync {
     local.proofs.reload();
     local.rooms.clear();
     local.proofs.markers().forEach(gatherer.fetcher::got);
+    local.proofs.markers().forEach(pull::proved);
   }
 
   /** The clock of the oldest event that this node has yet to see to a server. */
@@ -518,7 +499,7 @@ public final class Sync {
 
   /** Whether it will be, once it is stored. */
   public boolean isCargo(Arrival arrival) {
-    return porter.isCargo(arrival);
+    return !pull.wasPulled(arrival.event()) && porter.isCargo(arrival);
   }
 
   /** For a start: all that is held from this clock on may be at no server. */
@@ -592,16 +573,17 @@ public final class Sync {
 
   /** Whether others are known to hold older events that this node lacks. */
   public boolean isBehind() {
-    return gatherer.fetcher.bulkCount() > 0 || gatherer.reconciler.isBehind() || visitor.isLed();
+    return gatherer.fetcher.bulkCount() > 0 || gatherer.reconciler.isBehind() || pull.isBehind();
   }
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
   public boolean knowsOfGaps() {
-    return gatherer.reconciler.knowsOfGaps();
+    return gatherer.reconciler.knowsOfGaps() || pull.isBehind();
   }
 
   /** When they last did, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
+    if (pull.isBehind()) return OptionalLong.of(local.timers.now());
     return gatherer.reconciler.gapsSpokenOfAt();
   }
 
@@ -621,7 +603,7 @@ public final class Sync {
 
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
   public boolean isLevel() {
-    return gatherer.reconciler.isLevel();
+    return gatherer.reconciler.isLevel() && !isPullUnproved();
   }
 
   public HomeLag homeLag() {
@@ -630,7 +612,11 @@ public final class Sync {
 
   /** Whether it has met someone, and that proof is still being gathered. */
   public boolean isTakingStock() {
-    return gatherer.reconciler.isTakingStock();
+    return gatherer.reconciler.isTakingStock() || (isPullUnproved() && hasNeighbours());
+  }
+
+  private boolean isPullUnproved() {
+    return pull.isUnproved() && appetites.isPartial();
   }
 
   /** When any neighbour's frame last came, on a lane that is still open. */
@@ -661,7 +647,8 @@ public final class Sync {
 
   /** How many older events others are known to hold and this node lacks. There may be more. */
   public int missingCount() {
-    return Math.max(gatherer.fetcher.credibleBulkCount(), gatherer.reconciler.missingCount());
+    int named = Math.max(gatherer.fetcher.credibleBulkCount(), pull.missingCount());
+    return Math.max(named, gatherer.reconciler.missingCount());
   }
 
   /** Whether it has company, and room for what that could give it. */

@@ -89,16 +89,6 @@ final class UnicastStation extends Station {
   }
 
   @Override
-  void repair(Event event, boolean many, boolean carried) {
-    partner.repair(event, many, carried);
-  }
-
-  @Override
-  boolean isSending(int room, boolean carried) {
-    return partner.isOwedBacklog(room, carried);
-  }
-
-  @Override
   boolean isBringingBacklog() {
     return partner.isSendingBacklog();
   }

@@ -2,9 +2,11 @@ package harbor.sync;
 
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
+import harbor.room.window.PageQuery;
 import harbor.room.wire.WireWriter;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
@@ -40,12 +42,8 @@ public final class RandomItems {
 
   public Item next() {
     return switch (random.nextInt(27)) {
-      case 26 -> ofARoom();
-      case 25 ->
-          flag()
-              ? new Item.Tour(
-                  to(), random.nextInt(3), count(), some(5, this::hint), some(8, this::number))
-              : new Item.Stops(to(), random.nextInt(1 << 16), number(), hints(), flag());
+      case 26 -> flag() ? cargo() : query();
+      case 25 -> transfer();
       case 22 -> index();
       case 23 -> mix();
       case 24 ->
@@ -103,16 +101,39 @@ public final class RandomItems {
     return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
   }
 
-  private Item ofARoom() {
-    int room = random.nextInt(3);
-    List<Integer> hints = new ArrayList<>(some(Item.RoomSketch.SUMS_MAX - 1, this::hint));
-    if (flag()) return flag() ? cargo() : new Item.RoomWant(to(), room, flag(), hints);
+  private Item query() {
+    return new Item.Query(
+        to(),
+        random.nextInt(1 << 16),
+        random.nextInt(Item.Query.HOPS_MAX + 1),
+        flag(),
+        flag(),
+        question());
+  }
+
+  private Question question() {
+    int topic = random.nextInt(5);
+    List<Integer> hints = new ArrayList<>(some(Question.Compare.SUMS_MAX - 1, this::hint));
     hints.add(hint());
-    int bits = flag() ? 0 : random.nextInt(Item.Part.BITS_MAX + 1);
-    Item.Part part = new Item.Part(bits, random.nextInt(1 << bits));
-    boolean carried = flag();
-    return new Item.RoomSketch(
-        to(), room, carried, carried ? count() : 0, part, flag() ? 0 : count(), hints);
+    return switch (random.nextInt(7)) {
+      case 0 -> new Question.PageOf(PageQuery.newest(event().id(), count()));
+      case 1 -> new Question.Mine(Samples.BEN.id(), hint());
+      case 2 -> new Question.Keys(event().id(), hint());
+      case 3 -> new Question.Surplus(topic, hints);
+      default ->
+          new Question.Compare(
+              topic,
+              flag() ? Range.ALL : range(),
+              flag() ? 0 : count(),
+              hints,
+              flag() ? 0 : random.nextInt(Question.Compare.LISTED_MAX + 1));
+    };
+  }
+
+  private Item transfer() {
+    if (flag()) return flag() ? new Item.Get(to(), flag(), hints()) : new Item.Lack(to(), hints());
+    int parts = 1 + random.nextInt(Item.Reply.PARTS_MAX);
+    return new Item.Reply(to(), random.nextInt(1 << 16), random.nextInt(parts), parts, bytes(200));
   }
 
   /** Random sums would never decode, so half are those of nearly what a node may hold. */

@@ -13,7 +13,6 @@ import harbor.room.graph.Placed;
 import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
-import harbor.sync.tour.Visitor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -500,26 +500,6 @@ public sealed interface Item {
   }
 
   /**
-   * I am far behind, with so many events, and in these rooms: name what I should fetch first.
-   *
-   * @param run drawn anew for each tour
-   * @param pages a number that was not asked for before stands for whatever comes next
-   */
-  record Tour(@Nullable DeviceId to, int run, int held, List<Integer> rooms, List<Integer> pages)
-      implements Addressed {
-    public static final int ROOMS_MAX = 24;
-    public static final int PAGES_MAX = 8;
-  }
-
-  /**
-   * One page of a tour.
-   *
-   * @param last nothing is left to name, unless more rooms are
-   */
-  record Stops(@Nullable DeviceId to, int run, int number, List<Integer> hints, boolean last)
-      implements Addressed {}
-
-  /**
    * Where I stand in a basin, and what I want first.
    *
    * @param basin three bytes that stand for the network that it hangs from
@@ -560,56 +540,44 @@ public sealed interface Item {
    */
   record Extension(int kind, byte[] body) implements Item {}
 
-  /** The hints that end in so many given bits. */
-  record Part(int bits, int suffix) {
-    public static final int BITS_MAX = 20;
-    public static final Part WHOLE = new Part(0, 0);
-
-    public Part {
-      Malformed.unless(0 <= bits && bits <= BITS_MAX && suffix >>> bits == 0, Flaw.OUT_OF_RANGE);
-    }
-
-    public boolean contains(int hint) {
-      return (hint & ((1 << bits) - 1)) == suffix;
-    }
-
-    public List<Part> split(int moreBits) {
-      List<Part> parts = new ArrayList<>();
-      for (int i = 0; i < 1 << moreBits; i++)
-        parts.add(new Part(bits + moreBits, suffix | i << bits));
-      return parts;
-    }
-  }
+  /** The items by which a node pulls single rooms. */
+  sealed interface Pulling extends Addressed {}
 
   /**
-   * How many events I hold in a part of one room, and the first power sums of their hints.
+   * Answer this, or pass it on towards someone who can.
    *
-   * @param carried whoever opened the comparison only carries the room, so its events can wait
-   * @param heldInAll how many events I hold in all rooms; 0 unless {@code carried}
+   * @param tag drawn by the first to ask, and kept by every relay, so that a loop shows
+   * @param hops how many relays have passed it on
+   * @param urgent a user is waiting
+   * @param searching I have found nobody who keeps the topic, so ask on the broadcasts too
    */
-  record RoomSketch(
+  record Query(
       @Nullable DeviceId to,
-      int room,
-      boolean carried,
-      int heldInAll,
-      Part part,
-      int count,
-      List<Integer> sums)
-      implements Addressed {
-    public static final int SUMS_MAX = 44;
+      int tag,
+      int hops,
+      boolean urgent,
+      boolean searching,
+      Question question)
+      implements Pulling {
+    public static final int TAG_BYTES = 2;
+    public static final int HOPS_MAX = 31;
+  }
 
-    public RoomSketch {
-      Malformed.unless(!sums.isEmpty() && sums.size() <= SUMS_MAX, Flaw.OUT_OF_RANGE);
+  /** One of the parts of an {@link Answer} to your query. */
+  record Reply(@Nullable DeviceId to, int tag, int index, int parts, byte[] bytes)
+      implements Pulling {
+    public static final int PARTS_MAX = 255;
+
+    public Reply {
+      Malformed.unless(index < parts, Flaw.OUT_OF_RANGE);
     }
   }
 
-  /** Your sketch shows that I lack these events of a room. Send them at your own pace. */
-  record RoomWant(@Nullable DeviceId to, int room, boolean carried, List<Integer> hints)
-      implements Addressed {
-    public RoomWant {
-      Malformed.unless(hints.size() <= RoomSketch.SUMS_MAX, Flaw.TOO_MANY);
-    }
-  }
+  /** Send me these events, which you have named, or get them from whoever named them to you. */
+  record Get(@Nullable DeviceId to, boolean urgent, List<Integer> hints) implements Pulling {}
+
+  /** I cannot get you these. */
+  record Lack(@Nullable DeviceId to, List<Integer> hints) implements Pulling {}
 
   /**
    * I hear about a tenth of the broadcasts, and have no connection. Repeat what is meant for me.

@@ -106,6 +106,11 @@ public final class Ledger {
     entry.servings++;
   }
 
+  public boolean wasServed(int hint) {
+    Entry entry = entries.get(hint);
+    return entry != null && entry.servings > 0;
+  }
+
   public boolean wasMentionedWithin(long millis, int hint) {
     Entry entry = entries.get(hint);
     return entry != null && timers.since(entry.mentionedAt) <= millis;

@@ -15,8 +15,6 @@ public final class Neighbour {
   /** Whoever carries to the internet is a bridge, and says so about six times in this span. */
   private static final long ONLINE_MEMORY_MILLIS = 30_000;
 
-  private static final long GUIDED_MEMORY_MILLIS = 30_000;
-
   private static final long ASLEEP_MEMORY_MILLIS = 30_000;
 
   public final Lane lane;
@@ -29,7 +27,6 @@ public final class Neighbour {
   private long heardAt;
   private long gaveCatchUpAt = Timers.LONG_AGO;
   private long onlineAt = Timers.LONG_AGO;
-  private long guidedAt = Timers.LONG_AGO;
   private long asleepAt = Timers.LONG_AGO;
   private boolean backlogged;
   private boolean speaker;
@@ -74,15 +71,6 @@ public final class Neighbour {
 
   public boolean isDependable() {
     return real && timers.since(lateAt) > LATE_MEMORY_MILLIS;
-  }
-
-  public void guided() {
-    guidedAt = timers.now();
-  }
-
-  /** Whether this node is its guide: it knows how much it lacks, and asks at its own pace. */
-  public boolean isGuided() {
-    return timers.since(guidedAt) < GUIDED_MEMORY_MILLIS;
   }
 
   void setAsleep(boolean asleep) {

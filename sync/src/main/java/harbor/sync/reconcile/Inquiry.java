@@ -148,7 +148,7 @@ final class Inquiry {
     Doubt doubt = speaker.lane.doubt;
     boolean hopeless = tries >= (answered ? TRIES_MAX : doubt.tries(TRIES_MAX));
     if (hopeless) open.forEach(range -> doubt.noteFutile());
-    if (hopeless || !speaker.lane.isOpen() || speaker.lane.floor.isLeftToTour()) open.clear();
+    if (hopeless || !speaker.lane.isOpen()) open.clear();
     // In a crowd, what a lost listing named is on the air for someone else. The next digest will
     // tell.
     boolean idle = farBehind && fetcher.credibleBulkCount() < ON_ORDER_MIN;

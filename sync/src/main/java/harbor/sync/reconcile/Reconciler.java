@@ -111,7 +111,7 @@ public final class Reconciler {
    */
   public void heard(Neighbour neighbour, boolean mayAsk) {
     homeLag.heard(neighbour);
-    stocktakes.heard(neighbour, mayAsk && !isInquiring() && !neighbour.lane.floor.isLeftToTour());
+    stocktakes.heard(neighbour, mayAsk && !isInquiring());
     if (neighbour == supplier && fetcher.bulkCount() == 0 && !isInquiring()) {
       supplier = null;
       if (neighbour.lane.floor.isHeld() && !neighbour.lane.isGivingCatchUp())
@@ -163,11 +163,6 @@ public final class Reconciler {
     boolean settled = local.timers.since(local.startedAt) > SUSPICION_GAP_MILLIS;
     if (settled && neighbour.knownMillis() < STRANGER_MILLIS && !neighbour.lane.doubt.isRaised())
       suspectBacklog(neighbour);
-  }
-
-  /** Others are known to hold much more, and this neighbour may be one of them. */
-  public void suspectLongBacklog(Neighbour neighbour) {
-    if (fetcher.credibleBulkCount() <= 3 * SLIGHT) inquire(neighbour, Range.ALL, SLIGHT, false);
   }
 
   private void suspectBacklog(Neighbour neighbour) {
@@ -311,7 +306,6 @@ public final class Reconciler {
     long patience = lacking.size() < SLIGHT ? 0 : lane.floor.patienceMillis();
     for (int hint : lacking) want(hint, speaker, listing.deputy(), patience);
     settle(listing.range(), lacking, surplus, speaker);
-    if (speaker.isGuided() && surplus.size() >= SLIGHT) return false;
     List<Integer> untold = new ArrayList<>(surplus);
     untold.removeIf(hint -> lane.ledger.wasListedWithin(3L * lane.bulkRoundTripMillis(), hint));
     boolean returns =
@@ -526,8 +520,6 @@ public final class Reconciler {
   private void inquire(Neighbour speaker, Range range, int deficit, boolean fitsSketch) {
     // The answer is known, unless a stocktake has yet to hear it.
     if ((air.isSwamped(speaker.lane) && !local.isServer && !isTakingStock())) return;
-    // Whoever is guided finds the differences itself, and needs its share of the air for requests.
-    if (speaker.lane.floor.isLeftToTour() || (speaker.isGuided() && deficit <= 0)) return;
     inquiries.values().removeIf(inquiry -> !inquiry.isOpen());
     // Made-up names must not leave a hub without a place.
     int places = speaker.isSpeaker() ? 2 * INQUIRIES_MAX : INQUIRIES_MAX;

@@ -1,0 +1,36 @@
+package harbor.sync.pull;
+
+import harbor.room.window.PageEnd;
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Question;
+import harbor.sync.lane.Neighbour;
+import org.jspecify.annotations.Nullable;
+
+/** A round of one question, such as for a page: all that its answer names is fetched. */
+final class Errand extends Round {
+  private final Question question;
+  private @Nullable PageEnd end;
+
+  Errand(Means means, Neighbour source, boolean searching, Question question, boolean urgent) {
+    super(means, source, searching);
+    this.question = question;
+    ask(
+        question,
+        urgent,
+        answer -> {
+          if (answer.form() == Answer.Form.UNKNOWN) fail();
+          end = answer.end();
+          if (end != null) noteCount(answer.count());
+          fetch.addLacking(answer.needs(), source, urgent, false);
+          fetch.addLacking(answer.names(), source, urgent, false);
+        });
+  }
+
+  @Override
+  boolean advance() {
+    if (isAsking() || fetch.review() > 0) return false;
+    if (!hasFailed() && end != null && question instanceof Question.PageOf page)
+      local.holdings.paging().fetched(page.page(), end);
+    return true;
+  }
+}

@@ -1,0 +1,59 @@
+package harbor.sync.pull;
+
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The events that one node has ordered for one purpose, until all are stored or one has failed. */
+final class Fetch {
+  private final Local local;
+  private final Host host;
+  private final Transfers transfers;
+  private final Set<Integer> awaited = new LinkedHashSet<>();
+  private int gained;
+  private boolean failed;
+
+  Fetch(Local local, Host host, Transfers transfers) {
+    this.local = local;
+    this.host = host;
+    this.transfers = transfers;
+  }
+
+  /** Orders those of which no event is held. */
+  void addLacking(List<Integer> hints, Neighbour source, boolean urgent, boolean spreads) {
+    for (int hint : hints) if (!local.held.hasHint(hint)) add(hint, source, urgent, spreads);
+  }
+
+  void add(int hint, Neighbour source, boolean urgent, boolean spreads) {
+    if (local.spurned.contains(hint)) return;
+    awaited.add(hint);
+    if (!host.isAtHand(hint)) transfers.want(hint, source, urgent, spreads);
+  }
+
+  /** How many have yet to be stored. */
+  int review() {
+    for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
+      int hint = each.next();
+      if (transfers.awaits(hint) || host.isAtHand(hint)) continue;
+      each.remove();
+      if (local.held.hasHint(hint)) gained++;
+      else failed |= !local.spurned.contains(hint);
+    }
+    return awaited.size();
+  }
+
+  int awaitedCount() {
+    return awaited.size();
+  }
+
+  int gained() {
+    return gained;
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+}

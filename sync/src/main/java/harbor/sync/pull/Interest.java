@@ -1,0 +1,220 @@
+package harbor.sync.pull;
+
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.held.Local;
+import harbor.sync.held.RoomHints;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that this node wants for as long as it runs, such as a room: when it is next compared,
+ * and with whom. Rounds that find nothing come ever more rarely.
+ */
+final class Interest {
+  private static final long GAP_MIN_MILLIS = 8_000;
+  private static final long GAP_UNDER_TALK_MILLIS = 60_000;
+  private static final long GAP_MAX_MILLIS = 600_000;
+  private static final long RETRY_MILLIS = 500;
+  private static final int MISSES_MAX = 4;
+  private static final long PROMPTED_GAP_MILLIS = 3_000;
+  private static final long CLAIM_MEMORY_MILLIS = 120_000;
+
+  /** Long enough for a single lost event to be asked for where it was cited. */
+  private static final long SUSPICION_MILLIS = 2_000;
+
+  /** Anyone can cite what does not exist. */
+  private static final long STRANDED_MEMORY_MILLIS = 60_000;
+
+  /** A parent may lie, or be cut off itself, so another peer is asked now and then. */
+  private static final int ROUNDS_PER_SECOND_OPINION = 4;
+
+  interface Starter {
+    Round start(Neighbour source, boolean searching, boolean pressing);
+  }
+
+  private final Local local;
+  private final Routes routes;
+  private final int topic;
+  private final @Nullable EventId room;
+  private final Starter starter;
+  private @Nullable Round round;
+
+  /** Whose side last had a node that keeps the topic. */
+  private @Nullable Neighbour witness;
+
+  private int rounds;
+
+  /** Rounds in a row that have failed, or have found nobody who keeps the topic. */
+  private int misses;
+
+  private long endedAt = Timers.LONG_AGO;
+  private long dueAt = Timers.LONG_AGO;
+  private long gapMillis = 2 * GAP_MIN_MILLIS;
+  private boolean inDoubt;
+  private boolean prompted;
+  private boolean compared;
+  private int heldAtLastRound;
+
+  /** The most events of the topic that a source has lately said it holds. */
+  private int claimed;
+
+  private long claimedAt = Timers.LONG_AGO;
+
+  /** An event that cannot be placed, which shows a gap whatever a source may say. */
+  private @Nullable EventId stranded;
+
+  private long strandedAt;
+  private boolean isStrandedKnown;
+
+  Interest(Local local, Routes routes, int topic, @Nullable EventId room, Starter starter) {
+    this.local = local;
+    this.routes = routes;
+    this.topic = topic;
+    this.room = room;
+    this.starter = starter;
+  }
+
+  /** Nothing else vouches for it, so it is compared when its time has come. */
+  void doubt() {
+    inDoubt = true;
+  }
+
+  /** Something may have been missed just now, so it is compared soon. */
+  void prompt() {
+    inDoubt = true;
+    prompted = true;
+    long rested = endedAt + (PROMPTED_GAP_MILLIS << Math.min(misses, MISSES_MAX));
+    dueAt = Math.min(dueAt, Math.max(local.timers.now(), rested));
+  }
+
+  /** An event of the topic has come unasked. */
+  void heard(Event event, Lane lane) {
+    if (stranded != null || local.holdings.isPlaced(event.id())) return;
+    stranded = event.id();
+    strandedAt = local.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();
+    isStrandedKnown = false;
+  }
+
+  boolean isRunning() {
+    return round != null;
+  }
+
+  boolean isInDoubt() {
+    return inDoubt || round != null;
+  }
+
+  /** Whether it has needed comparing since the start, and no round has yet come to its end. */
+  boolean isUnproved() {
+    return isInDoubt() && !compared;
+  }
+
+  boolean isWhole() {
+    return !isUnproved()
+        && missingCount() < Pull.BEHIND_FROM
+        && !hasGap()
+        && !(isStrandedKnown && misses > 0);
+  }
+
+  int missingCount() {
+    RoomHints mine =
+        local.timers.since(claimedAt) < CLAIM_MEMORY_MILLIS ? local.rooms.of(topic) : null;
+    return Math.max(
+        mine == null ? 0 : claimed - mine.size(), round == null ? 0 : round.missingCount());
+  }
+
+  private void reviewStranded() {
+    if (stranded == null || strandedAt > local.timers.now()) return;
+    if (local.timers.since(strandedAt) > STRANDED_MEMORY_MILLIS
+        || local.holdings.isPlaced(stranded)) stranded = null;
+    else if (!isStrandedKnown) prompt();
+    isStrandedKnown = stranded != null;
+  }
+
+  void advance() {
+    if (round == null) reviewStranded();
+    if (round == null && (inDoubt || hasGap()) && dueAt <= local.timers.now()) start();
+    if (round == null) return;
+    boolean isOver = round.advance();
+    if (room != null && hasGap()) local.holdings.paging().lacks(room, round.missingCount());
+    if (isOver) end(round);
+  }
+
+  boolean hasGap() {
+    return room != null && local.holdings.paging().hasGap(room);
+  }
+
+  private void start() {
+    Neighbour source = choose();
+    if (source == null || !local.canStore()) return;
+    Lane lane = source.lane;
+    // One broadcast may be serving all who lack the same, and a full channel has no air for more.
+    boolean canWait = compared && local.timers.since(dueAt) < GAP_UNDER_TALK_MILLIS;
+    if (canWait
+        && (lane.isBroadcast() ? lane.isBusy() || lane.isCongested() : lane.channel.isCongested()))
+      return;
+    boolean searching =
+        misses > 0 ? Integer.bitCount(misses) == 1 : !compared && Window.isRoomy(lane);
+    round =
+        starter.start(
+            source, searching, !compared || prompted || (misses > 0 && misses < MISSES_MAX));
+    inDoubt = false;
+    prompted = false;
+  }
+
+  private @Nullable Neighbour choose() {
+    Neighbour up = routes.upstream();
+    if (witness != null && (!witness.lane.isOpen() || witness.lane.isBroadcast())) witness = null;
+    Neighbour usual = up != null ? up : witness;
+    boolean wantsOther =
+        misses > 0 ? misses % 2 == 0 : !prompted && (rounds + 1) % ROUNDS_PER_SECOND_OPINION == 0;
+    if (usual != null && !wantsOther) return usual;
+    List<Neighbour> others =
+        new ArrayList<>(up == null && misses % 2 == 1 ? routes.subscribers(topic) : List.of());
+    if (others.isEmpty()) others.addAll(routes.peers());
+    others.remove(usual);
+    return others.isEmpty() ? usual : others.get(local.random.nextInt(others.size()));
+  }
+
+  private void end(Round last) {
+    round = null;
+    rounds++;
+    endedAt = local.timers.now();
+    if (last.sourceCount() >= claimed || local.timers.since(claimedAt) > CLAIM_MEMORY_MILLIS) {
+      claimed = last.sourceCount();
+      claimedAt = endedAt;
+    }
+    reviewStranded();
+    boolean isSettled =
+        !last.hasFailed()
+            && (last.isVouchedFor() || isGoodEnough(last))
+            && missingCount() < Pull.BEHIND_FROM
+            && (!isStrandedKnown || misses >= MISSES_MAX);
+    if (isSettled && room != null) local.holdings.paging().whole(room);
+    if (isSettled) witness = last.source;
+    else if (witness == last.source) witness = null;
+    compared |= isSettled || misses >= 2;
+    misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
+    if (!isSettled && misses > 1 && room != null) routes.seekPeers();
+    inDoubt |= !isSettled;
+
+    long most = local.held.size() == heldAtLastRound ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
+    heldAtLastRound = local.held.size();
+    gapMillis = last.fetch.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
+    Lane lane = last.source.lane;
+    // All who hear a broadcast share one budget, and the venue's topics seldom change.
+    long gap =
+        gapMillis * (room == null ? 3 : 1) * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
+    if (!isSettled) gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, 12));
+    dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
+  }
+
+  /** With no keeper in reach, a stranger's word will do. */
+  private boolean isGoodEnough(Round last) {
+    return !(last instanceof Sweep sweep) || room == null || sweep.hasFoundNoLess();
+  }
+}

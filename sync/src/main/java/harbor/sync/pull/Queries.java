@@ -1,0 +1,150 @@
+package harbor.sync.pull;
+
+import harbor.room.identity.DeviceId;
+import harbor.room.wire.Malformed;
+import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries that this node has sent, for itself or for others. Each is repeated over its own hop
+ * until all the parts of its reply have come, so a loss costs one hop's round trip and not a
+ * path's.
+ */
+final class Queries {
+  private static final long PATIENCE_MILLIS = 12_000;
+  private static final int PATIENCE_ROUND_TRIPS = 8;
+
+  /** A relay gives up before those behind it do, so that they still get its own answer. */
+  private static final long HASTE_PER_HOP_MILLIS = 1_000;
+
+  private static final long PATIENCE_MIN_MILLIS = 4_000;
+
+  /** Is told the answer, or null if none came. */
+  interface Listener {
+    void answered(@Nullable Answer answer);
+  }
+
+  private record Key(Lane lane, DeviceId device, int tag) {}
+
+  private static final class Open {
+    final Item.Query query;
+    final Listener listener;
+    final long sentAt;
+    final Map<Integer, byte[]> parts = new TreeMap<>();
+    int partCount;
+    int tries;
+    long repeatAt;
+
+    Open(Item.Query query, Listener listener, long sentAt) {
+      this.query = query;
+      this.listener = listener;
+      this.sentAt = sentAt;
+    }
+  }
+
+  private final Local local;
+  private final Map<Key, Open> open = new LinkedHashMap<>();
+
+  Queries(Local local) {
+    this.local = local;
+  }
+
+  int size() {
+    return open.size();
+  }
+
+  /** Whether this very query is one that this node has sent, and has come round in a loop. */
+  boolean hasSent(Item.Query query) {
+    for (Open each : open.values())
+      if (each.query.tag() == query.tag() && each.query.question().equals(query.question()))
+        return true;
+    return false;
+  }
+
+  void ask(Neighbour to, Question question, boolean urgent, boolean searching, Listener listener) {
+    int tag = local.random.nextInt(1 << Byte.SIZE * Item.Query.TAG_BYTES);
+    start(to, new Item.Query(to.address(), tag, 0, urgent, searching, question), listener);
+  }
+
+  void forward(Neighbour to, Item.Query query, Listener listener) {
+    start(
+        to,
+        new Item.Query(
+            to.address(),
+            query.tag(),
+            query.hops() + 1,
+            query.urgent(),
+            query.searching(),
+            query.question()),
+        listener);
+  }
+
+  void heard(Item.Reply reply, Neighbour from) {
+    Key key = new Key(from.lane, from.device, reply.tag());
+    Open query = open.get(key);
+    if (query == null) return;
+    if (query.partCount != reply.parts()) query.parts.clear();
+    query.partCount = reply.parts();
+    query.parts.put(reply.index(), reply.bytes());
+    if (query.parts.size() < reply.parts()) {
+      query.repeatAt = local.timers.now() + 200 + from.lane.roundTripMillis() / 4;
+      return;
+    }
+    WireWriter whole = new WireWriter();
+    query.parts.values().forEach(whole::bytes);
+    query.parts.clear();
+    Answer answer;
+    try {
+      answer = Answer.decode(whole.toBytes());
+    } catch (Malformed damaged) {
+      return;
+    }
+    open.remove(key);
+    query.listener.answered(answer);
+  }
+
+  void review() {
+    for (Key key : new ArrayList<>(open.keySet())) {
+      Open query = open.get(key);
+      if (query == null) continue;
+      if (!key.lane.isOpen() || local.timers.since(query.sentAt) > patienceMillis(key, query)) {
+        open.remove(key);
+        query.listener.answered(null);
+      } else if (!key.lane.link.isLossless() && query.repeatAt <= local.timers.now()) {
+        send(key.lane, query);
+      }
+    }
+  }
+
+  private static long patienceMillis(Key key, Open query) {
+    return Math.max(
+            PATIENCE_MIN_MILLIS, PATIENCE_MILLIS - HASTE_PER_HOP_MILLIS * query.query.hops())
+        + (long) PATIENCE_ROUND_TRIPS * key.lane.roundTripMillis();
+  }
+
+  private void start(Neighbour to, Item.Query item, Listener listener) {
+    Open query = new Open(item, listener, local.timers.now());
+    Open displaced = open.put(new Key(to.lane, to.device, item.tag()), query);
+    send(to.lane, query);
+    if (displaced != null) displaced.listener.answered(null);
+  }
+
+  private void send(Lane lane, Open query) {
+    boolean urgent = query.query.urgent();
+    lane.send(urgent ? Priority.CONTROL : Priority.RECONCILIATION, query.query);
+    if (urgent && Window.isRoomy(lane)) lane.sendAgain(query.query);
+    int backOff = urgent && Window.isRoomy(lane) ? 0 : Math.min(query.tries++, 3);
+    query.repeatAt = local.timers.now() + (lane.bulkRoundTripMillis() * 5L / 4 << backOff);
+  }
+}

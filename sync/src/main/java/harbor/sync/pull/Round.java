@@ -1,0 +1,89 @@
+package harbor.sync.pull;
+
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Question;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import java.util.function.Consumer;
+
+/**
+ * One try at getting something from one neighbour: the questions, and the events that they name.
+ */
+abstract class Round {
+  /** What all the rounds of one node work with. */
+  record Means(Local local, Host host, Queries queries, Transfers transfers) {}
+
+  final Local local;
+  final Neighbour source;
+  final Fetch fetch;
+
+  private final Queries queries;
+  private final boolean searching;
+  private int unanswered;
+  private int sourceCount;
+  private boolean failed;
+  private boolean whole = true;
+
+  /**
+   * @param searching relays are to spare no air in finding a node that keeps the topic
+   */
+  Round(Means means, Neighbour source, boolean searching) {
+    this.local = means.local;
+    this.queries = means.queries;
+    this.source = source;
+    this.searching = searching;
+    this.fetch = new Fetch(means.local, means.host, means.transfers);
+  }
+
+  /** Takes the next step, if it is due. Returns whether the round is over. */
+  abstract boolean advance();
+
+  /** About how many events the source has yet to give. */
+  int missingCount() {
+    return fetch.awaitedCount();
+  }
+
+  boolean hasFailed() {
+    return failed || fetch.hasFailed();
+  }
+
+  /** Whether every answer came from a node that keeps the topic whole. */
+  final boolean isVouchedFor() {
+    return whole;
+  }
+
+  /** The most events of the topic that whoever answered has said it holds. */
+  final int sourceCount() {
+    return sourceCount;
+  }
+
+  final void noteCount(int count) {
+    sourceCount = Math.max(sourceCount, count);
+  }
+
+  final void fail() {
+    failed = true;
+  }
+
+  final boolean isAsking() {
+    return unanswered > 0;
+  }
+
+  final void ask(Question question, boolean urgent, Consumer<Answer> then) {
+    unanswered++;
+    queries.ask(
+        source,
+        question,
+        urgent,
+        searching,
+        answer -> {
+          unanswered--;
+          if (answer == null) {
+            failed = true;
+            return;
+          }
+          whole &= answer.whole() || question instanceof Question.Surplus;
+          then.accept(answer);
+        });
+  }
+}

@@ -1,0 +1,20 @@
+package harbor.sync.pull;
+
+import harbor.sync.lane.Neighbour;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the pull knows of the mesh around its node. */
+public interface Routes {
+  /** The next node on the way to a gateway, or to whoever stands in for one. Null at that root. */
+  @Nullable Neighbour upstream();
+
+  /** The children behind which someone wants a room. */
+  List<Neighbour> subscribers(int room);
+
+  /** Whoever else can be asked. */
+  List<Neighbour> peers();
+
+  /** None of them has been of use, so the radio should dial others. */
+  void seekPeers();
+}

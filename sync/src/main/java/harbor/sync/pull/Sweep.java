@@ -1,0 +1,252 @@
+package harbor.sync.pull;
+
+import harbor.room.event.EventId;
+import harbor.room.window.PageQuery;
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.RoomHints;
+import harbor.sync.lane.Neighbour;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One comparison of a topic with one source, from its newest events to its oldest. Power sums show
+ * a small difference at once. A range in which much is missing is listed, and any other is halved.
+ * A room that lacks more than a page gets its newest page first.
+ */
+final class Sweep extends Round {
+  /** As many as the app shows when it opens a room. */
+  private static final int PAGE_MESSAGES = 50;
+
+  /** No gap is opened for fewer. */
+  private static final int PAGED_FROM = 70;
+
+  /** A room of which so few are held has only just been joined. */
+  private static final int FRESH_BELOW = 8;
+
+  /** So few were most likely lost on the way, and those behind this node lack them too. */
+  private static final int REPAIR_MAX = 8;
+
+  private static final int OPENING_SUMS = 4;
+  private static final int SPARE_SUMS = 8;
+
+  /** A name takes a fiftieth of an event, so a listing pays if one in so many is news. */
+  private static final int LISTED_PER_NEWS = 8;
+
+  private static final int LISTED_MIN = 48;
+  private static final int LISTED_ON_BLUETOOTH = 300;
+  private static final int OFFERED_MAX = 2_048;
+
+  /**
+   * A range that has yet to be compared.
+   *
+   * @param lead how many more events the source holds there, as far as is known
+   * @param differences how many the two are known to differ by, at least
+   */
+  private record Stretch(Range range, int lead, int differences) {}
+
+  private final Means means;
+  private final int topic;
+  private final @Nullable EventId room;
+  private final boolean searching;
+  private final boolean pressing;
+  private final ArrayDeque<Stretch> stretches = new ArrayDeque<>();
+  private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
+  private @Nullable Errand page;
+  private boolean paged;
+  private boolean opened;
+  private int countAtStart;
+  private int offered;
+
+  /**
+   * @param room null for one of the venue's topics
+   * @param pressing a user may be waiting for the newest of it
+   */
+  Sweep(
+      Means means,
+      Neighbour source,
+      boolean searching,
+      int topic,
+      @Nullable EventId room,
+      boolean pressing) {
+    super(means, source, searching);
+    this.means = means;
+    this.topic = topic;
+    this.room = room;
+    this.searching = searching;
+    this.pressing = pressing;
+    stretches.add(new Stretch(Range.ALL, 0, 0));
+  }
+
+  @Override
+  boolean advance() {
+    if (page != null) {
+      if (!page.advance()) return false;
+      // A source that has no page to give may still have the events.
+      if (page.fetch.hasFailed() || !source.lane.isOpen()) fail();
+      noteCount(page.sourceCount());
+      page = null;
+    }
+    int awaited = fetch.review();
+    if (isAsking()) return false;
+    if (!hasFailed() && !surplus.isEmpty()) offer();
+    if (hasFailed() || stretches.isEmpty()) return awaited == 0 && !isAsking();
+    RoomHints mine = local.rooms.of(topic);
+    boolean isKnown = local.rooms.knows(topic);
+    if (mine == null && isKnown) return false;
+    boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
+    if (room != null && !paged && (isFresh || stretches.element().lead > PAGED_FROM)) {
+      paged = true;
+      Question newest = new Question.PageOf(PageQuery.newest(room, PAGE_MESSAGES));
+      page = new Errand(means, source, searching, newest, true);
+    } else if (mine == null) {
+      fail();
+    } else if (awaited < 2 * listedMax() && !isLeftToReconciliation()) {
+      compare(stretches.element(), mine);
+    }
+    return false;
+  }
+
+  @Override
+  int missingCount() {
+    long count = fetch.awaitedCount();
+    for (Stretch stretch : stretches) count += Math.max(0, stretch.lead);
+    return (int)
+        Math.min(Integer.MAX_VALUE, Math.max(count, page == null ? 0 : page.missingCount()));
+  }
+
+  /** Whether the source held about all that this node did, as a cache of recent talk would not. */
+  boolean hasFoundNoLess() {
+    return sourceCount() > 0 && sourceCount() + REPAIR_MAX >= countAtStart;
+  }
+
+  private boolean isLeftToReconciliation() {
+    return opened && !means.host().isPartial() && means.host().isReconciling();
+  }
+
+  private int listedMax() {
+    return source.lane.isHurried() ? Question.Compare.LISTED_MAX : LISTED_ON_BLUETOOTH;
+  }
+
+  private void compare(Stretch stretch, RoomHints mine) {
+    int count = mine.count(stretch.range);
+    boolean opens = !opened;
+    long needed =
+        stretch.differences == 0 ? OPENING_SUMS : stretch.differences * 5L / 4 + SPARE_SUMS;
+    boolean fitsSums = stretch.differences < Question.Compare.SUMS_MAX;
+    boolean lists =
+        count <= (long) LISTED_PER_NEWS * stretch.differences && (!fitsSums || count < needed);
+    if (!fitsSums && !lists && halve(stretch, mine)) return;
+    int sums = fitsSums && !lists ? (int) Math.min(needed, Question.Compare.SUMS_MAX) : 1;
+    int listed =
+        fitsSums && !lists
+            ? 0
+            : (int)
+                Math.min(
+                    listedMax(), Math.max(LISTED_MIN, stretch.differences + (long) SPARE_SUMS));
+    boolean urgent =
+        pressing && !paged && (opens || (room != null && stretch.differences <= PAGED_FROM));
+    if (opens) countAtStart = count;
+    List<Integer> said = mine.sums(stretch.range, sums).first(sums);
+    ask(
+        new Question.Compare(topic, stretch.range, count, said, listed),
+        urgent,
+        answer -> {
+          stretches.remove();
+          opened = true;
+          if (opens) noteCount(answer.count());
+          RoomHints now = local.rooms.of(topic);
+          if (now == null) fail();
+          else if (answer.form() == Answer.Form.DIFFERENCE) settle(stretch, answer, now, urgent);
+          else if (answer.form() == Answer.Form.LISTING) read(stretch, answer, now, urgent);
+          else if (answer.form() == Answer.Form.UNKNOWN && listed == 0)
+            narrow(stretch, answer, count, sums);
+          else if (answer.form() != Answer.Form.SAME) fail();
+        });
+  }
+
+  private void narrow(Stretch stretch, Answer answer, int count, int sums) {
+    int lead = answer.count() - count;
+    // A stranger that holds far less has only a cache, and wants none of the rest.
+    if (!answer.whole() && lead < -Question.Compare.SUMS_MAX) return;
+    int beyondSums = sums > OPENING_SUMS ? 2 * sums : sums;
+    stretches.push(new Stretch(stretch.range, lead, Math.max(Math.abs(lead), beyondSums)));
+  }
+
+  /** What is missing is most likely the newest, so the first cut is near the end. */
+  private boolean halve(Stretch stretch, RoomHints mine) {
+    Range range = stretch.range;
+    boolean isFirst = range.equals(Range.ALL);
+    int count = mine.count(range);
+    Range newer =
+        mine.tail(
+            range, Math.max(1, isFirst ? Math.min(count / 2, stretch.differences) : count / 2));
+    if (newer.from() == range.from()) return false;
+    stretches.remove();
+    stretches.push(new Stretch(new Range(range.from(), newer.from() - 1), 0, 0));
+    stretches.push(new Stretch(newer, stretch.lead, isFirst ? stretch.differences : 0));
+    compare(stretches.element(), mine);
+    return true;
+  }
+
+  private void settle(Stretch stretch, Answer answer, RoomHints mine, boolean urgent) {
+    boolean spreads =
+        topic == HeldRooms.VENUE
+            || (!pressing
+                && answer.names().size() <= REPAIR_MAX
+                && stretch.range.equals(Range.ALL));
+    List<Integer> lacking = new ArrayList<>(answer.names());
+    // Either they have come meanwhile, or the source holds a second event under one of these hints.
+    int expected = answer.count() + answer.lacks().size() - answer.names().size();
+    if (mine.count(stretch.range) > expected) lacking.removeAll(mine.among(stretch.range, lacking));
+    order(answer.needs(), lacking, urgent, spreads);
+    noteSurplus(mine.among(stretch.range, answer.lacks()));
+  }
+
+  private void read(Stretch stretch, Answer listing, RoomHints mine, boolean urgent) {
+    Range range = stretch.range;
+    if (!range.contains(listing.from())
+        || (listing.from() > range.from() && listing.names().size() < LISTED_MIN)) {
+      fail();
+      return;
+    }
+    Set<Integer> onlyHere = new LinkedHashSet<>(mine.in(new Range(listing.from(), range.to())));
+    List<Integer> lacking = new ArrayList<>();
+    for (int hint : listing.names()) if (!onlyHere.remove(hint)) lacking.add(hint);
+    order(listing.needs(), lacking, urgent, topic == HeldRooms.VENUE);
+    noteSurplus(onlyHere);
+    if (listing.from() == range.from()) return;
+    Range rest = new Range(range.from(), listing.from() - 1);
+    int lead = Math.max(0, listing.count() - listing.names().size()) - mine.count(rest);
+    stretches.push(new Stretch(rest, lead, Math.abs(lead)));
+  }
+
+  private void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
+    if (lacking.isEmpty()) return;
+    fetch.addLacking(needs, source, urgent, false);
+    for (int hint : lacking) fetch.add(hint, source, urgent, spreads);
+  }
+
+  /** What has only just come here is most likely on its way there too. */
+  private void noteSurplus(Collection<Integer> hints) {
+    if (hints.isEmpty()) return;
+    Set<Integer> news =
+        new HashSet<>(local.held.newsWithin(3_000 + 2L * source.lane.roundTripMillis()));
+    for (int hint : hints) if (!news.contains(hint) && offered++ < OFFERED_MAX) surplus.add(hint);
+  }
+
+  private void offer() {
+    List<Integer> some = new ArrayList<>();
+    while (!surplus.isEmpty() && some.size() < Question.Surplus.HINTS_MAX)
+      some.add(surplus.remove());
+    ask(new Question.Surplus(topic, some), false, answer -> {});
+  }
+}

@@ -1,0 +1,269 @@
+package harbor.sync.pull;
+
+import harbor.room.event.Event;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the events that answers have named. Each is on order from one source at a time, however
+ * many want it. What comes only for others is passed on and kept in memory for a while, but never
+ * stored, so a relay pays nothing on its disk for its children's rooms.
+ */
+final class Transfers {
+  private static final int SOURCES_MAX = 32_768;
+  private static final int CACHE_BYTES_MAX = 2 << 20;
+  private static final int ORDERS_PER_LANE_MAX = 4_096;
+  private static final int PULLED_MAX = 8_192;
+  private static final long SUPPLY_MEMORY_MILLIS = 30_000;
+
+  private record Key(Neighbour source, boolean urgent) {}
+
+  private static final class Order {
+    Supply supply;
+    boolean isOwn;
+
+    /** It is news to this node's other neighbours too. */
+    boolean spreads;
+
+    /** For each, whether it is in a hurry. */
+    final Map<Neighbour, Boolean> askers = new LinkedHashMap<>(2);
+
+    Order(Supply supply) {
+      this.supply = supply;
+    }
+  }
+
+  private final Local local;
+  private final Host host;
+  private final Map<Integer, Order> orders = new HashMap<>();
+  private final Map<Key, Supply> supplies = new LinkedHashMap<>();
+  private final Map<Lane, Integer> orderCounts = new HashMap<>();
+
+  /** Who named each event in an answer that this node passed on. */
+  private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
+
+  /** The least recently used first. */
+  private final Map<Integer, Event> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
+  private final Timers.Alarm ask;
+  private int cacheBytes;
+
+  Transfers(Local local, Host host) {
+    this.local = local;
+    this.host = host;
+    this.ask = local.timers.alarm(this::ask);
+  }
+
+  boolean isIdle() {
+    return orders.isEmpty();
+  }
+
+  /** Whether the event is on order for this node itself. */
+  boolean awaits(int hint) {
+    Order order = orders.get(hint);
+    return order != null && order.isOwn;
+  }
+
+  /** Whether the event is on order for anyone, or has lately been passed on. */
+  boolean handles(int hint) {
+    return orders.containsKey(hint) || cache.containsKey(hint);
+  }
+
+  /** Whether the event came as a part of this node's own backlog, and so is no news to others. */
+  boolean wasPulled(int hint) {
+    return pulled.containsKey(hint);
+  }
+
+  void noteSource(List<Integer> hints, Neighbour source) {
+    for (int hint : hints) {
+      sources.remove(hint);
+      sources.put(hint, source);
+    }
+  }
+
+  boolean hasRoomFor(Neighbour source) {
+    return orders.size() < ORDERS_PER_LANE_MAX || !supplies.containsKey(new Key(source, false));
+  }
+
+  /** Orders an event for this node itself. */
+  void want(int hint, Neighbour source, boolean urgent, boolean spreads) {
+    Event cached = uncache(hint);
+    if (cached != null) {
+      if (!spreads) pulled.put(hint, true);
+      host.take(cached, source);
+      return;
+    }
+    Order order = order(hint, source, urgent);
+    order.isOwn = true;
+    order.spreads |= spreads;
+  }
+
+  void heard(Item.Get get, Neighbour asker) {
+    Lane lane = asker.lane;
+    List<Integer> forParcels = new ArrayList<>();
+    List<Integer> lacking = new ArrayList<>();
+    for (int hint : new LinkedHashSet<>(get.hints())) {
+      if (!lane.ledger.mayServe(hint, lane.roundTripMillis())) continue;
+      Neighbour source = sources.get(hint);
+      boolean canForward = source != null && source.lane.isOpen() && source != asker;
+      // Whoever asks again where nothing is lost was sent another event with that hint.
+      boolean wasWrong = canForward && lane.isStillDelivering(hint) && lane.ledger.wasServed(hint);
+      boolean isHeld = !wasWrong && local.held.hasHint(hint);
+      if (isHeld && (!lane.link.isLossless() || local.proofs.markers().contains(hint))) {
+        forParcels.add(hint);
+      } else if (wasWrong || !sendAtHand(hint, asker, get.urgent())) {
+        if (source == null || !canForward || !forward(hint, source, asker, get.urgent()))
+          lacking.add(hint);
+      }
+    }
+    if (!forParcels.isEmpty()) host.parcel(forParcels, asker, get.urgent());
+    refuse(lacking, asker);
+  }
+
+  void heard(Item.Lack lack, Neighbour source) {
+    List<Integer> hints = new ArrayList<>(lack.hints());
+    hints.removeIf(
+        hint -> {
+          Order order = orders.get(hint);
+          return order == null || order.supply.source != source;
+        });
+    giveUp(hints);
+  }
+
+  /** For every event that comes. Returns whether it was only for others. */
+  boolean passOn(Event event, Neighbour from) {
+    int hint = event.id().hint();
+    Order order = orders.get(hint);
+    if (order == null) return false;
+    boolean isAnswer = from.lane == order.supply.source.lane && order.supply.isAsked(hint);
+    if (isAnswer) order.supply.delivered(hint);
+    close(hint, order);
+    Set<Lane> served = new HashSet<>();
+    // The source's budget has paid for it, which bounds it.
+    order.askers.forEach(
+        (asker, urgent) -> {
+          if (served.add(asker.lane)) send(event, asker, urgent);
+        });
+    if (order.isOwn && !order.spreads && isAnswer) pulled.put(hint, true);
+    if (order.isOwn || !isAnswer) return false;
+    remember(event);
+    return true;
+  }
+
+  /** The node has come to hold something that is no event, and so never arrives as one. */
+  void cancel(int marker) {
+    Order order = orders.get(marker);
+    if (order != null) close(marker, order);
+  }
+
+  void review() {
+    for (Supply supply : new ArrayList<>(supplies.values()))
+      if (!supply.isEmpty()) giveUp(supply.review(host.awaitsParcel(supply.source)));
+    supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
+    ask();
+  }
+
+  private boolean forward(int hint, Neighbour source, Neighbour asker, boolean urgent) {
+    if (orderCounts.getOrDefault(asker.lane, 0) >= ORDERS_PER_LANE_MAX) return false;
+    if (order(hint, source, urgent).askers.put(asker, urgent) == null)
+      orderCounts.merge(asker.lane, 1, Integer::sum);
+    return true;
+  }
+
+  private Order order(int hint, Neighbour source, boolean urgent) {
+    Order order = orders.get(hint);
+    if (order != null && (!urgent || order.supply.urgent || order.supply.isAsked(hint)))
+      return order;
+    Supply supply =
+        supplies.computeIfAbsent(
+            new Key(source, urgent), key -> new Supply(source, urgent, local.timers));
+    if (order == null) order = new Order(supply);
+    order.supply.remove(hint);
+    order.supply = supply;
+    orders.put(hint, order);
+    supply.add(hint);
+    ask.within(0);
+    return order;
+  }
+
+  private void ask() {
+    for (Supply supply : supplies.values()) {
+      Supply ahead = supply.urgent ? null : supplies.get(new Key(supply.source, true));
+      // Parcels leave in the order in which they were packed, so backfill would hold up a page.
+      if (ahead == null || ahead.isEmpty() || supply.source.lane.link.isLossless()) supply.ask();
+    }
+  }
+
+  private void close(int hint, Order order) {
+    orders.remove(hint);
+    order.supply.remove(hint);
+    if (order.supply.isReady()) ask.within(0);
+    for (Neighbour asker : order.askers.keySet())
+      orderCounts.computeIfPresent(asker.lane, (lane, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void giveUp(List<Integer> hints) {
+    Map<Neighbour, List<Integer>> refusals = new LinkedHashMap<>();
+    for (int hint : hints) {
+      Order order = orders.get(hint);
+      if (order == null) continue;
+      close(hint, order);
+      sources.remove(hint, order.supply.source);
+      for (Neighbour asker : order.askers.keySet())
+        refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
+    }
+    refusals.forEach((asker, refused) -> refuse(refused, asker));
+  }
+
+  private static void refuse(List<Integer> hints, Neighbour asker) {
+    Supply.send(asker.lane, hints, false, some -> new Item.Lack(asker.address(), some));
+  }
+
+  /** Returns whether the event is stored or cached here, and the lane's budget has room for it. */
+  private boolean sendAtHand(int hint, Neighbour asker, boolean urgent) {
+    Event cached = cache.get(hint);
+    List<Event> events = cached != null ? List.of(cached) : local.withHint(hint);
+    for (Event event : events) {
+      if (cached == null) asker.lane.budget.allowFor(event);
+      if (!asker.lane.budget.affordsEvents(1, event.bytes().length)) return false;
+      send(event, asker, urgent);
+    }
+    return !events.isEmpty();
+  }
+
+  private static void send(Event event, Neighbour to, boolean urgent) {
+    Priority priority = urgent ? Priority.RECONCILIATION : Priority.BULK;
+    to.lane.ledger.served(event.id().hint());
+    Runnable sending = () -> to.lane.sendEvent(priority, event, true, false, Item.Slice.HOPS_MAX);
+    if (to.isAsleep()) to.lane.repeatForSleepers(sending);
+    else sending.run();
+  }
+
+  private void remember(Event event) {
+    uncache(event.id().hint());
+    cache.put(event.id().hint(), event);
+    cacheBytes += event.bytes().length;
+    while (cacheBytes > CACHE_BYTES_MAX) uncache(cache.keySet().iterator().next());
+  }
+
+  private @Nullable Event uncache(int hint) {
+    Event event = cache.remove(hint);
+    if (event != null) cacheBytes -= event.bytes().length;
+    return event;
+  }
+}

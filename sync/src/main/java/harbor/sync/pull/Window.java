@@ -1,0 +1,71 @@
+package harbor.sync.pull;
+
+import harbor.sync.lane.Lane;
+import harbor.sync.time.Timers;
+
+/**
+ * How many events one neighbour may owe this node at a time. The delay of the frames that come sets
+ * it, as in LEDBAT (RFC 6817). Backfill aims at a shorter queue than pages that someone is waiting
+ * for, so it yields to those of everyone in range. Both leave the queue short enough for talk.
+ */
+final class Window {
+  /** As multiples of the queue that the channel's own controller aims at. */
+  private static final double URGENT_LOAD = Double.parseDouble(System.getProperty("ul", "2.5"));
+
+  private static final double BACKFILL_LOAD = Double.parseDouble(System.getProperty("bl", "1.2"));
+  private static final double CUT = 0.7;
+
+  /** What a Bluetooth link carries in two seconds. */
+  private static final int BLUETOOTH_MAX = 128;
+
+  private static final int NETWORK_MAX = 2_048;
+
+  /** Each event goes ten times to a phone that hardly listens. */
+  private static final int ASLEEP_MAX = 8;
+
+  private static final int FEW_NEIGHBOURS = 4;
+
+  private final Lane lane;
+  private final Timers timers;
+  private final boolean urgent;
+  private double size;
+  private long cutAt = Timers.LONG_AGO;
+
+  Window(Lane lane, Timers timers, boolean urgent) {
+    this.lane = lane;
+    this.timers = timers;
+    this.urgent = urgent;
+    this.size =
+        isRoomy(lane) || lane.isBroadcast() ? (urgent ? 4 : 1) * BLUETOOTH_MAX : urgent ? 24 : 4;
+  }
+
+  /** Whether so few share the lane's air that a round trip costs more than a spare frame. */
+  static boolean isRoomy(Lane lane) {
+    return lane.crowd.size() <= FEW_NEIGHBOURS
+        && !lane.link.isInDenseCrowd()
+        && !lane.channel.isFull();
+  }
+
+  int size() {
+    return (int) Math.min(size, sizeMax());
+  }
+
+  /** An event has come, while so many were owed. */
+  void delivered(int owed) {
+    if (lane.channel.load() <= (urgent ? URGENT_LOAD : BACKFILL_LOAD)) {
+      boolean slowStart = cutAt == Timers.LONG_AGO;
+      if (2 * owed >= size)
+        size = Math.min(sizeMax(), size + (slowStart ? 1 : (urgent ? 4 : 1) / size));
+    } else if (timers.since(cutAt) > lane.bulkRoundTripMillis()) {
+      cutAt = timers.now();
+      size = Math.max(urgent ? 6 : 1, CUT * Math.min(size, sizeMax()));
+    }
+  }
+
+  private int sizeMax() {
+    if (lane.isAsleep()) return ASLEEP_MAX;
+    if (lane.isHurried()) return NETWORK_MAX;
+    if (lane.isBroadcast() && lane.isSlow()) return BLUETOOTH_MAX / 2;
+    return BLUETOOTH_MAX * Math.max(1, Math.min(6, lane.roundTripMillis() / 350));
+  }
+}
