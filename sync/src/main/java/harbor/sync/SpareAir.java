@@ -2,6 +2,7 @@ package harbor.sync;
 
 import harbor.sync.lane.Lane;
 import harbor.sync.reconcile.Appetites;
+import org.jspecify.annotations.Nullable;
 
 /** What this node's links show of the air that is left for rooms which nobody here wants. */
 final class SpareAir implements Appetites.Air {
@@ -26,6 +27,8 @@ final class SpareAir implements Appetites.Air {
 
   @Override
   public boolean isSwamped(Lane lane) {
+    if (stationOf(lane) instanceof UnicastStation peer && peer.partner.isOutrunByOtherRooms())
+      return true;
     Port connections = ports.connectionsOn(lane.link.medium());
     if (connections == null || !connections.mesh.isFlooded()) return false;
     boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
@@ -34,7 +37,7 @@ final class SpareAir implements Appetites.Air {
 
   @Override
   public boolean servesAllAtOnce(Lane lane) {
-    Station station = ports.of(lane.link).stations.get(lane.peer);
+    Station station = stationOf(lane);
     return lane.isBroadcast() && station != null && !station.leavesCatchUpToConnections();
   }
 
@@ -42,5 +45,9 @@ final class SpareAir implements Appetites.Air {
   public boolean isFed() {
     for (Port port : ports.all()) if (port.mesh.isFed()) return true;
     return false;
+  }
+
+  private @Nullable Station stationOf(Lane lane) {
+    return ports.of(lane.link).stations.get(lane.peer);
   }
 }

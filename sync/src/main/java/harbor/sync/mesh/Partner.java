@@ -122,6 +122,11 @@ public final class Partner {
     return mesh.basin.isSendingBacklog(this);
   }
 
+  /** Whether more is said in rooms that the peer does not want than spare air carries. */
+  public boolean isOutrunByOtherRooms() {
+    return queue.isOutrunByOtherRooms();
+  }
+
   public boolean isCrossing() {
     return tie.isCrossing();
   }

@@ -100,15 +100,19 @@ class SchedulerTest {
   }
 
   @Test
-  void inACrowdOtherRoomsTalkKeepsToASmallShare() {
+  void inACrowdOtherRoomsTalkIsSentOnlyWhileAllOfItFitsASmallShare() {
     radiosInRange = 100;
-    for (int second = 0; second < 200; second++) {
+    for (int i = 0; i < 50; i++) {
       talk(first, CARRIED);
-      bench.pass(1_000);
+      bench.pass(4_000);
+    }
+    assertThat(sentTo(first)).hasSize(50);
+    for (int i = 0; i < 400; i++) {
+      talk(first, CARRIED);
+      bench.pass(500);
     }
     bench.pass(600_000);
-    int bytes = sentTo(first).stream().mapToInt(event -> event.bytes().length).sum();
-    assertThat(bytes * radiosInRange / 200).isBetween(7_000, 9_500);
+    assertThat(sentTo(first)).hasSizeLessThan(65);
   }
 
   @Test
