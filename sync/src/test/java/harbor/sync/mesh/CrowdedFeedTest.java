@@ -43,6 +43,8 @@ class CrowdedFeedTest {
   private final OptionalInt partition = OptionalInt.of(1);
 
   private boolean lossless = true;
+  private boolean answersPings;
+  private int pathMillis;
   private int clock;
   private int sentBytes;
   private int answeredBytes;
@@ -169,6 +171,7 @@ class CrowdedFeedTest {
 
   /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
   private void oweABacklog() {
+    answersPings = true;
     hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
     bench.pass(5_000);
     for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
@@ -187,7 +190,17 @@ class CrowdedFeedTest {
     return sentBytes / seconds;
   }
 
+  /** A lane whose pings all go unanswered slows down by itself, whatever the channel does. */
+  private void answer(Item.Ping ping, Partner peer) {
+    if (answersPings)
+      bench
+          .timers
+          .alarm(() -> peer.lane.pong(ping.serial(), speak(peer)))
+          .after(300 + 2L * pathMillis);
+  }
+
   private void stamp(Partner from, int delayMillis) {
+    pathMillis = delayMillis;
     speak(from, new Item.Pulse(Math.floorMod((bench.timers.now() - delayMillis) / 32, 256)));
   }
 
@@ -269,6 +282,7 @@ class CrowdedFeedTest {
     public void send(long peer, byte[] frame) {
       for (Item item : Frame.decode(frame).items())
         if (item instanceof Item.Slice slice) sentBytes += slice.bytes().length;
+        else if (item instanceof Item.Ping ping) answer(ping, peer == 1 ? first : second);
     }
   }
 
