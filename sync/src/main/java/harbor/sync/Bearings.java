@@ -20,6 +20,7 @@ final class Bearings implements Routes {
   /** Slow broadcasts are needed for talk, so a radio that can dial is given so long to. */
   private static final long DIALLING_MILLIS = 20_000;
 
+  private static final int FEW = 4;
   private static final long HUB_MEMORY_MILLIS = 25_000;
 
   private final Local local;
@@ -82,8 +83,10 @@ final class Bearings implements Routes {
     for (Link.Medium medium : FASTEST_FIRST) {
       Station air = ports.broadcastOn(medium);
       if (air == null || !isUsable(air) || !air.lane.hasListeners()) continue;
-      Neighbour other = air.hub() != null ? air.hub() : air.lane.crowd.lastHeard();
-      if (other != null) peers.add(other);
+      Neighbour other = air.hub() != null ? air.hub() : air.anotherHub();
+      if (air.lane.crowd.size() <= FEW) peers.addAll(Census.nearOn(air.lane));
+      else if (other != null) peers.add(other);
+      else peers.addAll(air.lane.crowd.latest(1, each -> true));
     }
     return peers;
   }

@@ -250,7 +250,10 @@ public final class Sync {
       gatherer.heard(span, from, station);
     } else if (item instanceof Item.Have have) {
       boolean bulk = have.tone() == Item.Tone.BULK;
-      if (bulk && from.lane.isBroadcast() && air.isSwamped(from.lane)) return;
+      // Slow broadcasts are needed for talk, and what a partial phone wants of a backlog it pulls.
+      boolean isOthers =
+          appetites.isPartial() && !local.isServer && station.leavesCatchUpToConnections();
+      if (bulk && from.lane.isBroadcast() && (isOthers || air.isSwamped(from.lane))) return;
       if (bulk) gatherer.reconciler.offered(have.hints(), from);
       // A speaker names an event only when no repair of it is coming, and a peer when no push is.
       boolean prompt = bulk || from.isSpeaker() || !from.lane.isBroadcast() || recall.isHolding();

@@ -150,7 +150,11 @@ class HostileItemsTest {
     for (int i = 0; i < 6_000; i++) {
       if (i == 4_000) {
         assertThat(tap.sent())
-            .anyMatch(each -> each instanceof Item.Slice || each instanceof Item.Have);
+            .anyMatch(
+                each ->
+                    each instanceof Item.Slice
+                        || each instanceof Item.Have
+                        || (each instanceof Item.Reply reply && reply.parts() > 1));
         tap.sent().clear();
         paid = 0;
       }
@@ -236,7 +240,8 @@ class HostileItemsTest {
   }
 
   private Item query(@Nullable DeviceId to, Question question) {
-    return new Item.Query(to, random.nextInt(1 << 16), 0, random.nextBoolean(), true, question);
+    return new Item.Query(
+        to, random.nextInt(1 << 16), 0, random.nextBoolean(), random.nextInt(3), question);
   }
 
   private List<Integer> hints(int count) {

@@ -107,7 +107,7 @@ public final class RandomItems {
         random.nextInt(1 << 16),
         random.nextInt(Item.Query.HOPS_MAX + 1),
         flag(),
-        flag(),
+        random.nextInt(Item.Query.REACH_MAX + 1),
         question());
   }
 

@@ -92,7 +92,12 @@ final class Liar {
         new Question.Compare(room, Range.ALL, count, said, Question.Compare.LISTED_MAX);
     say(
         new Item.Query(
-            addressee(), random.nextInt(1 << 16), 0, random.nextBoolean(), true, question));
+            addressee(),
+            random.nextInt(1 << 16),
+            0,
+            random.nextBoolean(),
+            Item.Query.REACH_MAX,
+            question));
   }
 
   /** Any of one room's history. */
@@ -227,7 +232,8 @@ final class Liar {
       int room = HeldRooms.roomOf(means.oneOf(means.hearsay().events));
       Question all =
           new Question.Compare(room, Range.ALL, 0, List.of(0), Question.Compare.LISTED_MAX);
-      Item query = new Item.Query(means.hub(), random.nextInt(256), 0, true, true, all);
+      Item query =
+          new Item.Query(means.hub(), random.nextInt(256), 0, true, Item.Query.REACH_MAX, all);
       means.transmitter().say(number % 4 == 0 ? means.someone() : means.madeUpName(), query);
       return;
     }

@@ -549,18 +549,15 @@ public sealed interface Item {
    * @param tag drawn by the first to ask, and kept by every relay, so that a loop shows
    * @param hops how many relays have passed it on
    * @param urgent a user is waiting
-   * @param searching I have found nobody who keeps the topic, so ask on the broadcasts too
+   * @param reach if not 0, relays may pass it on by broadcast; and so many in a row that know no
+   *     way may pass it to all their peers
    */
   record Query(
-      @Nullable DeviceId to,
-      int tag,
-      int hops,
-      boolean urgent,
-      boolean searching,
-      Question question)
+      @Nullable DeviceId to, int tag, int hops, boolean urgent, int reach, Question question)
       implements Pulling {
     public static final int TAG_BYTES = 2;
     public static final int HOPS_MAX = 31;
+    public static final int REACH_MAX = 7;
   }
 
   /** One of the parts of an {@link Answer} to your query. */

@@ -46,7 +46,7 @@ final class PullCodec {
                   (int) in.fixed(Item.Query.TAG_BYTES),
                   flags & Item.Query.HOPS_MAX,
                   urgent,
-                  (flags & SEARCHING) != 0,
+                  (flags & SEARCHING) == 0 ? 0 : reach(in),
                   question(in));
           case REPLY ->
               new Item.Reply(
@@ -64,8 +64,9 @@ final class PullCodec {
 
   static Item.Extension wrap(Item.Pulling item) {
     if (item instanceof Item.Query query) {
-      int flags = (query.urgent() ? URGENT : 0) | (query.searching() ? SEARCHING : 0);
+      int flags = (query.urgent() ? URGENT : 0) | (query.reach() > 0 ? SEARCHING : 0);
       WireWriter out = head(item, flags | query.hops()).fixed(Item.Query.TAG_BYTES, query.tag());
+      if (query.reach() > 0) out.u8(query.reach());
       question(query.question(), out);
       return new Item.Extension(QUERY, out.toBytes());
     }
@@ -82,6 +83,12 @@ final class PullCodec {
     WireWriter out = head(item, 0);
     Fields.hints(((Item.Lack) item).hints(), out);
     return new Item.Extension(LACK, out.toBytes());
+  }
+
+  private static int reach(WireReader in) {
+    int reach = in.u8();
+    Malformed.unless(0 < reach && reach <= Item.Query.REACH_MAX, Flaw.OUT_OF_RANGE);
+    return reach;
   }
 
   private static Question question(WireReader in) {

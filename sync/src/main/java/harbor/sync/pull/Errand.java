@@ -11,8 +11,8 @@ final class Errand extends Round {
   private final Question question;
   private @Nullable PageEnd end;
 
-  Errand(Means means, Neighbour source, boolean searching, Question question, boolean urgent) {
-    super(means, source, searching);
+  Errand(Means means, Neighbour source, int reach, Question question, boolean urgent) {
+    super(means, source, reach);
     this.question = question;
     ask(
         question,

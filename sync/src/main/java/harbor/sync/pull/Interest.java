@@ -2,6 +2,7 @@ package harbor.sync.pull;
 
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Lane;
@@ -34,7 +35,7 @@ final class Interest {
   private static final int ROUNDS_PER_SECOND_OPINION = 4;
 
   interface Starter {
-    Round start(Neighbour source, boolean searching, boolean pressing);
+    Round start(Neighbour source, int reach, boolean pressing);
   }
 
   private final Local local;
@@ -49,7 +50,10 @@ final class Interest {
 
   private int rounds;
 
-  /** Rounds in a row that have failed, or have found nobody who keeps the topic. */
+  /** Rounds in a row that no keeper of the topic has settled. */
+  private int unvouched;
+
+  /** Rounds in a row that have failed, or have left something missing. */
   private int misses;
 
   private long endedAt = Timers.LONG_AGO;
@@ -157,13 +161,22 @@ final class Interest {
     if (canWait
         && (lane.isBroadcast() ? lane.isBusy() || lane.isCongested() : lane.channel.isCongested()))
       return;
-    boolean searching =
-        misses > 0 ? Integer.bitCount(misses) == 1 : !compared && Window.isRoomy(lane);
     round =
         starter.start(
-            source, searching, !compared || prompted || (misses > 0 && misses < MISSES_MAX));
+            source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
     inDoubt = false;
     prompted = false;
+  }
+
+  /** Searches widen like AODV's rings. They grow rarer, since there may be nobody to find. */
+  private int reachOver(Lane lane) {
+    boolean isRoomy = Window.isRoomy(lane);
+    if (unvouched == 0) return !compared && isRoomy ? 1 : 0;
+    if (misses == 0 && !isRoomy) return 0;
+    int ring = 1 + Integer.numberOfTrailingZeros(unvouched);
+    return Integer.bitCount(unvouched) == 1
+        ? Math.min(ring, Item.Query.REACH_MAX)
+        : isRoomy ? 1 : 0;
   }
 
   private @Nullable Neighbour choose() {
@@ -197,6 +210,8 @@ final class Interest {
     if (isSettled && room != null) local.holdings.paging().whole(room);
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;
+    unvouched =
+        isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();

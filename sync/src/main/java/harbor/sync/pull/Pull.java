@@ -194,8 +194,8 @@ public final class Pull {
             routes,
             topic,
             room,
-            (source, searching, pressing) ->
-                new Sweep(means, source, searching, topic, room, pressing && isAwaited(topic)));
+            (source, reach, pressing) ->
+                new Sweep(means, source, reach, topic, room, pressing && isAwaited(topic)));
     topics.put(topic, interest);
     interests.add(interest);
     return interest;
@@ -214,8 +214,8 @@ public final class Pull {
             routes,
             HeldRooms.PEOPLE,
             null,
-            (source, searching, pressing) ->
-                new Errand(means, source, searching, question.get(), pressing && isAwaited)));
+            (source, reach, pressing) ->
+                new Errand(means, source, reach, question.get(), pressing && isAwaited)));
   }
 
   private void noteRooms() {
@@ -285,7 +285,10 @@ public final class Pull {
       if ((source == null || pagesFailed % 2 == 1) && !peers.isEmpty())
         source = peers.get(local.random.nextInt(peers.size()));
       if (source != null)
-        pages.put(page, new Errand(means, source, true, new Question.PageOf(page), true));
+        pages.put(
+            page,
+            new Errand(
+                means, source, 1 + Math.min(pagesFailed, 2), new Question.PageOf(page), true));
     }
   }
 

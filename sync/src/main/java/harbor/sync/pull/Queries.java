@@ -64,29 +64,16 @@ final class Queries {
     return open.size();
   }
 
-  /** Whether this very query is one that this node has sent, and has come round in a loop. */
-  boolean hasSent(Item.Query query) {
-    for (Open each : open.values())
-      if (each.query.tag() == query.tag() && each.query.question().equals(query.question()))
-        return true;
-    return false;
-  }
-
-  void ask(Neighbour to, Question question, boolean urgent, boolean searching, Listener listener) {
+  void ask(Neighbour to, Question question, boolean urgent, int reach, Listener listener) {
     int tag = local.random.nextInt(1 << Byte.SIZE * Item.Query.TAG_BYTES);
-    start(to, new Item.Query(to.address(), tag, 0, urgent, searching, question), listener);
+    start(to, new Item.Query(to.address(), tag, 0, urgent, reach, question), listener);
   }
 
-  void forward(Neighbour to, Item.Query query, Listener listener) {
+  void forward(Neighbour to, Item.Query query, int reach, Listener listener) {
     start(
         to,
         new Item.Query(
-            to.address(),
-            query.tag(),
-            query.hops() + 1,
-            query.urgent(),
-            query.searching(),
-            query.question()),
+            to.address(), query.tag(), query.hops() + 1, query.urgent(), reach, query.question()),
         listener);
   }
 

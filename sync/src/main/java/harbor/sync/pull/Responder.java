@@ -6,6 +6,7 @@ import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
+import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
@@ -16,9 +17,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ final class Responder {
   private static final int PART_OVERHEAD_BYTES = 20;
   private static final int QUEUED_FRAMES_MAX = 512;
   private static final long MEMORY_MILLIS = 30_000;
-  private static final long HOLDER_MILLIS = 900_000;
+  private static final int SEARCHED_PEERS_MAX = 7;
 
   /** What this node itself wants and keeps. */
   interface Keeper {
@@ -46,10 +48,20 @@ final class Responder {
   private record Key(Neighbour asker, int tag) {}
 
   /** An urgent query never joins one that is not, or it would wait as that does. */
-  private record Passage(Neighbour to, Question question, boolean urgent, boolean searching) {}
+  private record Passage(List<Neighbour> to, Question question, boolean urgent, int reach) {}
 
-  /** A neighbour on whose side someone has shown more of a room than this node holds. */
-  private record Holder(Neighbour neighbour, int count, long atMillis) {}
+  /** A neighbour on whose side someone keeps a room, with so many events. */
+  private record Holder(Neighbour neighbour, int count) {}
+
+  /** A query that has been passed on, with all that have joined it. */
+  private static final class Search {
+    final List<Case> cases = new ArrayList<>();
+    int unanswered;
+    @Nullable Answer best;
+    @Nullable Neighbour bestFrom;
+  }
+
+  private record Seen(int tag, Question question) {}
 
   private static final class Case {
     final Neighbour asker;
@@ -72,7 +84,8 @@ final class Responder {
   private final Transfers transfers;
   private final Lookup lookup;
   private final Map<Key, Case> cases = new Latest<>(CASES_MAX);
-  private final Map<Passage, List<Case>> forwarded = new HashMap<>();
+  private final Map<Passage, Search> forwarded = new HashMap<>();
+  private final Map<Seen, Boolean> seen = new Latest<>(256);
   private final List<Case> waiting = new ArrayList<>();
   private final Map<Lane, Integer> openCounts = new HashMap<>();
   private final Map<Integer, Holder> holders = new Latest<>(HOLDERS_MAX);
@@ -104,10 +117,16 @@ final class Responder {
     cases.put(key, fresh);
     boolean isTaken =
         query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
-    Neighbour next = isTaken ? null : nextFor(query, asker);
-    noteHolder(query.question(), asker);
-    if (next == null) answerHere(fresh);
-    else forward(fresh, next);
+    List<Neighbour> next = isTaken ? List.of() : nextFor(query, asker);
+    if (next.isEmpty()) {
+      noteHolder(query.question(), asker);
+      answerHere(fresh);
+    } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
+      noteHolder(query.question(), asker);
+      forward(fresh, next);
+    } else {
+      reply(fresh, Answer.bare(Answer.Form.SAME, false, 0), false);
+    }
   }
 
   void review() {
@@ -121,71 +140,100 @@ final class Responder {
     }
   }
 
-  private @Nullable Neighbour nextFor(Item.Query query, Neighbour asker) {
+  /** Whom to pass a query to. None if this node is to answer it. */
+  private List<Neighbour> nextFor(Item.Query query, Neighbour asker) {
     int topic = query.question().topic();
     // Everyone keeps the sanctions, and the proof of an overdraft goes only between neighbours.
-    if (topic == HeldRooms.VENUE
-        || keeper.keepsWhole(topic)
-        || query.hops() == Item.Query.HOPS_MAX
-        || queries.hasSent(query)) return null;
+    if (topic == HeldRooms.VENUE || keeper.keepsWhole(topic) || query.hops() == Item.Query.HOPS_MAX)
+      return List.of();
     Neighbour up = routes.upstream();
-    if (up != null && isWorthAsking(up, query, asker)) return up;
-    if (HeldRooms.isOfTheVenue(topic)) return null;
+    if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
+    if (HeldRooms.isOfTheVenue(topic)) return List.of();
     Holder holder = holders.get(topic);
     List<Neighbour> below = new ArrayList<>(routes.subscribers(topic));
     below.removeIf(each -> !isWorthAsking(each, query, asker));
-    // A count is only a claim, so the subscribers have their turns too.
+    // A count is only a claim, so the subscribers have their turns too, and a wide search ignores
+    // it.
     if (holder != null
-        && isPresent(holder)
+        && query.reach() <= 2
+        && holder.neighbour.lane.isOpen()
         && isWorthAsking(holder.neighbour, query, asker)
-        && (below.isEmpty() || query.urgent() || local.random.nextInt(4) > 0))
-      return holder.neighbour;
-    return below.isEmpty() ? null : below.get(local.random.nextInt(below.size()));
+        && (below.isEmpty() || (below.contains(holder.neighbour) && local.random.nextInt(4) > 0)))
+      return List.of(holder.neighbour);
+    if (!below.isEmpty() && query.reach() <= 2)
+      return List.of(below.get(local.random.nextInt(below.size())));
+    if (query.reach() == 0) return List.of();
+    Set<Neighbour> others = new LinkedHashSet<>(below);
+    if (holder != null && holder.neighbour.lane.isOpen()) others.add(holder.neighbour);
+    for (Neighbour peer : routes.peers())
+      if (!peer.lane.isToChild() && others.size() < SEARCHED_PEERS_MAX) others.add(peer);
+    others.removeIf(each -> !isWorthAsking(each, query, asker));
+    return List.copyOf(others);
   }
 
   /** Bluetooth's broadcasts take a whole crowd's air, so they are the last resort. */
   private boolean isWorthAsking(Neighbour next, Item.Query query, Neighbour asker) {
     if (next.device.equals(asker.device)) return false;
     if (!next.lane.isBroadcast() || next.lane.isHurried()) return true;
-    return query.searching();
-  }
-
-  private boolean isPresent(Holder holder) {
-    return holder.neighbour.lane.isOpen() && local.timers.since(holder.atMillis) < HOLDER_MILLIS;
+    return query.reach() > 0;
   }
 
   private void noteHolder(Question question, Neighbour asker) {
-    if (!(question instanceof Question.Compare compare) || !compare.range().equals(Range.ALL))
-      return;
-    Holder known = holders.get(compare.topic());
-    if (known == null
-        || !isPresent(known)
-        || known.neighbour == asker
-        || compare.count() >= known.count)
-      holders.put(compare.topic(), new Holder(asker, compare.count(), local.timers.now()));
+    if (question instanceof Question.Compare compare && compare.range().equals(Range.ALL))
+      noteHolder(compare.topic(), asker, compare.count());
   }
 
-  private void forward(Case first, Neighbour next) {
+  private void noteHolder(int topic, Neighbour side, int count) {
+    Holder known = holders.get(topic);
+    if (known == null || !known.neighbour.lane.isOpen() || count >= known.count)
+      holders.put(topic, new Holder(side, count));
+  }
+
+  private void forward(Case first, List<Neighbour> next) {
     Item.Query query = first.query;
     if (query.question() instanceof Question.Surplus surplus)
       transfers.noteSource(surplus.hints(), first.asker);
-    Passage passage = new Passage(next, query.question(), query.urgent(), query.searching());
-    List<Case> joined = forwarded.computeIfAbsent(passage, each -> new ArrayList<>());
-    joined.add(first);
-    if (joined.size() == 1) queries.forward(next, query, answer -> passBack(passage, answer));
+    int reach = query.reach() - (next.size() > 1 ? 1 : 0);
+    Passage passage = new Passage(next, query.question(), query.urgent(), reach);
+    Search search = forwarded.computeIfAbsent(passage, each -> new Search());
+    search.cases.add(first);
+    if (search.cases.size() > 1) return;
+    search.unanswered = next.size();
+    for (Neighbour to : next)
+      queries.forward(to, query, reach, answer -> passBack(passage, search, answer, to));
   }
 
-  private void passBack(Passage passage, @Nullable Answer answer) {
-    List<Case> joined = Objects.requireNonNull(forwarded.remove(passage));
-    if (answer == null) holders.values().removeIf(holder -> holder.neighbour == passage.to);
-    // Another dead end knows no better than this one, unless it has something to give.
-    if (answer == null || (!answer.whole() && answer.names().isEmpty() && answer.count() == 0)) {
-      joined.forEach(this::answerHere);
+  /** The first answer from a keeper is the one. Failing that, it is that of whoever holds most. */
+  private void passBack(Passage passage, Search search, @Nullable Answer answer, Neighbour from) {
+    int topic = passage.question.topic();
+    boolean isWhole = answer != null && answer.whole();
+    if (answer != null && isWhole) noteHolder(topic, from, answer.count());
+    else holders.computeIfPresent(topic, (key, known) -> known.neighbour == from ? null : known);
+    if (answer != null
+        && (isWhole || worth(answer) > (search.best == null ? 0 : worth(search.best)))) {
+      search.best = answer;
+      search.bestFrom = from;
+    }
+    if ((--search.unanswered > 0 && !isWhole) || !forwarded.remove(passage, search)) return;
+    if (search.best == null
+        || search.bestFrom == null
+        || (!isWhole && holdsMore(passage.question, search.best))) {
+      search.cases.forEach(this::answerHere);
       return;
     }
-    transfers.noteSource(answer.needs(), passage.to);
-    transfers.noteSource(answer.names(), passage.to);
-    for (Case each : joined) reply(each, answer, true);
+    transfers.noteSource(search.best.needs(), search.bestFrom);
+    transfers.noteSource(search.best.names(), search.bestFrom);
+    for (Case each : search.cases) reply(each, search.best, true);
+  }
+
+  private static int worth(Answer answer) {
+    return Math.max(answer.count(), answer.names().size());
+  }
+
+  private boolean holdsMore(Question question, Answer theirs) {
+    RoomHints mine = local.rooms.of(question.topic());
+    Range range = question instanceof Question.Compare compare ? compare.range() : Range.ALL;
+    return mine != null && mine.count(range) > worth(theirs);
   }
 
   private void answerHere(Case open) {

@@ -18,20 +18,20 @@ abstract class Round {
   final Fetch fetch;
 
   private final Queries queries;
-  private final boolean searching;
+  private final int reach;
   private int unanswered;
   private int sourceCount;
   private boolean failed;
   private boolean whole = true;
 
   /**
-   * @param searching relays are to spare no air in finding a node that keeps the topic
+   * @param reach see {@link Item.Query}
    */
-  Round(Means means, Neighbour source, boolean searching) {
+  Round(Means means, Neighbour source, int reach) {
     this.local = means.local;
     this.queries = means.queries;
     this.source = source;
-    this.searching = searching;
+    this.reach = reach;
     this.fetch = new Fetch(means.local, means.host, means.transfers);
   }
 
@@ -75,7 +75,7 @@ abstract class Round {
         source,
         question,
         urgent,
-        searching,
+        reach,
         answer -> {
           unanswered--;
           if (answer == null) {

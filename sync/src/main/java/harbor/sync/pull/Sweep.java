@@ -56,7 +56,7 @@ final class Sweep extends Round {
   private final Means means;
   private final int topic;
   private final @Nullable EventId room;
-  private final boolean searching;
+  private final int reach;
   private final boolean pressing;
   private final ArrayDeque<Stretch> stretches = new ArrayDeque<>();
   private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
@@ -73,15 +73,15 @@ final class Sweep extends Round {
   Sweep(
       Means means,
       Neighbour source,
-      boolean searching,
+      int reach,
       int topic,
       @Nullable EventId room,
       boolean pressing) {
-    super(means, source, searching);
+    super(means, source, reach);
     this.means = means;
     this.topic = topic;
     this.room = room;
-    this.searching = searching;
+    this.reach = reach;
     this.pressing = pressing;
     stretches.add(new Stretch(Range.ALL, 0, 0));
   }
@@ -106,7 +106,7 @@ final class Sweep extends Round {
     if (room != null && !paged && (isFresh || stretches.element().lead > PAGED_FROM)) {
       paged = true;
       Question newest = new Question.PageOf(PageQuery.newest(room, PAGE_MESSAGES));
-      page = new Errand(means, source, searching, newest, true);
+      page = new Errand(means, source, reach, newest, true);
     } else if (mine == null) {
       fail();
     } else if (awaited < 2 * listedMax() && !isLeftToReconciliation()) {
