@@ -1,7 +1,6 @@
 package harbor.node;
 
 import harbor.room.Action;
-import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -37,6 +36,13 @@ public final class Backfill implements Paging, Duty {
   /** Listeners hear of progress in this many steps. */
   private static final int PROGRESS_STEPS = 50;
 
+  /** How long a gap that is said to be filled stays open for links that are still missing. */
+  private static final long DOUBT_MILLIS = 60_000;
+
+  private static final long RETRY_MILLIS = 10_000;
+
+  private record Closing(long triedAt, long dueAt) {}
+
   private record Progress(int missing, int missingAtFirst) {
     long step() {
       return (long) PROGRESS_STEPS * missing / Math.max(1, missingAtFirst);
@@ -53,6 +59,7 @@ public final class Backfill implements Paging, Duty {
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
 
+  private final Map<EventId, Closing> closings = new LinkedHashMap<>();
   private final Map<EventId, Progress> progress = new HashMap<>();
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
@@ -156,6 +163,7 @@ public final class Backfill implements Paging, Duty {
       progress.remove(room);
       return;
     }
+    if (events >= SKIPPED_MIN) closings.remove(room);
     Progress before = progress.getOrDefault(room, UNKNOWN);
     Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));
     progress.put(room, now);
@@ -165,7 +173,7 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public void whole(EventId room) {
-    if (hasGap(room) || !reports.isEmpty()) reports.add(() -> close(room));
+    if (hasGap(room) || !reports.isEmpty()) reports.add(() -> beginClosing(room));
   }
 
   private void take(PageQuery query, PageEnd end) {
@@ -217,31 +225,51 @@ public final class Backfill implements Paging, Duty {
   }
 
   private void move(EventId room, OrderKey start) {
+    closings.remove(room);
     archive.history().moveWindow(room, start);
     archive.group().gaps.add(room);
   }
 
-  private void close(EventId room) {
+  /** Missing links speak against a peer's word, so they are given time to come from another. */
+  private void beginClosing(EventId room) {
     if (!hasGap(room)) return;
-    archive.history().closeGap(room);
+    long now = clock.steadyMillis();
+    Closing before = closings.get(room);
+    if (before != null && now - before.triedAt() < RETRY_MILLIS) return;
+    closings.put(room, new Closing(now, before == null ? now + DOUBT_MILLIS : before.dueAt()));
+    archive.history().closeGapIfLinked(room);
+  }
+
+  /** Returns whether the gap is closed. */
+  private boolean finishClosing(EventId room, Closing closing) {
+    if (hasGap(room) && clock.steadyMillis() < closing.dueAt()) return false;
+    if (hasGap(room)) archive.history().closeGap(room);
     progress.remove(room);
     blindCuts.forget(room);
     archive.group().gaps.add(room);
+    return true;
   }
 
   @Override
   public void write(boolean maySign) {
-    History history = archive.history();
-    if (reports.isEmpty() && (notes.isEmpty() || archive.group().placed.isEmpty())) return;
+    if (reports.isEmpty() && notes.isEmpty()) return;
+    for (Placed placed : archive.group().placed) {
+      OrderKey start = startOf(placed.room());
+      if (start != null && placed.key().compareTo(start) < 0) closings.remove(placed.room());
+    }
     List<Runnable> due = List.copyOf(reports);
     reports.clear();
     due.forEach(Runnable::run);
-    notes.save(history);
+    closings.entrySet().removeIf(each -> finishClosing(each.getKey(), each.getValue()));
+    if (!archive.group().gaps.isEmpty() || !archive.group().placed.isEmpty())
+      notes.save(archive.history());
   }
 
   @Override
   public long dueAt() {
-    return reports.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+    long dueAt = reports.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+    for (Closing closing : closings.values()) dueAt = Math.min(dueAt, closing.dueAt());
+    return dueAt;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package harbor.node;
 
-import harbor.room.Entry;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 

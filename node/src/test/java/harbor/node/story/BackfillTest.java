@@ -87,6 +87,9 @@ class BackfillTest {
     List<Event> all = talk(ben, 60);
     fetch(PageQuery.newest(room, 10));
     phone.tell(replica -> replica.backfill().whole(room));
+    conference.pass(59_000);
+    assertThat(phone.timeline()).as("a missing link speaks against it").hasSize(10);
+    conference.pass(2_000);
     phone.restart();
     assertThat(phone.timeline()).as("as on any node with these events and no gap").isEmpty();
 
