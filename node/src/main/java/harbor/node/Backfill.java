@@ -159,10 +159,7 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public void lacks(EventId room, int events) {
-    if (events == 0 && !hasGap(room)) {
-      progress.remove(room);
-      return;
-    }
+    if (events == 0 || !hasGap(room)) return;
     if (events >= SKIPPED_MIN) closings.remove(room);
     Progress before = progress.getOrDefault(room, UNKNOWN);
     Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));

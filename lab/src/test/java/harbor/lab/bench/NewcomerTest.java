@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,12 +30,24 @@ class NewcomerTest {
 
   @ParameterizedTest
   @EnumSource
-  void theNewestTalkComesFirstAndTheRestAtNearlyTheLinksRate(Link.Mode mode) {
-    NewcomerBenchmark.Figures figures = BENCHMARK.measure(mode, 1);
+  void itsRoomsComeAtNearlyTheLinksRate(Link.Mode mode) {
+    NewcomerBenchmark.CatchUp whole = BENCHMARK.catchUp(mode, 1);
 
-    assertThat(figures.talk() / BENCHMARK.talkLinkSeconds).isBetween(0.8, 1.5);
-    assertThat(figures.whole() / BENCHMARK.wholeLinkSeconds).isBetween(0.8, 1.5);
-    assertThat(figures.seemedWhole()).isZero();
+    assertThat(whole.linkTimes()).isBetween(0.8, 1.5);
+    assertThat(whole.seemedWhole()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNICAST, 1, 0, 12", "UNICAST, 4, 0, 20", "UNICAST, 1, 2, 20",
+    "BROADCAST, 1, 0, 12", "BROADCAST, 4, 0, 20", "BROADCAST, 1, 2, 20"
+  })
+  void nineOfTenShowTheNewestTalkInSeconds(Link.Mode mode, int rooms, int strangers, double limit) {
+    double[] seconds =
+        NewcomerBenchmark.sorted(10, seed -> BENCHMARK.open(rooms, strangers, mode, seed));
+
+    assertThat(seconds[8]).isLessThanOrEqualTo(limit);
+    assertThat(seconds[9]).isLessThanOrEqualTo(3 * limit);
   }
 
   /** Each loss of the post costs five seconds, and any frame may be lost. */
@@ -161,7 +174,7 @@ class NewcomerTest {
     RoomEvent post = requireNonNull(visit.act(plenary.id(), new Action.Post("Back", null)));
 
     assertThat(post.previousHint()).hasValue(last.id().hint());
-    assertThat(visit.seconds()).isLessThan(BENCHMARK.wholeLinkSeconds / 2);
+    assertThat(visit.seconds()).isLessThan(Visit.linkSeconds(PAST.store.heldBytes()) / 2);
     assertThat(visit.secondsSeemingWhole()).isZero();
   }
 
