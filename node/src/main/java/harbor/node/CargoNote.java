@@ -28,13 +28,14 @@ final class CargoNote {
 
   /** In the commit that stores the events, so that none is acknowledged and then forgotten. */
   void write(Archive archive) {
-    if (archive.isHost || archive.group().stored.isEmpty()) return;
+    if (archive.isHost) return;
     long oldest = sync.oldestCargoClock();
     for (Arrival arrival : archive.group().stored)
       if (arrival.event().clock() > 0 && sync.isCargo(arrival))
         oldest = Math.min(oldest, arrival.event().clock());
     long from = oldest - oldest % STEP_MILLIS;
-    if (from == noted) return;
+    // A note that is too early is safe, and not worth a commit of its own.
+    if (from == noted || (archive.group().stored.isEmpty() && oldest >= noted)) return;
     archive.store.putNote(NOTE, Long.toString(from));
     archive.group().answers.add(() -> noted = from);
   }

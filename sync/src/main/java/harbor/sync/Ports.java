@@ -65,6 +65,9 @@ final class Ports implements Attachments {
       for (Station station : port.stations.values()) {
         Lane lane = station.lane;
         if (station.isIgnored() || lane.crowd.lastHeard() == null) continue;
+        if (lane.isBroadcast()
+            && lane.isSlow()
+            && any(lane.link.medium(), each -> each.mesh.upstream() != null)) continue;
         Neighbour to = station.hub() != null ? station.hub() : lane.crowd.lastHeard();
         if (lane.isBroadcast())
           ways.add(new Porter.Way(lane, station.isResponsible() ? null : to, true));

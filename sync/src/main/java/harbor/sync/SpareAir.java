@@ -1,6 +1,8 @@
 package harbor.sync;
 
+import harbor.sync.frame.Item;
 import harbor.sync.lane.Lane;
+import harbor.sync.link.Link;
 import harbor.sync.reconcile.Appetites;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ final class SpareAir implements Appetites.Air {
     if (lane.isBroadcast() && !lane.isSlow()) return 1;
     Port connections =
         lane.isBroadcast() ? ports.connectionsOn(lane.link.medium()) : ports.of(lane.link);
-    Station station = ports.of(lane.link).stations.get(lane.peer);
+    Station station = stationOf(lane);
     if (station != null && station.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
     return Math.max(lane.crowd.size(), connections == null ? 1 : connections.mesh.crowd());
   }
@@ -45,6 +47,15 @@ final class SpareAir implements Appetites.Air {
   public boolean isFed() {
     for (Port port : ports.all()) if (port.mesh.isFed()) return true;
     return false;
+  }
+
+  @Override
+  public boolean reachesNetwork() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    int basin = connections == null ? 0 : connections.mesh.basinName().orElse(0);
+    return Item.Partition.isOfNetwork(basin)
+        || Item.Partition.isOfNetwork(ports.partitionOn(Link.Medium.BLUETOOTH).orElse(0))
+        || !ports.networksAbove(Link.Medium.BLUETOOTH).isEmpty();
   }
 
   private @Nullable Station stationOf(Lane lane) {

@@ -81,9 +81,9 @@ public final class Sync {
     bearings = new Bearings(local, ports);
     gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
     pull = gatherer.pull;
-    porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways);
+    porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways, pull::isBehind);
     receiptFinder = new ReceiptFinder(local, appetites::isPartial, ports::ways);
-    custodian = new Custodian(local, gatherer.fetcher, appetites::isPartial);
+    custodian = new Custodian(local, gatherer.fetcher, appetites, air);
     claimant = new Claimant(local, this::custodians);
     recall = new Recall(local, this::lanes, ports.links());
     reminder = new Reminder(local);

@@ -29,7 +29,7 @@ final class UnicastStation extends Station {
   final PeerHealth health;
   private final Local local;
   private final Mesh mesh;
-  private final Appetites appetites;
+
   private final Timers.Alarm summarise;
   private long gapMillis;
   private int quietSummaries;
@@ -45,7 +45,7 @@ final class UnicastStation extends Station {
       Appetites appetites,
       Mesh mesh) {
     super(lane, local, fetcher, custodian, appetites);
-    this.appetites = appetites;
+
     this.local = local;
     this.mesh = mesh;
     this.partner = mesh.add(lane);
@@ -68,7 +68,7 @@ final class UnicastStation extends Station {
     health.heard(item);
     if (item instanceof Item.Summary summary) {
       level =
-          appetites.isApart(from)
+          from.isApart()
               || summary.digests().stream().mapToLong(Item.Digest::count).sum()
                   == local.held.size();
       if (level && !lane.isStream() && gapMillis < busyGapMillis()) startBusyPace();

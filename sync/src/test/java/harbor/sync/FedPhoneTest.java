@@ -48,7 +48,7 @@ class FedPhoneTest {
           feeder, Samples.BEN, level, new Item.Stand(1, 0, Item.Role.NONE, false, List.of(), true));
       rig.pass(1_000);
     }
-    assertThat(rig.sync.isLevel()).isTrue();
+    assertThat(rig.sync.hasCompared()).isTrue();
     assertThat(rig.sync.knowsOfGaps()).isFalse();
 
     List<Integer> hints = IntStream.range(1, 30).boxed().toList();

@@ -6,10 +6,12 @@ import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldSet;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.time.Latest;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,12 +19,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /** Gives receipts: only for an event that is durable here together with all that it needs. */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
   private static final int STEPS_MAX = 64;
+  private static final int CROWD_FROM = 16;
+
+  /** In a crowd, the claimant has by then tried others who may have the past already. */
+  private static final long CROWD_PATIENCE_MILLIS = 20_000;
 
   private final Local local;
   private final Seals seals;
@@ -33,11 +38,14 @@ public final class Custodian {
   private final Map<Integer, Neighbour> sought = new Latest<>(PENDING_MAX);
 
   private final Fetcher fetcher;
-  private final BooleanSupplier isPartial;
+  private final Appetites appetites;
+  private final Appetites.Air air;
+  private final Map<Integer, Long> pressedAt = new Latest<>(64);
 
-  public Custodian(Local local, Fetcher fetcher, BooleanSupplier isPartial) {
+  public Custodian(Local local, Fetcher fetcher, Appetites appetites, Appetites.Air air) {
     this.fetcher = fetcher;
-    this.isPartial = isPartial;
+    this.appetites = appetites;
+    this.air = air;
     this.local = local;
     this.seals = new Seals(local.device);
   }
@@ -55,8 +63,15 @@ public final class Custodian {
    * not in its room fetches that past for no other reason.
    */
   public void pressed(int hint, Neighbour claimant) {
+    for (Event event : local.withHint(hint)) local.held.raise(event, HeldSet.Stage.CARGO);
     claimed(hint, claimant);
-    if (pending.containsKey(hint) && isPartial.getAsBoolean()) seekPast(hint, claimant);
+    if (!pending.containsKey(hint) || !appetites.isPartial()) return;
+    Lane lane = claimant.lane;
+    if (lane.isBroadcast() && !air.servesAllAtOnce(lane)) return;
+    long pressedMillis =
+        local.timers.since(pressedAt.computeIfAbsent(hint, each -> local.timers.now()));
+    if (air.copies(lane) < CROWD_FROM || pressedMillis >= CROWD_PATIENCE_MILLIS)
+      seekPast(hint, claimant);
   }
 
   public void stored(Event event) {

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,10 @@ public final class Porter {
   private static final int OFFERS_AT_ONCE = 6;
 
   /** What the phones of a crowd that is cut off may fetch in a round, between them. */
-  private static final int COPIES_PER_ROUND = 4_000;
+  private static final int COPIES_PER_ROUND = 1_200;
+
+  /** And so many of them speak in a round. */
+  private static final int SPEAKERS_PER_ROUND = 20;
 
   private record Said(@Nullable Neighbour to, int cargoHash, long firstAt, long lastAt) {}
 
@@ -65,6 +69,7 @@ public final class Porter {
   private final Appetites appetites;
   private final Appetites.Air air;
   private final Supplier<List<Way>> ways;
+  private final BooleanSupplier isPulling;
   private final Map<Lane, Said> said = new HashMap<>();
   private final Timers.Alarm round;
   private final Timers.Alarm reply;
@@ -76,7 +81,9 @@ public final class Porter {
       Fetcher fetcher,
       Appetites appetites,
       Appetites.Air air,
-      Supplier<List<Way>> ways) {
+      Supplier<List<Way>> ways,
+      BooleanSupplier isPulling) {
+    this.isPulling = isPulling;
     this.local = local;
     this.fetcher = fetcher;
     this.appetites = appetites;
@@ -90,12 +97,18 @@ public final class Porter {
 
   /** For every new event but those that were pulled, which their source still answers for. */
   public void stored(Arrival arrival) {
-    local.held.raise(arrival.event(), isCargo(arrival) ? Stage.CARGO : Stage.DELIVERED);
+    Neighbour from = arrival.from();
+    if (isCargo(arrival)) local.held.raise(arrival.event(), Stage.CARGO);
+    else if (!local.isServer && from != null && from.saysServer() && !arrival.claimed())
+      local.held.raise(arrival.event(), Stage.DELIVERED);
   }
 
+  /** Where digests bring no word of a server that is near, only author and custodian ask for it. */
   public boolean isCargo(Arrival arrival) {
     Neighbour from = arrival.from();
-    return !local.isServer && (from == null || !appetites.isServer(from));
+    if (local.isServer || from == null) return !local.isServer;
+    if (arrival.claimed() && isForThisNode(null, from)) return true;
+    return !from.saysServer() && (!appetites.isPartial() || isFarFromServers());
   }
 
   public void heard(Item.Cargo item, Neighbour from) {
@@ -116,8 +129,13 @@ public final class Porter {
     List<Way> all = ways.get();
     boolean hasWayUp = all.stream().anyMatch(Way::leadsUp);
     boolean isPartial = appetites.isPartial();
-    all.removeIf(way -> !isPartial && (way.to() == null || !appetites.isApart(way.to())));
+    all.removeIf(way -> !isPartial && (way.to() == null || !way.to().isApart()));
     all.removeIf(way -> !way.leadsUp() && hasWayUp && (!isCutOff() || !hasSpareAir(way.lane())));
+    if (!all.isEmpty() && isFarFromServers()) {
+      Way one = all.get(local.random.nextInt(all.size()));
+      if (local.random.nextInt(air.copies(one.lane())) >= SPEAKERS_PER_ROUND) return;
+      all = List.of(one);
+    }
     Range range = all.isEmpty() ? null : local.held.rangeOfCargo(NEWS_MILLIS);
     if (range == null) return;
     List<Integer> cargo = local.held.cargo(range);
@@ -146,7 +164,7 @@ public final class Porter {
   }
 
   private void compare(Item.Manifest manifest, Neighbour from) {
-    if (!takesFrom(manifest.to(), manifest.cutOff(), from)) return;
+    if (!takesFrom(manifest.to(), manifest.cutOff(), from) || !mayFetchOn(from.lane)) return;
     List<Integer> mine = sums(local.held.cargo(manifest.range()), manifest.sums().size());
     if (mine.equals(manifest.sums())) return;
     Item answer = new Item.Manifest(from.address(), isCutOff(), true, manifest.range(), mine);
@@ -199,15 +217,24 @@ public final class Porter {
   }
 
   /** With a server in reach, cargo takes one path. Without, everyone wants a copy. */
+  private boolean mayFetchOn(Lane lane) {
+    return !isFarFromServers()
+        || (!isPulling.getAsBoolean() && fetched.count() * air.copies(lane) < COPIES_PER_ROUND);
+  }
+
   private void fetch(int hint, Neighbour from) {
-    if (isCutOff() && fetched.count() * air.copies(from.lane) > COPIES_PER_ROUND) return;
+    if (!mayFetchOn(from.lane)) return;
     fetched.add(1);
     fetcher.want(hint, from, true, from.lane.floor.patienceMillis());
   }
 
   private boolean takesFrom(@Nullable DeviceId to, boolean senderIsCutOff, Neighbour from) {
     return local.canStore()
-        && (isForThisNode(to, from) || (senderIsCutOff && isCutOff() && hasSpareAir(from.lane)));
+        && (isForThisNode(to, from)
+            || (senderIsCutOff
+                && isCutOff()
+                && air.servesAllAtOnce(from.lane)
+                && hasSpareAir(from.lane)));
   }
 
   private boolean isForThisNode(@Nullable DeviceId to, Neighbour from) {
@@ -217,6 +244,10 @@ public final class Porter {
 
   private boolean hasSpareAir(Lane lane) {
     return !air.isSwamped(lane) && !lane.isCongested() && !lane.channel.isFull();
+  }
+
+  private boolean isFarFromServers() {
+    return isCutOff() && !air.reachesNetwork();
   }
 
   private boolean isCutOff() {

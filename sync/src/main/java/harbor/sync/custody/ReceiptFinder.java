@@ -67,11 +67,15 @@ public final class ReceiptFinder {
     if (!awaitedSince.isEmpty()) round.within(ROUND_MILLIS);
   }
 
+  /** A receipt also relieves whoever carries its events. */
   public void stored(Event event) {
-    if (event instanceof RoomEvent signed
-        && signed.body() instanceof Body.HomeReceipt receipt
-        && isHome(signed))
-      for (long prefix : receipt.prefixes()) index.put((int) (prefix >>> 32), event.id().hint());
+    if (!(event instanceof RoomEvent signed)
+        || !(signed.body() instanceof Body.HomeReceipt receipt)
+        || !isHome(signed)) return;
+    List<Integer> named = new ArrayList<>();
+    for (long prefix : receipt.prefixes()) named.add((int) (prefix >>> 32));
+    for (int hint : named) index.put(hint, event.id().hint());
+    if (!local.isServer) local.held.deliver(named);
   }
 
   public void heard(Item.Awaited question, Neighbour from) {

@@ -33,11 +33,15 @@ public final class Appetites {
 
     /** Whether a feeder is leaving out the rooms that this node does not want. */
     boolean isFed();
+
+    /** Whether its neighbours lead to Wi-Fi or the internet, and so most likely to a server. */
+    boolean reachesNetwork();
   }
 
   /** So many copies of an event take about ten seconds of a Bluetooth channel. */
   private static final int COPIES_MAX = 5_000;
 
+  private static final int LISTINGS_FROM = 100;
   private static final long REFILL_MILLIS = 120_000;
   private static final long LISTINGS_MEMORY_MILLIS = 60_000;
   private static final long ABANDONED_MILLIS = 300_000;
@@ -68,16 +72,6 @@ public final class Appetites {
     return partial || air.isFed();
   }
 
-  /** Whether the last comparison of whole stores with this neighbour was let go. */
-  public boolean isApart(Neighbour neighbour) {
-    return neighbour.isApart();
-  }
-
-  /** Whether the neighbour has said that it is a gateway or a home server. */
-  public boolean isServer(Neighbour neighbour) {
-    return neighbour.saysServer();
-  }
-
   /** An old event of a room that this node does not want has come. */
   public void noteTaken() {
     taken.add(1);
@@ -90,9 +84,25 @@ public final class Appetites {
     return new Item.Appetite(left, local.isServer);
   }
 
-  /** The largest difference that a newcomer to the lane would mend. */
-  int limitOn(Lane lane) {
-    return COPIES_MAX / air.copies(lane);
+  /** Whether some on the lane may compare only the newest of so many events. */
+  boolean callsForNewest(Lane lane, int count) {
+    if (lane.crowd.lastHeard() == null
+        || air.isSwamped(lane)
+        || (lane.isBroadcast() && !air.servesAllAtOnce(lane))) return false;
+    return isPartial() || 2L * count * air.copies(lane) >= COPIES_MAX;
+  }
+
+  /** Whether to list a whole store would cost two phones more than what they may mend is worth. */
+  boolean allowsOnlySketches(Neighbour neighbour) {
+    return !local.isServer
+        && !neighbour.saysServer()
+        && limit(neighbour, Range.ALL) < LISTINGS_FROM;
+  }
+
+  /** No range that starts this early is looked into with the neighbour for a while. */
+  void abandon(Neighbour neighbour, Range range) {
+    neighbour.standing().abandonedAt = local.timers.now();
+    neighbour.standing().abandonedTo = range.from();
   }
 
   void heard(Item.Appetite appetite, Neighbour neighbour) {
@@ -127,8 +137,7 @@ public final class Appetites {
     }
     if (listed.size() <= limit) return true;
     listedAt = Timers.LONG_AGO;
-    standing.abandonedAt = local.timers.now();
-    standing.abandonedTo = range.from();
+    abandon(neighbour, range);
     return false;
   }
 

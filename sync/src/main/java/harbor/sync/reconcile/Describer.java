@@ -92,9 +92,7 @@ public final class Describer {
 
   /** Each listener has kept up since some other time, so the length is drawn anew. */
   private @Nullable Range newestOf(Range settled) {
-    boolean allIsCompared =
-        2 * held.count(settled) < appetites.limitOn(lane) && !appetites.isPartial();
-    if (allIsCompared || lane.crowd.lastHeard() == null) return null;
+    if (!appetites.callsForNewest(lane, held.count(settled))) return null;
     Range newest = held.tail(settled, NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)]);
     return newest.equals(settled) ? null : newest;
   }
@@ -124,7 +122,8 @@ public final class Describer {
     appetites.heard(ask.appetite(), asker);
     long deficit = ask.count() - (long) held.count(ask.range());
     if (!appetites.mends(asker, ask.range(), deficit)) decline(ask.range());
-    else if (ask.brief()) answerBriefly(Math.abs(deficit));
+    else if (ask.brief() || (ask.range().from() == 0 && appetites.allowsOnlySketches(asker)))
+      answerBriefly(Math.abs(deficit));
     else answerInFull(ask, asker);
   }
 

@@ -108,7 +108,7 @@ final class Inquiry {
 
   /** Whatever was asked about this range and more has had its answer. */
   void letGo(Range range) {
-    open.removeIf(each -> each.contains(range.from()));
+    open.removeIf(each -> each.contains(range.from()) || range.covers(each));
   }
 
   void lead() {

@@ -166,7 +166,7 @@ public final class Reconciler {
   }
 
   private void suspectBacklog(Neighbour neighbour) {
-    if (appetites.isApart(neighbour)
+    if (neighbour.isApart()
         || neighbour.lane.isBusy()
         || neighbour.lane.isCongested()
         || isInquiring()
@@ -296,10 +296,9 @@ public final class Reconciler {
     listing.hints().forEach(surplus::remove);
     if (!appetites.admits(speaker, listing.range(), lacking, surplus)) {
       if (local.isServer) for (int hint : lacking) want(hint, speaker, listing.deputy(), 0);
-      else if (appetites.isServer(speaker)) offer(surplus, lane, asked && leads);
+      else if (speaker.saysServer()) offer(surplus, lane, asked && leads);
       letGo(local.isServer ? listing.range() : Range.ALL, speaker);
-      if (!local.isServer && inquiries.containsKey(speaker))
-        inquiries.get(speaker).explained(Range.ALL);
+
       return false;
     }
     // A few may be this node's loss alone.
@@ -335,7 +334,13 @@ public final class Reconciler {
     for (int hint : difference.orElse(List.of()))
       (held.hasHint(hint) ? surplus : lacking).add(hint);
     if (difference.isEmpty() || lacking.size() - surplus.size() != deficit) {
-      if (inquiry != null && inquiry.isOpen()) inquiry.needsRanges();
+      if (inquiry != null
+          && inquiry.isOpen()
+          && inquiry.hasJustAsked()
+          && appetites.allowsOnlySketches(speaker)) {
+        appetites.abandon(speaker, Range.ALL);
+        letGo(Range.ALL, speaker);
+      } else if (inquiry != null && inquiry.isOpen()) inquiry.needsRanges();
       else if (whole
           && Math.abs(deficit) >= sketch.sums().size()
           && deficit > 0
@@ -511,7 +516,7 @@ public final class Reconciler {
   /** A sketch is blind to two events with one hint, so what it has failed to end goes by ranges. */
   private boolean fitsSketch(Item.Digest digest, int salt, int deficit, Neighbour speaker) {
     int hintSum = (int) (digest.hash() - held.hash(digest.range(), salt));
-    return (digest.range().from() == 0 || !appetites.isApart(speaker))
+    return (digest.range().from() == 0 || !speaker.isApart())
         && Drawers.suit(Math.abs((long) deficit), digest.count())
         && hintSum != 0
         && !stalemates.isStubborn(speaker.device, hintSum);
@@ -531,7 +536,7 @@ public final class Reconciler {
     boolean slight = Math.abs(deficit) < SLIGHT;
     // After a split, what the speaker left out as unsettled is missing here too.
     inquiry.differs(
-        slight || inquiry.isOpen() || appetites.isApart(speaker) ? range : Range.ALL,
+        slight || inquiry.isOpen() || speaker.isApart() ? range : Range.ALL,
         slight,
         deficit > 0,
         fitsSketch);

@@ -153,7 +153,6 @@ class CrowdedFeedTest {
   }
 
   @Test
-  @ExpectedToFail("A run of quick frames is taken for the end of the jitter")
   void jitterDoesNotHoldTheBacklogAgainAndAgain() {
     oweABacklog();
     Random random = new Random(1);
