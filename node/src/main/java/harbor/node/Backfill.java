@@ -98,7 +98,7 @@ public final class Backfill implements Paging, Duty {
   /** A join may be held for a while, and its room need not wait for that. */
   void anticipate(Request request) {
     if (archive.isHost) return;
-    if (request.action() instanceof Action.Join && archive.history().placed(request.room()) == null)
+    if (request.action() instanceof Action.Join)
       want(PageQuery.newest(request.room(), SCROLL_MESSAGES));
   }
 

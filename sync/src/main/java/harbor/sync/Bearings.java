@@ -91,6 +91,18 @@ final class Bearings implements Routes {
     return peers;
   }
 
+  /** A dense crowd always has others to dial, and its broadcasts have no air to spare. */
+  @Override
+  public @Nullable Neighbour lastResort() {
+    Station air = ports.broadcastOn(Link.Medium.BLUETOOTH);
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    if (air == null || air.isIgnored() || connections == null || connections.link.isInDenseCrowd())
+      return null;
+    if (peersOn(connections).stream().anyMatch(peer -> peer.gaveCatchUpWithin(DIALLING_MILLIS)))
+      return null;
+    return air.hub() != null ? air.hub() : air.lane.crowd.someone(local.random);
+  }
+
   @Override
   public void seekPeers() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);

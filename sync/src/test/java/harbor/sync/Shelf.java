@@ -136,6 +136,11 @@ public final class Shelf implements Holdings {
   }
 
   @Override
+  public List<Event> settingsOf(EventId room) {
+    return List.of();
+  }
+
+  @Override
   public Paging paging() {
     return NoWindows.INSTANCE;
   }

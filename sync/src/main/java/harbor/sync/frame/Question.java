@@ -53,7 +53,10 @@ public sealed interface Question {
     }
   }
 
-  /** A comparison has shown that you lack these. Get them from me. */
+  /**
+   * A comparison has shown that you lack these. Get them from me. A hint that two of my events
+   * share is given twice.
+   */
   record Surplus(int topic, List<Integer> hints) implements Question {
     public static final int HINTS_MAX = 44;
 

@@ -34,13 +34,16 @@ public final class HeldRooms {
   /** Stands for the home server's receipts, which weigh as much as a busy room's talk. */
   public static final int RECEIPTS = VENUE + 1;
 
-  /** Stands for the creations of public rooms. */
+  /**
+   * Stands for the creations of public rooms. Their settings count both here and in their rooms.
+   */
   public static final int DIRECTORY = VENUE + 2;
 
   /** Stands for what grows with the venue, and so is never compared: enrolments, names and more. */
   public static final int PEOPLE = VENUE + 3;
 
   private static final int PAGE = 256;
+  private static final int ENTRIES_PER_PAGE = 16;
   private static final long PAGE_GAP_MILLIS = 20;
 
   /** A room that is being read. */
@@ -52,6 +55,9 @@ public final class HeldRooms {
      * Events that the pages may or may not include: waiting ones, and those that come meanwhile.
      */
     final Map<EventId, Long> unpaged = new LinkedHashMap<>();
+
+    /** For the directory: the rooms whose entries have yet to be read. */
+    final ArrayDeque<EventId> entries = new ArrayDeque<>();
 
     boolean begun;
     @Nullable OrderKey after;
@@ -83,6 +89,11 @@ public final class HeldRooms {
     return event.kind() == Kind.ENROLMENT || event.kind() == Kind.PROFILE ? PEOPLE : roomOf(event);
   }
 
+  /** Whether it changes how a directory shows its room. */
+  public static boolean isSetting(Event event) {
+    return event.kind() == Kind.SETTING || event.kind() == Kind.SET_JOIN_RULE;
+  }
+
   public static boolean isOfTheVenue(int topic) {
     return VENUE <= topic && topic <= PEOPLE;
   }
@@ -104,6 +115,10 @@ public final class HeldRooms {
   /** For an event that has just been stored, or has stopped being void. */
   public void add(Event event) {
     if (event.kind() == Kind.CREATE && idsByRoom != null) note(event.id(), idsByRoom);
+    Reading directory = readings.get(DIRECTORY);
+    RoomHints entries = directory != null ? directory.hints : ready.get(DIRECTORY);
+    if (entries != null) enter(event, entries);
+    if (topicOf(event) == DIRECTORY) return;
     RoomHints hints = ready.get(topicOf(event));
     Reading reading = readings.get(topicOf(event));
     if ((hints == null && reading == null) || holdings.isVoid(event.id())) return;
@@ -137,6 +152,10 @@ public final class HeldRooms {
     int room = first.getKey();
     Reading reading = first.getValue();
     if (!reading.begun) begin(room, reading);
+    for (int i = 0; i < ENTRIES_PER_PAGE && !reading.entries.isEmpty(); i++) {
+      Placed creation = holdings.placed(reading.entries.remove());
+      if (creation != null) enter(creation.event(), reading.hints);
+    }
     EventId source = reading.sources.peek();
     List<Placed> page =
         source == null ? List.of() : holdings.pageAfter(source, reading.after, PAGE);
@@ -147,7 +166,7 @@ public final class HeldRooms {
     }
     reading.after = page.size() < PAGE ? null : page.get(PAGE - 1).key();
     if (reading.after == null) reading.sources.poll();
-    if (reading.sources.isEmpty()) {
+    if (reading.sources.isEmpty() && reading.entries.isEmpty()) {
       reading.unpaged.forEach((id, position) -> reading.hints.add(position, id.hint()));
       if (room == VENUE)
         for (int marker : proofs.markers()) reading.hints.add(Range.positionOf(0, marker), marker);
@@ -162,15 +181,29 @@ public final class HeldRooms {
     reading.sources.addAll(idsByRoom().getOrDefault(room, List.of(EventId.VENUE)));
     holdings.forEachWaiting(
         event -> {
-          if (counts(event, room)) reading.unpaged.put(event.id(), positionOf(event));
+          if (room == DIRECTORY) enter(event, reading.hints);
+          else if (counts(event, room)) reading.unpaged.put(event.id(), positionOf(event));
         });
-    if (room != DIRECTORY) return;
-    // A creation is said to the whole venue, but the store keeps it in the room that it makes.
-    for (EventId id : holdings.rooms()) {
-      Placed creation = holdings.placed(id);
-      if (creation != null && counts(creation.event(), room))
-        reading.unpaged.put(id, positionOf(creation.event()));
-    }
+    if (room == DIRECTORY) reading.entries.addAll(holdings.rooms());
+  }
+
+  /** Adds an event to the directory, once, if it belongs there. A creation brings its settings. */
+  private void enter(Event event, RoomHints directory) {
+    if (event.kind() == Kind.CREATE)
+      for (Event setting : holdings.settingsOf(event.id())) enter(setting, directory);
+    // The last is fetched first, and the organisers' rooms are the oldest.
+    long position = Range.positionOf(Event.CLOCK_MAX - event.clock(), event.id().hint());
+    if (isInDirectory(event)
+        && !holdings.isVoid(event.id())
+        && !directory.contains(position, event.id().hint()))
+      directory.add(position, event.id().hint());
+  }
+
+  /** Any room may be opened later, so every change of a join rule is. */
+  private boolean isInDirectory(Event event) {
+    if (event.kind() == Kind.SETTING)
+      return holdings.withHint(roomOf(event)).stream().anyMatch(each -> topicOf(each) == DIRECTORY);
+    return event.kind() == Kind.SET_JOIN_RULE || topicOf(event) == DIRECTORY;
   }
 
   private boolean counts(Event event, int topic) {
@@ -182,9 +215,7 @@ public final class HeldRooms {
     if (!alike.contains(room)) alike.add(room);
   }
 
-  /** The last is fetched first. That is the newest talk, and the oldest of the rooms. */
   private static long positionOf(Event event) {
-    long clock = event.kind() == Kind.CREATE ? Event.CLOCK_MAX - event.clock() : event.clock();
-    return Range.positionOf(clock, event.id().hint());
+    return Range.positionOf(event.clock(), event.id().hint());
   }
 }

@@ -32,6 +32,10 @@ public final class RoomHints {
     sums.toggle(hint);
   }
 
+  boolean contains(long position, int hint) {
+    return in(new Range(position, position)).contains(hint);
+  }
+
   public int size() {
     return size;
   }

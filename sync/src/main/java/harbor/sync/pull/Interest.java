@@ -180,6 +180,8 @@ final class Interest {
   }
 
   private @Nullable Neighbour choose() {
+    Neighbour lastResort = misses > 0 && misses % MISSES_MAX == 0 ? routes.lastResort() : null;
+    if (lastResort != null) return lastResort;
     Neighbour up = routes.upstream();
     if (witness != null && (!witness.lane.isOpen() || witness.lane.isBroadcast())) witness = null;
     Neighbour usual = up != null ? up : witness;

@@ -5,7 +5,6 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
-import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.Page;
 import harbor.room.window.PageQuery;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * rationed: whoever comes when it is spent has to wait.
  */
 final class Lookup {
-  /** Some 5% of a phone's processor in the long run. A step takes about 50 ns. */
-  private static final long STEPS_MAX = 20_000_000;
+  /** Some 4% of a phone's processor in the long run. A step takes about 50 ns. */
+  private static final long STEPS_MAX = 14_000_000;
 
   private static final int SERVERS_MULTIPLE = 8;
   private static final long STEPS_SPAN_MILLIS = 20_000;
@@ -176,16 +175,17 @@ final class Lookup {
     return bounded(needs);
   }
 
-  /** A room is of no use in a list without its name, so that counts as a need of its creation. */
+  /** A room that is not in the directory comes with its name. */
   private List<EventId> actsBehind(Event event) {
     List<EventId> acts = new ArrayList<>(event.blockingNeeds());
     if (event instanceof RoomEvent signed && signed.target() != null) acts.remove(signed.target());
     // In the oldest form of events, an author's talk is one chain.
     if (event instanceof RoomEvent old && old.kind().isTalk() && old.previous() != null)
       acts.remove(old.previous());
-    if (event.kind() != Kind.CREATE) return acts;
-    for (Placed opening : read(local.holdings.pageAfter(event.id(), null, OPENING_EVENTS)))
-      if (opening.kind().governs() || opening.kind() == Kind.SETTING) acts.add(opening.id());
+    if (event.kind() != Kind.CREATE || HeldRooms.topicOf(event) == HeldRooms.DIRECTORY) return acts;
+    List<Event> settings = read(local.holdings.settingsOf(event.id()));
+    for (Event setting : settings.subList(0, Math.min(settings.size(), OPENING_EVENTS)))
+      acts.add(setting.id());
     return acts;
   }
 

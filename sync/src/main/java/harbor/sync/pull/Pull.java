@@ -18,6 +18,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,7 +96,7 @@ public final class Pull {
   /** For every turn of the node, which may have become partial, or have a user waiting. */
   public void look() {
     if (local.isServer) return;
-    if (!local.holdings.paging().wanted().isEmpty()) tick.within(BUSY_TICK_MILLIS);
+    if (!wantedPages().isEmpty()) tick.within(BUSY_TICK_MILLIS);
     if (tick.isSet() || local.timers.since(lookedAt) < BUSY_TICK_MILLIS) return;
     lookedAt = local.timers.now();
     if (host.isPartial() || roomsChanged) tick.within(0);
@@ -220,8 +221,7 @@ public final class Pull {
 
   private void noteRooms() {
     roomsChanged = false;
-    boolean isInDoubt =
-        host.isPartial() || isUnproved() || (local.startedEmpty && host.isReconciling());
+    boolean isInDoubt = mayLackRooms();
     for (EventId room : local.holdings.roomsOf(local.self().user())) {
       if (topics.containsKey(room.hint())) continue;
       Interest interest = keep(room.hint(), room);
@@ -269,6 +269,22 @@ public final class Pull {
     behindAt = missingCount() > 0 ? local.timers.now() : Timers.LONG_AGO;
   }
 
+  /** A room's newest page is not needed where nothing is missing, and its own sweep fetches it. */
+  private List<PageQuery> wantedPages() {
+    List<PageQuery> all = local.holdings.paging().wanted();
+    if (all.isEmpty()) return all;
+    List<PageQuery> wanted = new ArrayList<>(all);
+    wanted.removeIf(
+        page ->
+            page instanceof PageQuery.Newest
+                && (topics.containsKey(page.room().hint()) || !mayLackRooms()));
+    return wanted;
+  }
+
+  private boolean mayLackRooms() {
+    return host.isPartial() || isUnproved() || (local.startedEmpty && host.isReconciling());
+  }
+
   private void fetchWantedPages() {
     for (PageQuery page : new ArrayList<>(pages.keySet())) {
       Errand errand = Objects.requireNonNull(pages.get(page));
@@ -277,7 +293,7 @@ public final class Pull {
       pagedAt.put(page, local.timers.now());
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
-    for (PageQuery page : local.holdings.paging().wanted()) {
+    for (PageQuery page : wantedPages()) {
       long rested = local.timers.since(pagedAt.getOrDefault(page, Timers.LONG_AGO));
       if (pages.containsKey(page) || rested < PAGE_RETRY_MILLIS || !local.canStore()) continue;
       Neighbour source = routes.upstream();
@@ -307,6 +323,9 @@ public final class Pull {
       List<Integer> lacking = new ArrayList<>(surplus.hints());
       if (mine == null) lacking.removeIf(local.held::hasHint);
       else lacking.removeAll(mine.among(Range.ALL, lacking));
+      for (int hint : surplus.hints())
+        if (Collections.frequency(surplus.hints(), hint) > 1 && !local.held.isShared(hint))
+          lacking.add(hint);
       for (int hint : lacking)
         if (!local.spurned.contains(hint) && !host.isAtHand(hint))
           transfers.want(hint, from, false, true);

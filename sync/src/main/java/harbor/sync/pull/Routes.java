@@ -15,6 +15,9 @@ public interface Routes {
   /** Whoever else can be asked. */
   List<Neighbour> peers();
 
+  /** A hub whose broadcasts are too slow to be used while any of those might serve. */
+  @Nullable Neighbour lastResort();
+
   /** None of them has been of use, so the radio should dial others. */
   void seekPeers();
 }

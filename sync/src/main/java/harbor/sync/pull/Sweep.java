@@ -36,14 +36,15 @@ final class Sweep extends Round {
   private static final int REPAIR_MAX = 8;
 
   private static final int OPENING_SUMS = 4;
-  private static final int SPARE_SUMS = 8;
+  private static final int SPARE_SUMS = 6;
 
   /** A name takes a fiftieth of an event, so a listing pays if one in so many is news. */
   private static final int LISTED_PER_NEWS = 8;
 
   private static final int LISTED_MIN = 48;
+  private static final int DIRECTORY_LISTED_MIN = 128;
   private static final int LISTED_ON_BLUETOOTH = 300;
-  private static final int OFFERED_MAX = 2_048;
+  private static final int OFFERED_MAX = 4_096;
 
   /**
    * A range that has yet to be compared.
@@ -151,7 +152,10 @@ final class Sweep extends Round {
             ? 0
             : (int)
                 Math.min(
-                    listedMax(), Math.max(LISTED_MIN, stretch.differences + (long) SPARE_SUMS));
+                    listedMax(),
+                    Math.max(
+                        topic == HeldRooms.DIRECTORY ? DIRECTORY_LISTED_MIN : LISTED_MIN,
+                        stretch.differences + (long) SPARE_SUMS));
     boolean urgent =
         pressing && !paged && (opens || (room != null && stretch.differences <= PAGED_FROM));
     if (opens) countAtStart = count;
@@ -226,7 +230,11 @@ final class Sweep extends Round {
     if (listing.from() == range.from()) return;
     Range rest = new Range(range.from(), listing.from() - 1);
     int lead = Math.max(0, listing.count() - listing.names().size()) - mine.count(rest);
-    stretches.push(new Stretch(rest, lead, Math.abs(lead)));
+    // Where each lacks some of the other's, the counts hide it. The rest is most likely alike.
+    long hidden =
+        2L * Math.min(lacking.size(), onlyHere.size()) * mine.count(rest) / listing.names().size();
+    stretches.push(
+        new Stretch(rest, lead, (int) Math.min(Integer.MAX_VALUE, Math.abs(lead) + hidden)));
   }
 
   private void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {
@@ -240,7 +248,11 @@ final class Sweep extends Round {
     if (hints.isEmpty()) return;
     Set<Integer> news =
         new HashSet<>(local.held.newsWithin(3_000 + 2L * source.lane.roundTripMillis()));
-    for (int hint : hints) if (!news.contains(hint) && offered++ < OFFERED_MAX) surplus.add(hint);
+    for (int hint : hints) {
+      if (news.contains(hint) || offered++ >= OFFERED_MAX) continue;
+      surplus.add(hint);
+      if (local.held.isShared(hint)) surplus.add(hint);
+    }
   }
 
   private void offer() {

@@ -15,6 +15,10 @@ final class Window {
   private static final double BACKFILL_LOAD = Double.parseDouble(System.getProperty("bl", "1.2"));
   private static final double CUT = 0.7;
 
+  private static final int ROOMY_FIRST = 512;
+  private static final int URGENT_FIRST = 24;
+  private static final int BACKFILL_FIRST = 4;
+
   /** What a Bluetooth link carries in two seconds. */
   private static final int BLUETOOTH_MAX = 128;
 
@@ -36,7 +40,7 @@ final class Window {
     this.timers = timers;
     this.urgent = urgent;
     this.size =
-        isRoomy(lane) || lane.isBroadcast() ? (urgent ? 4 : 1) * BLUETOOTH_MAX : urgent ? 24 : 4;
+        isRoomy(lane) || lane.isBroadcast() ? ROOMY_FIRST : urgent ? URGENT_FIRST : BACKFILL_FIRST;
   }
 
   /** Whether so few share the lane's air that a round trip costs more than a spare frame. */
@@ -52,7 +56,7 @@ final class Window {
 
   /** An event has come, while so many were owed. */
   void delivered(int owed) {
-    if (lane.channel.load() <= (urgent ? URGENT_LOAD : BACKFILL_LOAD)) {
+    if (isRoomy(lane) || lane.channel.load() <= (urgent ? URGENT_LOAD : BACKFILL_LOAD)) {
       boolean slowStart = cutAt == Timers.LONG_AGO;
       if (2 * owed >= size)
         size = Math.min(sizeMax(), size + (slowStart ? 1 : (urgent ? 4 : 1) / size));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Ana is level with Ben, her hub, and with Cy, her one peer. Then Ben's digests show her behind.
  */
-class DiversionTest {
+class SlowBroadcastsTest {
   private static final int FAR = 500;
 
   private final Rig rig = new Rig(Samples.ANA, List.of());
@@ -34,14 +34,15 @@ class DiversionTest {
   @Test
   void aLongCatchUpIsSoughtOverTheConnection() {
     for (int round = 0; round < 3; round++) hearHub(FAR);
-    assertThat(connection.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(connection.sent(Item.Query.class)).isNotEmpty();
+    assertThat(air.sent(Item.Query.class)).isEmpty();
     assertThat(air.sent(Item.Ask.class)).isEmpty();
   }
 
   @Test
   void theBroadcastsAreUsedAfterAllIfTheConnectionBringsNothing() {
     for (int round = 0; round < 36; round++) hearHub(FAR);
-    assertThat(air.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(air.sent(Item.Query.class)).isNotEmpty();
   }
 
   @Test
@@ -56,6 +57,7 @@ class DiversionTest {
       hearHub(FAR);
     }
     assertThat(air.sent(Item.Ask.class)).isEmpty();
+    assertThat(air.sent(Item.Query.class)).isEmpty();
   }
 
   @Test
@@ -86,8 +88,9 @@ class DiversionTest {
     }
     for (int round = 0; round < 6; round++) hearHub(0);
     assertThat(air.sent(Item.Ask.class)).isEmpty();
+    assertThat(air.sent(Item.Query.class)).isEmpty();
     for (int round = 0; round < 60; round++) hearHub(0);
-    assertThat(air.sent(Item.Ask.class)).isNotEmpty();
+    assertThat(air.sent(Item.Query.class)).isNotEmpty();
   }
 
   private void assertStaysOnBroadcasts(int lacking) {
