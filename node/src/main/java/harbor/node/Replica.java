@@ -486,6 +486,11 @@ public final class Replica {
     archive.group().deliveries.add(own);
   }
 
+  /** Whether this is a phone that lacks events of other people's rooms on purpose. */
+  public boolean isPartial() {
+    return !archive.isHost && sync.isPartial();
+  }
+
   private void track(OwnEvent own) {
     deliveries.note(own);
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) sync.seekCustody(own.id());

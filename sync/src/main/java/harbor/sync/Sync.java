@@ -590,6 +590,11 @@ public final class Sync {
     return gatherer.reconciler.gapsSpokenOfAt();
   }
 
+  /** See {@link Appetites#isPartial}. */
+  public boolean isPartial() {
+    return appetites.isPartial();
+  }
+
   public boolean hasCompared() {
     return gatherer.reconciler.hasCompared();
   }

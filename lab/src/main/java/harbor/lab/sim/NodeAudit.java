@@ -100,7 +100,8 @@ final class NodeAudit implements Audit {
                         ? listing.hints().stream()
                         : Stream.empty())
             .anyMatch(hint -> !holds(hint) && auditor.isReal(hint));
-    if (behind && !replica.status().catchingUp()) {
+    // A hint does not show its room, so it tells nothing to a phone that leaves some rooms out.
+    if (behind && !replica.isPartial() && !replica.status().catchingUp()) {
       breach("has been told of events that it lacks, and does not say that it is catching up");
     }
     heard.clear();

@@ -11,6 +11,9 @@ public final class Standing {
   /** Whether their last comparison of whole stores was let go. */
   public boolean apart;
 
+  /** Whether such a comparison has ever matched, so that it holds this node's enrolment. */
+  public boolean hasMatched;
+
   /** When listings last showed too large a difference, and where those had got to. */
   public long abandonedAt = Timers.LONG_AGO;
 

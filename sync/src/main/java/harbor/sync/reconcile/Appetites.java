@@ -146,6 +146,7 @@ public final class Appetites {
     if (range.from() > 0 || 2L * local.held.count(range) < local.held.size()) return;
     partial = false;
     neighbour.standing().apart = false;
+    neighbour.standing().hasMatched = true;
   }
 
   void noteLetGo(Neighbour neighbour) {
