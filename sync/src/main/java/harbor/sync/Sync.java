@@ -81,6 +81,7 @@ public final class Sync {
     bearings = new Bearings(local, ports);
     gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
     pull = gatherer.pull;
+    gatherer.reconciler.homeLag().relyOn(pull);
     porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways, pull::isBehind);
     receiptFinder = new ReceiptFinder(local, appetites::isPartial, ports::ways);
     custodian = new Custodian(local, gatherer.fetcher, appetites, air);

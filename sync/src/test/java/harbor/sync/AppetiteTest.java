@@ -85,7 +85,8 @@ class AppetiteTest {
     hear(new Item.Offer(null, false, List.of(HELD.get(7).id().hint())));
     assertThat(radio.sent(Item.Delivered.class)).isEmpty();
     for (int round = 0; round < 10; round++) hearCount(20_000, IN_A_HALL);
-assertThat(radio.sent(Item.Offer.class)).anyMatch(offer -> offer.hints().contains(HELD.get(7).id().hint()));
+    assertThat(radio.sent(Item.Offer.class))
+        .anyMatch(offer -> offer.hints().contains(HELD.get(7).id().hint()));
   }
 
   private Tap attach() {

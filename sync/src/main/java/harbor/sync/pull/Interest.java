@@ -63,6 +63,10 @@ final class Interest {
   private boolean prompted;
   private boolean compared;
   private int heldAtLastRound;
+  private long startedAt;
+
+  /** When the last round began that left nothing missing. */
+  private long settledAt = Timers.LONG_AGO;
 
   /** The most events of the topic that a source has lately said it holds. */
   private int claimed;
@@ -117,6 +121,10 @@ final class Interest {
     return isInDoubt() && !compared;
   }
 
+  boolean isSettledSince(long millis) {
+    return room == null || settledAt >= millis;
+  }
+
   boolean isWhole() {
     return !isUnproved()
         && missingCount() < Pull.BEHIND_FROM
@@ -164,6 +172,7 @@ final class Interest {
     round =
         starter.start(
             source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
+    startedAt = local.timers.now();
     inDoubt = false;
     prompted = false;
   }
@@ -210,6 +219,7 @@ final class Interest {
             && missingCount() < Pull.BEHIND_FROM
             && (!isStrandedKnown || misses >= MISSES_MAX);
     if (isSettled && room != null) local.holdings.paging().whole(room);
+    if (isSettled) settledAt = startedAt;
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;
     unvouched =

@@ -159,6 +159,11 @@ public final class Pull {
     return transfers.handles(hint) && !transfers.awaits(hint);
   }
 
+  /** Whether each of its rooms has been compared since then, and found or made whole. */
+  public boolean isSettledSince(long millis) {
+    return interests.stream().allMatch(interest -> interest.isSettledSince(millis));
+  }
+
   public boolean hasOrders() {
     return !transfers.isIdle();
   }
