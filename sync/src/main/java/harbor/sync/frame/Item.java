@@ -7,6 +7,7 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -551,13 +552,36 @@ public sealed interface Item {
    * @param urgent a user is waiting
    * @param reach if not 0, relays may pass it on by broadcast; and so many in a row that know no
    *     way may pass it to all their peers
+   * @param partsHeld a bit for each of the first parts of the reply that has come already
    */
   record Query(
-      @Nullable DeviceId to, int tag, int hops, boolean urgent, int reach, Question question)
+      @Nullable DeviceId to,
+      int tag,
+      int hops,
+      boolean urgent,
+      int reach,
+      long partsHeld,
+      Question question)
       implements Pulling {
     public static final int TAG_BYTES = 2;
     public static final int HOPS_MAX = 31;
     public static final int REACH_MAX = 7;
+    public static final int PARTS_HELD_MAX = 56;
+
+    public Query(
+        @Nullable DeviceId to, int tag, int hops, boolean urgent, int reach, Question question) {
+      this(to, tag, hops, urgent, reach, 0, question);
+    }
+
+    public Query holding(Collection<Integer> parts) {
+      long bits = 0;
+      for (int part : parts) if (part < PARTS_HELD_MAX) bits |= 1L << part;
+      return new Query(to, tag, hops, urgent, reach, bits, question);
+    }
+
+    public boolean holds(int part) {
+      return part < PARTS_HELD_MAX && (partsHeld >> part & 1) != 0;
+    }
   }
 
   /** One of the parts of an {@link Answer} to your query. */

@@ -7,6 +7,7 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of the {@link Item.Pulling} items, which travel as extensions. */
 final class PullCodec {
@@ -20,10 +21,11 @@ final class PullCodec {
   private static final int MINE = 2;
   private static final int KEYS = 3;
   private static final int SURPLUS = 4;
+  private static final int BARE_COMPARE = 5;
 
   private static final int NAMES_DEVICE = 0x80;
   private static final int URGENT = 0x40;
-  private static final int SEARCHING = 0x20;
+  private static final int LONG = 0x20;
 
   private PullCodec() {}
 
@@ -40,14 +42,7 @@ final class PullCodec {
     Malformed.unless(extension.kind() == QUERY || (flags & ~allowed) == 0, Flaw.BAD_SHAPE);
     Item item =
         switch (extension.kind()) {
-          case QUERY ->
-              new Item.Query(
-                  to,
-                  (int) in.fixed(Item.Query.TAG_BYTES),
-                  flags & Item.Query.HOPS_MAX,
-                  urgent,
-                  (flags & SEARCHING) == 0 ? 0 : reach(in),
-                  question(in));
+          case QUERY -> query(to, flags, in);
           case REPLY ->
               new Item.Reply(
                   to,
@@ -64,9 +59,10 @@ final class PullCodec {
 
   static Item.Extension wrap(Item.Pulling item) {
     if (item instanceof Item.Query query) {
-      int flags = (query.urgent() ? URGENT : 0) | (query.reach() > 0 ? SEARCHING : 0);
+      boolean isLong = query.reach() > 0 || query.partsHeld() > 0;
+      int flags = (query.urgent() ? URGENT : 0) | (isLong ? LONG : 0);
       WireWriter out = head(item, flags | query.hops()).fixed(Item.Query.TAG_BYTES, query.tag());
-      if (query.reach() > 0) out.u8(query.reach());
+      if (isLong) out.u8(query.reach()).varlong(query.partsHeld());
       question(query.question(), out);
       return new Item.Extension(QUERY, out.toBytes());
     }
@@ -85,17 +81,34 @@ final class PullCodec {
     return new Item.Extension(LACK, out.toBytes());
   }
 
-  private static int reach(WireReader in) {
-    int reach = in.u8();
-    Malformed.unless(0 < reach && reach <= Item.Query.REACH_MAX, Flaw.OUT_OF_RANGE);
-    return reach;
+  private static Item query(@Nullable DeviceId to, int flags, WireReader in) {
+    int tag = (int) in.fixed(Item.Query.TAG_BYTES);
+    boolean isLong = (flags & LONG) != 0;
+    int reach = isLong ? in.u8() : 0;
+    long partsHeld = isLong ? in.varlong() : 0;
+    Malformed.unless(reach <= Item.Query.REACH_MAX, Flaw.OUT_OF_RANGE);
+    Malformed.unless(isLong == (reach > 0 || partsHeld > 0), Flaw.NOT_CANONICAL);
+    return new Item.Query(
+        to,
+        tag,
+        flags & Item.Query.HOPS_MAX,
+        (flags & URGENT) != 0,
+        reach,
+        partsHeld,
+        question(in));
   }
 
   private static Question question(WireReader in) {
-    return switch (in.u8()) {
-      case COMPARE ->
+    int kind = in.u8();
+    return switch (kind) {
+      case COMPARE, BARE_COMPARE ->
           new Question.Compare(
-              Fields.hint(in), Fields.range(0, in), in.varint(), Fields.hints(in), in.varint());
+              Fields.hint(in),
+              Fields.range(0, in),
+              in.varint(),
+              Fields.hints(in),
+              in.varint(),
+              kind == COMPARE);
       case PAGE -> new Question.PageOf(PageQuery.read(in));
       case MINE -> new Question.Mine(DeviceId.read(in), Fields.hint(in));
       case KEYS -> new Question.Keys(EventId.read(in), Fields.hint(in));
@@ -106,7 +119,10 @@ final class PullCodec {
 
   private static void question(Question question, WireWriter out) {
     if (question instanceof Question.Compare compare) {
-      Fields.range(0, compare.range(), out.u8(COMPARE).fixed(4, compare.topic()));
+      Fields.range(
+          0,
+          compare.range(),
+          out.u8(compare.withNeeds() ? COMPARE : BARE_COMPARE).fixed(4, compare.topic()));
       Fields.hints(compare.sums(), out.varint(compare.count()));
       out.varint(compare.listed());
     } else if (question instanceof Question.PageOf page) {

@@ -17,11 +17,17 @@ public sealed interface Question {
    * I hold so many events in this range of a topic, with these power sums. Which do I lack?
    *
    * @param listed if the sums do not tell, list so many of your last events in the range
+   * @param withNeeds also name what those rest on
    */
-  record Compare(int topic, Range range, int count, List<Integer> sums, int listed)
+  record Compare(
+      int topic, Range range, int count, List<Integer> sums, int listed, boolean withNeeds)
       implements Question {
     public static final int SUMS_MAX = 40;
     public static final int LISTED_MAX = 1_000;
+
+    public Compare(int topic, Range range, int count, List<Integer> sums, int listed) {
+      this(topic, range, count, sums, listed, true);
+    }
 
     public Compare {
       Malformed.unless(

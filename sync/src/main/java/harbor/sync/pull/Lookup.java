@@ -90,7 +90,14 @@ final class Lookup {
     Range listed = mine.tail(range, theirs.listed());
     List<Integer> names = bounded(mine.in(listed));
     return new Answer(
-        Answer.Form.LISTING, whole, count, needsOf(names), names, List.of(), listed.from(), null);
+        Answer.Form.LISTING,
+        whole,
+        count,
+        theirs.withNeeds() ? needsOf(names) : List.of(),
+        names,
+        List.of(),
+        listed.from(),
+        null);
   }
 
   private @Nullable Answer difference(Question.Compare theirs, RoomHints mine, boolean whole) {
@@ -109,7 +116,15 @@ final class Lookup {
     lacks.removeAll(names);
     // Unless the counts add up, two events share a hint, which only a listing shows.
     if (names.size() - lacks.size() != lead) return null;
-    return new Answer(Answer.Form.DIFFERENCE, whole, count, needsOf(names), names, lacks, 0, null);
+    return new Answer(
+        Answer.Form.DIFFERENCE,
+        whole,
+        count,
+        theirs.withNeeds() ? needsOf(names) : List.of(),
+        names,
+        lacks,
+        0,
+        null);
   }
 
   private Answer page(PageQuery query, boolean whole) {

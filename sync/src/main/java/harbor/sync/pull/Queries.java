@@ -83,7 +83,8 @@ final class Queries {
     if (query == null) return;
     if (query.partCount != reply.parts()) query.parts.clear();
     query.partCount = reply.parts();
-    query.parts.put(reply.index(), reply.bytes());
+    if (query.parts.put(reply.index(), reply.bytes()) != null) return;
+    query.tries = 0;
     if (query.parts.size() < reply.parts()) {
       query.repeatAt = local.timers.now() + 200 + from.lane.roundTripMillis() / 4;
       return;
@@ -129,9 +130,10 @@ final class Queries {
 
   private void send(Lane lane, Open query) {
     boolean urgent = query.query.urgent();
-    lane.send(urgent ? Priority.CONTROL : Priority.RECONCILIATION, query.query);
-    if (urgent && Window.isRoomy(lane)) lane.sendAgain(query.query);
-    int backOff = urgent && Window.isRoomy(lane) ? 0 : Math.min(query.tries++, 3);
+    Item item = query.query.holding(query.parts.keySet());
+    lane.send(urgent ? Priority.CONTROL : Priority.RECONCILIATION, item);
+    if ((urgent || !query.parts.isEmpty()) && Window.isRoomy(lane)) lane.sendAgain(item);
+    int backOff = urgent && Window.isRoomy(lane) ? 0 : Math.min(query.tries++ / 2, 2);
     query.repeatAt = local.timers.now() + (lane.bulkRoundTripMillis() * 5L / 4 << backOff);
   }
 }

@@ -35,6 +35,7 @@ final class Responder {
   private static final int PART_OVERHEAD_BYTES = 20;
   private static final int QUEUED_FRAMES_MAX = 512;
   private static final long MEMORY_MILLIS = 30_000;
+  private static final int LONG_ROUND_TRIP_MILLIS = 1_000;
   private static final int SEARCHED_PEERS_MAX = 7;
 
   /** What this node itself wants and keeps. */
@@ -65,7 +66,7 @@ final class Responder {
 
   private static final class Case {
     final Neighbour asker;
-    final Item.Query query;
+    Item.Query query;
     final long askedAt;
     byte @Nullable [] answer;
     long repliedAt = Timers.LONG_AGO;
@@ -108,6 +109,7 @@ final class Responder {
     Key key = new Key(asker, query.tag());
     Case known = cases.get(key);
     if (known != null && known.query.question().equals(query.question())) {
+      known.query = query;
       if (local.timers.since(known.repliedAt) > asker.lane.roundTripMillis() / 2) send(known);
       return;
     }
@@ -224,6 +226,11 @@ final class Responder {
     transfers.noteSource(search.best.needs(), search.bestFrom);
     transfers.noteSource(search.best.names(), search.bestFrom);
     for (Case each : search.cases) reply(each, search.best, true);
+    // Among a few, a round trip for each relay costs more than what the asker may already hold.
+    if (search.best.form() == Answer.Form.PAGE
+        && Window.isRoomy(search.bestFrom.lane)
+        && search.bestFrom.lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
+      transfers.prefetch(search.best.names(), search.bestFrom);
   }
 
   private static int worth(Answer answer) {
@@ -279,6 +286,7 @@ final class Responder {
     boolean overtakes =
         answered.query.urgent() && !lane.isBroadcast() && lane.queuedBytes(Priority.LIVE) < 4_000;
     for (int i = 0; i < parts && parts <= Item.Reply.PARTS_MAX; i++) {
+      if (answered.query.holds(i)) continue;
       byte[] part = Arrays.copyOfRange(answer, i * size, Math.min(answer.length, (i + 1) * size));
       lane.send(
           overtakes ? Priority.LIVE : Priority.RECONCILIATION,

@@ -130,7 +130,10 @@ final class Supply {
       return hopeless;
     }
     List<Integer> lost = new ArrayList<>();
-    boolean isQuiet = timers.since(progressAt) > roundTrip / 4 && !source.isBacklogged();
+    // What keeps the source busy may be another backlog, which no page should wait for.
+    boolean mayBeComing = (isMending || source.isBacklogged()) && !(urgent && Window.isRoomy(lane));
+    boolean isQuiet =
+        timers.since(progressAt) > (mayBeComing ? TRIES_MAX * roundTrip : roundTrip / 4);
     owed.forEach(
         (hint, request) -> {
           long waited = timers.since(request.askedAt);
@@ -138,9 +141,8 @@ final class Supply {
               roundTrip * (urgent && Window.isRoomy(lane) ? 5 : 4 + 4L * request.tries) / 4;
           boolean isLost =
               !lane.link.isLossless()
-                  && !isMending
                   && waited > patience
-                  && (isQuiet || request.askedAt + roundTrip < answeredUpTo);
+                  && (isQuiet || (!isMending && request.askedAt + roundTrip < answeredUpTo));
           if (waited > STALLS_PER_EVENT * stall || (isLost && request.tries == 2 * TRIES_MAX))
             hopeless.add(hint);
           else if (isLost) lost.add(hint);

@@ -11,9 +11,10 @@ import harbor.sync.lane.Neighbour;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class Sweep extends Round {
   private static final int LISTED_MIN = 48;
   private static final int DIRECTORY_LISTED_MIN = 128;
   private static final int LISTED_ON_BLUETOOTH = 300;
+  private static final int OFFERS_AT_ONCE = 4;
   private static final int OFFERED_MAX = 4_096;
 
   /**
@@ -63,6 +65,10 @@ final class Sweep extends Round {
   private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
   private @Nullable Errand page;
   private boolean paged;
+
+  /** Whether the last listing had authors that were new here. */
+  private boolean lacksNeeds = true;
+
   private boolean opened;
   private int countAtStart;
   private int offered;
@@ -98,7 +104,7 @@ final class Sweep extends Round {
     }
     int awaited = fetch.review();
     if (isAsking()) return false;
-    if (!hasFailed() && !surplus.isEmpty()) offer();
+    for (int i = 0; i < OFFERS_AT_ONCE && !hasFailed() && !surplus.isEmpty(); i++) offer();
     if (hasFailed() || stretches.isEmpty()) return awaited == 0 && !isAsking();
     RoomHints mine = local.rooms.of(topic);
     boolean isKnown = local.rooms.knows(topic);
@@ -161,7 +167,14 @@ final class Sweep extends Round {
     if (opens) countAtStart = count;
     List<Integer> said = mine.sums(stretch.range, sums).first(sums);
     ask(
-        new Question.Compare(topic, stretch.range, count, said, listed),
+        new Question.Compare(
+            topic,
+            stretch.range,
+            count,
+            said,
+            listed,
+            lacksNeeds
+                && (room == null || stretch.differences > REPAIR_MAX || count < FRESH_BELOW)),
         urgent,
         answer -> {
           stretches.remove();
@@ -222,9 +235,12 @@ final class Sweep extends Round {
       fail();
       return;
     }
-    Set<Integer> onlyHere = new LinkedHashSet<>(mine.in(new Range(listing.from(), range.to())));
-    List<Integer> lacking = new ArrayList<>();
-    for (int hint : listing.names()) if (!onlyHere.remove(hint)) lacking.add(hint);
+    List<Integer> here = mine.in(new Range(listing.from(), range.to()));
+    List<Integer> lacking = without(listing.names(), here);
+    List<Integer> onlyHere = without(here, listing.names());
+    lacksNeeds &=
+        listing.needs().size() < LISTED_MIN
+            || !listing.needs().stream().allMatch(local.held::hasHint);
     order(listing.needs(), lacking, urgent, topic == HeldRooms.VENUE);
     noteSurplus(onlyHere);
     if (listing.from() == range.from()) return;
@@ -235,6 +251,15 @@ final class Sweep extends Round {
         2L * Math.min(lacking.size(), onlyHere.size()) * mine.count(rest) / listing.names().size();
     stretches.push(
         new Stretch(rest, lead, (int) Math.min(Integer.MAX_VALUE, Math.abs(lead) + hidden)));
+  }
+
+  /** A hint counts as often as it is given, since two events may share it. */
+  private static List<Integer> without(List<Integer> hints, List<Integer> others) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    for (int hint : others) counts.merge(hint, 1, Integer::sum);
+    List<Integer> rest = new ArrayList<>();
+    for (int hint : hints) if (counts.merge(hint, -1, Integer::sum) < 0) rest.add(hint);
+    return rest;
   }
 
   private void order(List<Integer> needs, List<Integer> lacking, boolean urgent, boolean spreads) {

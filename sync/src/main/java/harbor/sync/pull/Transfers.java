@@ -27,6 +27,7 @@ final class Transfers {
   private static final int SOURCES_MAX = 32_768;
   private static final int CACHE_BYTES_MAX = 2 << 20;
   private static final int ORDERS_PER_LANE_MAX = 4_096;
+  private static final int PREFETCHED_MAX = 512;
   private static final int PULLED_MAX = 8_192;
   private static final long SUPPLY_MEMORY_MILLIS = 30_000;
 
@@ -111,6 +112,13 @@ final class Transfers {
     Order order = order(hint, source, urgent);
     order.isOwn = true;
     order.spreads |= spreads;
+  }
+
+  /** Orders events for the cache, since someone is about to ask for them. */
+  void prefetch(List<Integer> hints, Neighbour source) {
+    for (int hint : hints)
+      if (orders.size() < PREFETCHED_MAX && !local.held.hasHint(hint) && !cache.containsKey(hint))
+        order(hint, source, true);
   }
 
   void heard(Item.Get get, Neighbour asker) {
