@@ -29,6 +29,7 @@ final class Errand extends Round {
   @Override
   boolean advance() {
     if (isAsking() || fetch.review() > 0) return false;
+    if (fetch.missed() > 0) fail();
     if (!hasFailed() && end != null && question instanceof Question.PageOf page)
       local.holdings.paging().fetched(page.page(), end);
     return true;

@@ -7,14 +7,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The events that one node has ordered for one purpose, until all are stored or one has failed. */
+/** The events that one node has ordered for one purpose, until each is stored or given up. */
 final class Fetch {
   private final Local local;
   private final Host host;
   private final Transfers transfers;
   private final Set<Integer> awaited = new LinkedHashSet<>();
   private int gained;
-  private boolean failed;
+  private int missed;
 
   Fetch(Local local, Host host, Transfers transfers) {
     this.local = local;
@@ -40,7 +40,7 @@ final class Fetch {
       if (transfers.awaits(hint) || host.isAtHand(hint)) continue;
       each.remove();
       if (local.held.hasHint(hint)) gained++;
-      else failed |= !local.spurned.contains(hint);
+      else if (!local.spurned.contains(hint)) missed++;
     }
     return awaited.size();
   }
@@ -53,7 +53,8 @@ final class Fetch {
     return gained;
   }
 
-  boolean hasFailed() {
-    return failed;
+  /** How many did not come, or were refused. */
+  int missed() {
+    return missed;
   }
 }

@@ -217,7 +217,7 @@ final class Interest {
         !last.hasFailed()
             && (last.isVouchedFor() || isGoodEnough(last))
             && missingCount() < Pull.BEHIND_FROM
-            && (!isStrandedKnown || misses >= MISSES_MAX);
+            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX);
     if (isSettled && room != null) local.holdings.paging().whole(room);
     if (isSettled) settledAt = startedAt;
     if (isSettled) witness = last.source;

@@ -184,7 +184,8 @@ final class Lookup {
       List<Enrolment> enrolments = read(local.holdings.enrolments(device));
       // Of several, the one that fits is asked for by device.
       if (enrolments.size() <= OPENING_EVENTS)
-        for (int hint : hintsOf(enrolments)) if (seen.add(hint)) needs.add(hint);
+        for (int hint : hintsOf(enrolments))
+          if (local.held.hasHint(hint) && seen.add(hint)) needs.add(hint);
     }
     Collections.reverse(needs);
     return bounded(needs);

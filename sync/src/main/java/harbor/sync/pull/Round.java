@@ -43,8 +43,9 @@ abstract class Round {
     return fetch.awaitedCount();
   }
 
+  /** A few events that can never be had must not hold up the rest. */
   boolean hasFailed() {
-    return failed || fetch.hasFailed();
+    return failed || fetch.missed() >= Pull.BEHIND_FROM;
   }
 
   /** Whether every answer came from a node that keeps the topic whole. */

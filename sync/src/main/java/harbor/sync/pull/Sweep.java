@@ -98,7 +98,7 @@ final class Sweep extends Round {
     if (page != null) {
       if (!page.advance()) return false;
       // A source that has no page to give may still have the events.
-      if (page.fetch.hasFailed() || !source.lane.isOpen()) fail();
+      if ((pressing && page.fetch.missed() > 0) || !source.lane.isOpen()) fail();
       noteCount(page.sourceCount());
       page = null;
     }
@@ -194,22 +194,25 @@ final class Sweep extends Round {
     int lead = answer.count() - count;
     // A stranger that holds far less has only a cache, and wants none of the rest.
     if (!answer.whole() && lead < -Question.Compare.SUMS_MAX) return;
-    int beyondSums = sums > OPENING_SUMS ? 2 * sums : sums;
+    int beyondSums =
+        sums > OPENING_SUMS ? Math.min(3 * sums, sums + Question.Compare.SUMS_MAX / 2) : sums;
     stretches.push(new Stretch(stretch.range, lead, Math.max(Math.abs(lead), beyondSums)));
   }
 
   /** What is missing is most likely the newest, so the first cut is near the end. */
   private boolean halve(Stretch stretch, RoomHints mine) {
     Range range = stretch.range;
-    boolean isFirst = range.equals(Range.ALL);
+    boolean isFirst = range.equals(Range.ALL) && stretch.lead == stretch.differences;
+    // Where the counts hide them, the differences are most likely spread evenly.
+    int each = Math.abs(stretch.lead) < stretch.differences ? stretch.differences / 2 : 0;
     int count = mine.count(range);
     Range newer =
         mine.tail(
             range, Math.max(1, isFirst ? Math.min(count / 2, stretch.differences) : count / 2));
     if (newer.from() == range.from()) return false;
     stretches.remove();
-    stretches.push(new Stretch(new Range(range.from(), newer.from() - 1), 0, 0));
-    stretches.push(new Stretch(newer, stretch.lead, isFirst ? stretch.differences : 0));
+    stretches.push(new Stretch(new Range(range.from(), newer.from() - 1), 0, each));
+    stretches.push(new Stretch(newer, stretch.lead, isFirst ? stretch.differences : each));
     compare(stretches.element(), mine);
     return true;
   }

@@ -260,6 +260,12 @@ final class Transfers {
     Runnable sending = () -> to.lane.sendEvent(priority, event, true, false, Item.Slice.HOPS_MAX);
     if (to.isAsleep()) to.lane.repeatForSleepers(sending);
     else sending.run();
+    // A page is of use only once it is whole, and a loss would cost it a round trip.
+    if (urgent
+        && !to.isAsleep()
+        && !to.lane.link.isLossless()
+        && Window.isRoomy(to.lane)
+        && to.lane.budget.affordsEvents(1, event.bytes().length)) to.lane.doAgain(sending);
   }
 
   private void remember(Event event) {
