@@ -2,11 +2,13 @@ package harbor.sync;
 
 import harbor.room.event.Event;
 import harbor.sync.custody.Porter;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import harbor.sync.relay.Cell;
 import harbor.sync.relay.Landmarks;
@@ -123,10 +125,18 @@ final class Ports implements Attachments {
 
   @Override
   public boolean ignoresBroadcasts() {
-    // A connection that leads to no listener is no substitute.
-    if (!local.power().listens())
-      return any(Link.Medium.BLUETOOTH, port -> port.mesh.basinName().isPresent());
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.prefersFeed());
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.replacesBroadcasts());
+  }
+
+  @Override
+  public boolean keepsOffTheAir(Event event) {
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.keepsOffTheAir(event));
+  }
+
+  @Override
+  public AirPlan wifiPlan() {
+    Port wifi = connectionsOn(Link.Medium.WIFI);
+    return wifi == null ? AirPlan.LISTENERS_FEED : wifi.mesh.plan();
   }
 
   @Override
@@ -156,14 +166,13 @@ final class Ports implements Attachments {
   }
 
   @Override
-  public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-    if (medium != Link.Medium.WIFI) return false;
-    boolean wantsAll = any(Link.Medium.BLUETOOTH, Ports::isHub);
+  public Demand wantedBelow(Link.Medium medium) {
+    Demand wanted = new Demand();
+    if (medium != Link.Medium.WIFI) return wanted;
     Port connections = connectionsOn(Link.Medium.BLUETOOTH);
-    if (connections == null) return wantsAll;
-    // Even a node that wants everything names these, since it compares them first.
-    if (!wantsAll || connections.mesh.isFlooded()) rooms.addAll(connections.mesh.wantedRooms());
-    return wantsAll || connections.mesh.addChildrensRooms(rooms);
+    wanted.setAll(any(Link.Medium.BLUETOOTH, Ports::isHub));
+    if (connections != null) wanted.add(connections.mesh.wanted());
+    return wanted;
   }
 
   private OptionalInt wifiNetwork() {

@@ -52,8 +52,7 @@ final class SpareAir implements Appetites.Air {
   @Override
   public boolean reachesNetwork() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
-    int basin = connections == null ? 0 : connections.mesh.basinName().orElse(0);
-    return Item.Partition.isOfNetwork(basin)
+    return (connections != null && connections.mesh.root().leadsToServer())
         || Item.Partition.isOfNetwork(ports.partitionOn(Link.Medium.BLUETOOTH).orElse(0))
         || !ports.networksAbove(Link.Medium.BLUETOOTH).isEmpty();
   }

@@ -4,15 +4,20 @@ import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.PageQuery;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
+import harbor.sync.frame.Root;
+import harbor.sync.link.Demand;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -170,16 +175,30 @@ public final class RandomItems {
       case 3 -> new Item.Gaps(some(200, this::number));
       case 4 -> new Item.Origin(hint(), root(), flag());
       case 6 -> new Item.Storage(flag());
-      case 5 ->
-          new Item.Stand(
-              root(),
-              random.nextInt(Item.Stand.NO_DEPTH + 1),
-              Item.Role.values()[random.nextInt(Item.Role.values().length)],
-              flag(),
-              some(Item.Stand.ROOMS_MAX, this::hint));
+      case 5 -> flag() ? stand() : flag() ? subscribe() : new Item.Resubscribe();
       default ->
           new Item.Routes(some(50, () -> new Item.Route(root(), random.nextInt(16), flag())));
     };
+  }
+
+  private Item stand() {
+    AirPlan.Mode mode = AirPlan.Mode.values()[random.nextInt(AirPlan.Mode.values().length)];
+    List<Integer> aired =
+        mode == AirPlan.Mode.BUSY_ROOMS ? some(AirPlan.ROOMS_MAX, this::hint) : List.of();
+    return new Item.Stand(
+        new Root(Root.Rank.values()[random.nextInt(Root.Rank.values().length)], root()),
+        mode == AirPlan.Mode.LISTENERS_FEED ? 0 : number(),
+        some(flag() ? 2 : Item.Stand.DEPTH_MAX, () -> Item.Stand.stepOf(root())),
+        Item.Role.values()[random.nextInt(Item.Role.values().length)],
+        new AirPlan(mode, aired),
+        root(),
+        flag());
+  }
+
+  private Item subscribe() {
+    Map<Integer, Integer> readers = new LinkedHashMap<>();
+    for (int room : some(20, this::hint)) readers.put(room, flag() ? number() : Integer.MAX_VALUE);
+    return new Item.Subscribe(readers, flag(), flag() ? hint() : Demand.checksum(readers.keySet()));
   }
 
   private int number() {

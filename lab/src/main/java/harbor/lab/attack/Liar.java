@@ -7,16 +7,20 @@ import harbor.room.event.Draft;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
+import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
+import harbor.sync.link.Demand;
 import harbor.sync.sketch.Drawers;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +90,8 @@ final class Liar {
     hints.forEach(sums::toggle);
     int count = number % 4 == 1 ? 100_000 : hints.size();
     List<Integer> said = sums.first(number % 4 < 2 ? 1 : Question.Compare.SUMS_MAX);
-    say(new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room), true));
+    say(new Item.Stand(Root.well(0), List.of(0), Item.Role.PARENT, AirPlan.SILENT));
+    say(new Item.Subscribe(Map.of(room, 1), false, Demand.checksum(List.of(room))));
 
     Question question =
         new Question.Compare(room, Range.ALL, count, said, Question.Compare.LISTED_MAX);

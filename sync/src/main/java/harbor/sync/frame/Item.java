@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -501,37 +502,79 @@ public sealed interface Item {
   }
 
   /**
-   * Where I stand in a basin, and what I want first.
+   * Where I stand in the tree.
    *
-   * @param basin three bytes that stand for the network that it hangs from
-   * @param depth how many connections lie between me and that network
+   * @param beat one byte, which the root of a tree that spans a crowd counts up
+   * @param path my ancestors, from the root to my parent, each by {@link #stepOf two bytes}
    * @param role what I have chosen you for
-   * @param rooms my own, and if you are my feeder also those of all who are behind me
-   * @param flooded so much is being said that broadcasts cannot carry it
+   * @param partition the one whose broadcasts reach me, directly or through an ancestor
+   * @param listens I hear them myself
    */
   record Stand(
-      int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms, boolean flooded)
+      Root root,
+      int beat,
+      List<Integer> path,
+      Role role,
+      AirPlan plan,
+      int partition,
+      boolean listens)
       implements Pairwise {
-    public Stand(int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms) {
-      this(basin, depth, role, wantsAll, rooms, false);
+    public static final int DEPTH_MAX = 40;
+    public static final int NO_PARTITION = 0;
+    public static final Stand OUTSIDE =
+        new Stand(Root.NONE, List.of(), Role.NONE, AirPlan.LISTENERS_FEED);
+
+    public Stand(Root root, List<Integer> path, Role role, AirPlan plan) {
+      this(root, 0, path, role, plan, NO_PARTITION, false);
     }
 
-    public static final int NO_DEPTH = 7;
-    public static final int ROOMS_MAX = 64;
-    public static final Stand OUTSIDE = new Stand(0, NO_DEPTH, Role.NONE, false, List.of());
-
-    public static int roomsIn(int bytes) {
-      return (bytes - 6) / Integer.BYTES;
+    /** A node's name in paths, from its name in routes. */
+    public static int stepOf(int name) {
+      return name & 0xffff;
     }
 
     public boolean isInside() {
-      return depth != NO_DEPTH;
+      return root.rank() != Root.Rank.NONE;
+    }
+
+    public Stand withBeat(int other) {
+      return new Stand(root, other, path, role, plan, partition, listens);
+    }
+
+    public Stand withoutPlan() {
+      return new Stand(root, path, role, AirPlan.LISTENERS_FEED);
+    }
+
+    public boolean isWell() {
+      return root.isWell() && path.isEmpty();
+    }
+
+    public int depth() {
+      return path.size();
     }
   }
 
+  /**
+   * A change to the rooms that I want of you.
+   *
+   * @param readers for each room, about how many read it here and behind me. 0 ends it
+   * @param all I want every other room too
+   * @param checksum of all the rooms that I now want. If it is that of these, there are no others
+   */
+  record Subscribe(Map<Integer, Integer> readers, boolean all, int checksum) implements Pairwise {
+    public static final int ROOMS_MAX = 127;
+
+    public static int roomsIn(int bytes) {
+      return Math.min(ROOMS_MAX, (bytes - 7) / 7);
+    }
+  }
+
+  /** My list of your rooms does not fit your checksum. Tell me all of them. */
+  record Resubscribe() implements Pairwise {}
+
   enum Role {
     NONE,
-    FEEDER,
+    PARENT,
     CROSSING
   }
 

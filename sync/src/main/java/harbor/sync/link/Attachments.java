@@ -1,9 +1,9 @@
 package harbor.sync.link;
 
 import harbor.room.event.Event;
+import harbor.sync.frame.AirPlan;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 
 /**
  * What the logic of one link may know about this node's other links. Media are ordered by speed:
@@ -50,10 +50,16 @@ public interface Attachments {
   /** Whether a peer on a Bluetooth connection takes its events from this node. */
   boolean hasChildren();
 
-  /**
-   * Adds the rooms that nodes on slower media get through this node.
-   *
-   * @return whether any of them needs every room
-   */
-  boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms);
+  /** What this node and others want on slower media, and get through the given one. */
+  Demand wantedBelow(Link.Medium medium);
+
+  /** What the gateway on a Wi-Fi without multicast would have broadcast on Bluetooth. */
+  default AirPlan wifiPlan() {
+    return AirPlan.LISTENERS_FEED;
+  }
+
+  /** Whether the event takes Bluetooth connections alone. */
+  default boolean keepsOffTheAir(Event event) {
+    return false;
+  }
 }

@@ -30,9 +30,11 @@ public interface Link {
   enum Reliance {
     /** The broadcasts serve, if the radio hears them. */
     USUAL,
-    /** Sync ignores the broadcasts, so other nodes must not count on this one as a listener. */
-    CONNECTIONS_ONLY,
-    /** The broadcasts cannot carry the talk, and no peer is near a better source: find more. */
+    /** Connections must link everyone, so no node may count on another as a listener. */
+    TREE,
+    /** The same, and sync ignores the broadcasts, so the radio need not listen for them. */
+    TREE_ONLY,
+    /** The peers cannot supply what this node lacks: find more. */
     MORE_CONNECTIONS
   }
 
@@ -88,6 +90,9 @@ public interface Link {
 
   /** Only for the unicast link of a radio that chooses its own peers. */
   default void setReliance(Reliance reliance) {}
+
+  /** Says whether talk takes this connection. A link that must give one up chooses another. */
+  default void setInTree(long peer, boolean inTree) {}
 
   void send(long peer, byte[] frame);
 

@@ -12,6 +12,8 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** One peer of a unicast link. */
 public final class Partner {
@@ -40,6 +42,7 @@ public final class Partner {
   private long shunMillis = SHUN_MIN_MILLIS;
   private int lapses;
   private long lapsedAt;
+  private final long cameAt;
 
   Partner(Lane lane, Local local, Mesh mesh) {
     this.lane = lane;
@@ -54,6 +57,7 @@ public final class Partner {
     lane.offers.leaveTo(tie::takesOn);
     this.pardon = timers.alarm(mesh::reroute);
     this.lapsedAt = timers.now();
+    this.cameAt = timers.now();
   }
 
   /** About how much memory it takes to remember what the peer is owed. */
@@ -87,6 +91,8 @@ public final class Partner {
     else if (item instanceof Item.Origin origin) mesh.heard(origin);
     else if (item instanceof Item.Routes told) heard(told);
     else if (item instanceof Item.Stand stand) heard(stand);
+    else if (item instanceof Item.Subscribe change) heard(change);
+    else if (item instanceof Item.Resubscribe) tie.resubscribe();
     else if (item instanceof Item.Want want) tellTrees(want.hints());
   }
 
@@ -99,27 +105,27 @@ public final class Partner {
 
   /** Whether to send it digests. */
   public boolean awaitsDigests() {
-    return mesh.basin.reportsTo(this);
+    return mesh.feed.reportsTo(this);
   }
 
   /** Whether to look into a digest of its, which counts so many fewer events than are held here. */
   public boolean isWorthComparing(long fewer) {
-    return mesh.basin.heeds(this, fewer);
+    return mesh.feed.heeds(this, fewer);
   }
 
   /** Whether a feed is bringing what this node lacks, so that there is no backlog to look for. */
   public boolean isFed() {
-    return mesh.basin.isFed();
+    return mesh.feed.isFed();
   }
 
   /** Whether no event goes over the connection, since both ends have another source. */
   public boolean isIdle() {
-    return mesh.basin.isIdle(this);
+    return mesh.feed.isIdle(this);
   }
 
   /** Whether it is this node's feeder, and is working through a backlog for it. */
   public boolean isSendingBacklog() {
-    return mesh.basin.isSendingBacklog(this);
+    return mesh.feed.isSendingBacklog(this);
   }
 
   /** Whether more is said in rooms that the peer does not want than spare air carries. */
@@ -131,23 +137,13 @@ public final class Partner {
     return tie.isCrossing();
   }
 
-  /** Queues an event that a comparison has shown the peer to lack. */
-  public void repair(Event event, boolean bulk, boolean carried) {
-    queue.repair(event, bulk);
-  }
-
   /** The peer has asked for these, and gets them another way. */
   public void withdraw(Item.Want want) {
     if (lane.link.isLossless()) queue.withdraw(want.hints());
   }
 
-  /** Whether the peer has yet to be sent so much that a comparison would only find it again. */
-  public boolean isOwedBacklog(int room, boolean carried) {
-    return queue.hasBacklogOf(room);
-  }
-
-  boolean isInBasin() {
-    return mesh.basin.isInside();
+  boolean isInTree() {
+    return mesh.tree.isInside();
   }
 
   int crowd() {
@@ -155,11 +151,11 @@ public final class Partner {
   }
 
   public boolean isFeeder() {
-    return mesh.basin.isFeeder(this);
+    return mesh.tree.parent() == this;
   }
 
   public boolean willBringPastOf(Event event) {
-    return mesh.basin.isInside() ? mesh.basin.willBringPastOf(event) : lane.channel.isFull();
+    return mesh.tree.isInside() ? mesh.feed.willBringPastOf(event) : lane.channel.isFull();
   }
 
   /** A push may be on its way, or being sent again. */
@@ -170,6 +166,27 @@ public final class Partner {
   /** Its name in routes, once it has been heard. */
   OptionalInt root() {
     return root;
+  }
+
+  /** Names the talk of some rooms that the peer may have missed while it was between parents. */
+  void recall(IntPredicate rooms) {
+    // With several connections, a node has a new parent as soon as it misses the old one.
+    boolean hasSpares = lane.link.isLossless() && mesh.tree.plan().spansAll();
+    long millis = hasSpares ? Ascent.BREAK_MILLIS : Ascent.MEMORY_MILLIS;
+    queue.recall(mesh.tree.topics.lately(millis, rooms));
+  }
+
+  /** Its name in paths. */
+  int step() {
+    return Item.Stand.stepOf(root.orElse(0));
+  }
+
+  long ageMillis() {
+    return timers.since(cameAt);
+  }
+
+  boolean isFlooded() {
+    return mesh.isFlooded();
   }
 
   boolean isShunned() {
@@ -250,15 +267,20 @@ public final class Partner {
   }
 
   private void heard(Item.Stand stand) {
-    Item.Stand before = tie.heard();
+    boolean listened = tie.heard().listens();
     tie.take(stand);
-    if (tie.isChild() && lane.link.isLossless() && mesh.basin.isHeavy()) {
-      int count = before.role() == Item.Role.FEEDER ? Topics.LATEST_MAX : RECALLED_FOR_NEW_CHILD;
-      for (int room : stand.rooms())
-        if (before.role() != Item.Role.FEEDER || !before.rooms().contains(room))
-          queue.recall(mesh.basin.latestOf(room, count));
-    }
-    mesh.basin.reviewSoon();
+    // The repairs of what it has just missed will no longer reach it.
+    if (listened && !stand.listens() && tie.isChild()) recall(tie::wants);
+    mesh.tree.reviewSoon();
+  }
+
+  private void heard(Item.Subscribe change) {
+    boolean wantedAll = tie.demand().wantsAll();
+    Set<Integer> added = tie.take(change);
+    boolean wantsRest = !wantedAll && tie.demand().wantsAll();
+    if (tie.isFeeding() && (wantsRest || !added.isEmpty()))
+      recall(room -> wantsRest || added.contains(room));
+    mesh.tree.reviewSoon();
   }
 
   private void heard(Item.Routes told) {

@@ -8,6 +8,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.Bench;
 import harbor.sync.Samples;
+import harbor.sync.Stands;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
@@ -16,12 +17,12 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -58,7 +59,8 @@ class CrowdedFeedTest {
   @Test
   void endlessAnswersToOnePeerDoNotStopWhatAnotherWants() {
     radiosInRange = 2;
-    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    hear(first, Stands.CHILD);
+    hear(first, Stands.rooms(List.of(WANTED.hint())));
     bytesPerSecond(30, 0);
     bytesPerSecond(10, 400);
     assertThat(channel.isFull()).isTrue();
@@ -82,7 +84,8 @@ class CrowdedFeedTest {
 
   private void talkOnACongestedChannel() {
     radiosInRange = 2;
-    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    hear(first, Stands.CHILD);
+    hear(first, Stands.rooms(List.of(WANTED.hint())));
     bytesPerSecond(30, 0);
     bytesPerSecond(20, 1_900);
     assertThat(channel.isCongested()).isTrue();
@@ -171,7 +174,8 @@ class CrowdedFeedTest {
   /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
   private void oweABacklog() {
     answersPings = true;
-    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    hear(first, Stands.CHILD);
+    hear(first, Stands.rooms(List.of(WANTED.hint())));
     bench.pass(5_000);
     for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
     bytesPerSecond(30, 0);
@@ -298,8 +302,8 @@ class CrowdedFeedTest {
     }
 
     @Override
-    public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-      return false;
+    public Demand wantedBelow(Link.Medium medium) {
+      return new Demand();
     }
 
     @Override

@@ -8,6 +8,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.Bench;
 import harbor.sync.Samples;
+import harbor.sync.Stands;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
@@ -15,11 +16,11 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -177,8 +178,8 @@ class SchedulerTest {
   }
 
   private void want(Partner partner, EventId room) {
-    partner.heard(
-        new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room.hint())), speak(partner));
+    partner.heard(Stands.CHILD, speak(partner));
+    partner.heard(Stands.rooms(List.of(room.hint())), speak(partner));
   }
 
   private Neighbour speak(Partner partner) {
@@ -273,8 +274,8 @@ class SchedulerTest {
     }
 
     @Override
-    public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-      return false;
+    public Demand wantedBelow(Link.Medium medium) {
+      return new Demand();
     }
 
     @Override

@@ -79,11 +79,10 @@ public final class Bluetooth {
   public void tick() {
     if (on == null) return;
     on.neighbourhood.setPartition(partition);
-    boolean listens =
-        on.broadcasts && power.listens() && reliance != Link.Reliance.CONNECTIONS_ONLY;
-    on.neighbourhood.tick(listens, neighboursWanted(on), now());
+    boolean listens = on.broadcasts && power.listens() && reliance != Link.Reliance.TREE_ONLY;
+    on.neighbourhood.tick(listens && reliance != Link.Reliance.TREE, neighboursWanted(on), now());
     radiosInRange = on.neighbourhood.sightedLately();
-    on.duty.tick(on.neighbourhood, power, now());
+    on.duty.tick(on.neighbourhood, listens, power, now());
     on.broadcaster.tick(now());
     broadcastBytesPerSecond = on.broadcaster.bytesPerSecondMax();
   }
@@ -160,6 +159,11 @@ public final class Bluetooth {
     @Override
     public void setReliance(Reliance now) {
       reliance = now;
+    }
+
+    @Override
+    public void setInTree(long peer, boolean inTree) {
+      radioThread.execute(() -> ifOn(it -> it.neighbourhood.setInTree(peer, inTree)));
     }
 
     @Override

@@ -28,6 +28,9 @@ final class Channel {
   /** Whom we dialled; null if the other end did. */
   final @Nullable Presence dialled;
 
+  /** Whether talk takes this connection. */
+  boolean inTree;
+
   private final Framer framer = new Framer();
   private @Nullable Greeting heard;
   private long heardAtMillis;

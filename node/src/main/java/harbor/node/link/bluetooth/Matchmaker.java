@@ -134,7 +134,8 @@ final class Matchmaker {
     List<Channel> candidates = new ArrayList<>(neighbours.subList(ELDERS, neighbours.size() - 1));
     Collections.shuffle(candidates, random);
     Comparator<Channel> bySpareness =
-        Comparator.comparing(each -> each.peer != source && !each.greeting().leansOnYou());
+        Comparator.<Channel, Boolean>comparing(each -> !each.inTree)
+            .thenComparing(each -> each.peer != source && !each.greeting().leansOnYou());
     return Collections.max(
         candidates,
         bySpareness

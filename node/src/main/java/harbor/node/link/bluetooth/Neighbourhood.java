@@ -77,8 +77,8 @@ final class Neighbourhood {
     return neighbours.size();
   }
 
-  boolean isListener() {
-    return listener;
+  void setInTree(long peer, boolean inTree) {
+    for (Channel each : neighbours) if (each.peer == peer) each.inTree = inTree;
   }
 
   int inSight() {
