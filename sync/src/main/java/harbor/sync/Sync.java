@@ -428,6 +428,7 @@ public final class Sync {
     }
     for (Arrival arrival : arrivals) {
       pull.stored(arrival);
+      if (!arrival.bulk()) appetites.noteTalk();
       boolean wasPulled = pull.wasPulled(arrival.event());
       if (!wasPulled) porter.stored(arrival);
       if (!wasPulled && arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();

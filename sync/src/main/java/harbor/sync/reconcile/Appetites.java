@@ -56,6 +56,9 @@ public final class Appetites {
 
   private boolean partial;
 
+  /** How much talk it has stored since it last had to do without other rooms. */
+  private int keptUpWith;
+
   /** What listings have lately shown phones to lack. */
   private Set<Integer> listed = Set.of();
 
@@ -77,6 +80,15 @@ public final class Appetites {
     taken.add(1);
   }
 
+  public void noteTalk() {
+    keptUpWith = air.isFed() ? 0 : keptUpWith + 1;
+  }
+
+  /** Whether so many newest events hardly reach back into what this node has missed on purpose. */
+  boolean hasKeptUpWith(int newest) {
+    return newest <= keptUpWith;
+  }
+
   Item.Appetite own(Lane lane, Range range) {
     boolean isShared = range.from() >= levelFrom && air.servesAllAtOnce(lane);
     int spare = air.isSwamped(lane) ? 0 : COPIES_MAX / (isShared ? 1 : air.copies(lane));
@@ -96,7 +108,8 @@ public final class Appetites {
   boolean allowsOnlySketches(Neighbour neighbour) {
     return !local.isServer
         && !neighbour.saysServer()
-        && limit(neighbour, Range.ALL) < LISTINGS_FROM;
+        && (limit(neighbour, Range.ALL) < LISTINGS_FROM
+            || (isPartial() && neighbour.lane.link.isInDenseCrowd()));
   }
 
   /** No range that starts this early is looked into with the neighbour for a while. */

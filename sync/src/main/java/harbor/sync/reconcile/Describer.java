@@ -93,8 +93,9 @@ public final class Describer {
   /** Each listener has kept up since some other time, so the length is drawn anew. */
   private @Nullable Range newestOf(Range settled) {
     if (!appetites.callsForNewest(lane, held.count(settled))) return null;
-    Range newest = held.tail(settled, NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)]);
-    return newest.equals(settled) ? null : newest;
+    int count = NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)];
+    Range newest = held.tail(settled, count);
+    return newest.equals(settled) || !appetites.hasKeptUpWith(count) ? null : newest;
   }
 
   public boolean hasDelegated() {

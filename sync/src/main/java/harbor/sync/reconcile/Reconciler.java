@@ -211,8 +211,10 @@ public final class Reconciler {
       }
       letGo(digest.range(), speaker);
       Item.Digest newest = summary.newest();
-      if (heeded.isEmpty() && newest != null && heeds(newest, summary.salt(), speaker))
-        heeded.add(newest);
+      if (heeded.isEmpty()
+          && newest != null
+          && appetites.hasKeptUpWith(newest.count())
+          && heeds(newest, summary.salt(), speaker)) heeded.add(newest);
       if (!local.isServer || !isInquiringOf(speaker)) break;
     }
     return new Item.Summary(summary.salt(), heeded, null, summary.appetite());
