@@ -255,6 +255,7 @@ public final class Sync {
       boolean isOthers =
           appetites.isPartial() && !local.isServer && station.leavesCatchUpToConnections();
       if (bulk && from.lane.isBroadcast() && (isOthers || air.isSwamped(from.lane))) return;
+      if (bulk && !appetites.takesMore(from.lane, gatherer.fetcher.bulkCount())) return;
       if (bulk) gatherer.reconciler.offered(have.hints(), from);
       // A speaker names an event only when no repair of it is coming, and a peer when no push is.
       boolean prompt = bulk || from.isSpeaker() || !from.lane.isBroadcast() || recall.isHolding();

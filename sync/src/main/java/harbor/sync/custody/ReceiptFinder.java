@@ -86,7 +86,7 @@ public final class ReceiptFinder {
       else passOn(hint);
     }
     if (!receipts.isEmpty())
-      from.lane.send(Priority.RECONCILIATION, new Item.Have(Item.Tone.BULK, List.copyOf(receipts)));
+      from.lane.send(Priority.RECONCILIATION, new Item.Have(Item.Tone.LIVE, List.copyOf(receipts)));
   }
 
   private boolean isHome(RoomEvent event) {

@@ -41,6 +41,9 @@ public final class Appetites {
   /** So many copies of an event take about ten seconds of a Bluetooth channel. */
   private static final int COPIES_MAX = 5_000;
 
+  /** In a rush a phone may have heard only a fifth of the talk. */
+  private static final int MISSED_PER_HEARD = 4;
+
   private static final int LISTINGS_FROM = 100;
   private static final long REFILL_MILLIS = 120_000;
   private static final long LISTINGS_MEMORY_MILLIS = 60_000;
@@ -51,8 +54,12 @@ public final class Appetites {
 
   private final Fading taken;
 
-  /** The earliest start of a digest that has matched: from there on, this node has kept up. */
-  private long levelFrom = Long.MAX_VALUE;
+  private final Fading talk;
+
+  /** A match with someone who is as far behind proves nothing while others count so many. */
+  private long mostCounted;
+
+  private long mostCountedAt = Timers.LONG_AGO;
 
   private boolean partial;
 
@@ -67,6 +74,7 @@ public final class Appetites {
   public Appetites(Local local, Air air) {
     this.local = local;
     this.air = air;
+    this.talk = new Fading(local.timers, REFILL_MILLIS);
     this.taken = new Fading(local.timers, REFILL_MILLIS);
   }
 
@@ -81,7 +89,18 @@ public final class Appetites {
   }
 
   public void noteTalk() {
-    keptUpWith = air.isFed() ? 0 : keptUpWith + 1;
+    if (air.isFed()) {
+      keptUpWith = 0;
+      partial = true;
+    } else {
+      keptUpWith++;
+      talk.add(1);
+    }
+  }
+
+  /** Whether to ask for old events that are merely named, with so many on order already. */
+  public boolean takesMore(Lane lane, int onOrder) {
+    return local.isServer || !isPartial() || lane.isToChild() || onOrder < own(lane).events();
   }
 
   /** Whether so many newest events hardly reach back into what this node has missed on purpose. */
@@ -89,9 +108,9 @@ public final class Appetites {
     return newest <= keptUpWith;
   }
 
-  Item.Appetite own(Lane lane, Range range) {
-    boolean isShared = range.from() >= levelFrom && air.servesAllAtOnce(lane);
-    int spare = air.isSwamped(lane) ? 0 : COPIES_MAX / (isShared ? 1 : air.copies(lane));
+  Item.Appetite own(Lane lane) {
+    int shared = air.servesAllAtOnce(lane) ? (int) (MISSED_PER_HEARD * talk.count()) : 0;
+    int spare = air.isSwamped(lane) ? 0 : COPIES_MAX / air.copies(lane) + shared;
     int left = local.isServer ? spare : Math.max(0, spare - (int) taken.count());
     return new Item.Appetite(left, local.isServer);
   }
@@ -108,7 +127,7 @@ public final class Appetites {
   boolean allowsOnlySketches(Neighbour neighbour) {
     return !local.isServer
         && !neighbour.saysServer()
-        && (limit(neighbour, Range.ALL) < LISTINGS_FROM
+        && (limit(neighbour) < LISTINGS_FROM
             || (isPartial() && neighbour.lane.link.isInDenseCrowd()));
   }
 
@@ -129,7 +148,7 @@ public final class Appetites {
     if (local.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
     if (range.from() <= standing.abandonedTo
         && local.timers.since(standing.abandonedAt) < ABANDONED_MILLIS) return false;
-    return Math.max(1, Math.abs(deficit)) <= limit(neighbour, range);
+    return Math.max(1, Math.abs(deficit)) <= limit(neighbour);
   }
 
   /**
@@ -143,7 +162,7 @@ public final class Appetites {
       listed = new HashSet<>();
       listedAt = local.timers.now();
     }
-    int limit = limit(neighbour, range) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
+    int limit = limit(neighbour) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
     if (listed.size() <= limit) {
       if (!local.isServer) listed.addAll(lacking);
       if (!standing.appetite.wantsAll()) listed.addAll(surplus);
@@ -155,20 +174,25 @@ public final class Appetites {
   }
 
   void noteMatch(Neighbour neighbour, Range range) {
-    levelFrom = Math.min(levelFrom, range.from());
+
     if (range.from() > 0 || 2L * local.held.count(range) < local.held.size()) return;
-    partial = false;
+    partial &=
+        local.held.size() < mostCounted && local.timers.since(mostCountedAt) < ABANDONED_MILLIS;
     neighbour.standing().apart = false;
     neighbour.standing().hasMatched = true;
   }
 
-  void noteLetGo(Neighbour neighbour) {
+  void noteLetGo(Neighbour neighbour, long deficit) {
+    if (deficit > 0) {
+      mostCounted = local.held.size() + deficit;
+      mostCountedAt = local.timers.now();
+    }
     partial = true;
     neighbour.standing().apart = true;
   }
 
   /** Either end may be the one that knows of a crowd. */
-  private int limit(Neighbour neighbour, Range range) {
-    return Math.min(own(neighbour.lane, range).events(), neighbour.standing().appetite.events());
+  private int limit(Neighbour neighbour) {
+    return Math.min(own(neighbour.lane).events(), neighbour.standing().appetite.events());
   }
 }

@@ -281,10 +281,7 @@ public final class Describer {
     List<Item.Digest> digests = new ArrayList<>();
     for (Range range : ranges) digests.add(digestOf(range, salt));
     return new Item.Summary(
-        salt,
-        digests,
-        newest == null ? null : digestOf(newest, salt),
-        appetites.own(lane, ranges.get(0)));
+        salt, digests, newest == null ? null : digestOf(newest, salt), appetites.own(lane));
   }
 
   private Item.Digest digestOf(Range range, int salt) {

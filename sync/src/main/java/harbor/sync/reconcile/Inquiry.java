@@ -169,7 +169,7 @@ final class Inquiry {
                 range,
                 local.held.count(range),
                 brief,
-                appetites.own(speaker.lane, range));
+                appetites.own(speaker.lane));
         boolean pays = farBehind && (tries > 1 || doubt.isGrave());
         for (int i = pays ? fetcher.copiesThatPay() : 1; i > 0; i--)
           speaker.lane.send(Priority.CONTROL, ask);

@@ -209,7 +209,7 @@ public final class Reconciler {
         heeded.add(digest);
         continue;
       }
-      letGo(digest.range(), speaker);
+      letGo(digest.range(), digest.count() - (long) held.count(digest.range()), speaker);
       Item.Digest newest = summary.newest();
       if (heeded.isEmpty()
           && newest != null
@@ -239,9 +239,9 @@ public final class Reconciler {
   }
 
   /** A server proves nothing by a phone that holds little. A phone has nothing more to prove. */
-  private void letGo(Range range, Neighbour speaker) {
+  private void letGo(Range range, long deficit, Neighbour speaker) {
     comparisonCount++;
-    appetites.noteLetGo(speaker);
+    appetites.noteLetGo(speaker, deficit);
     Inquiry inquiry = inquiries.get(speaker);
     if (local.isServer) {
       if (inquiry != null) inquiry.explained(range);
@@ -299,8 +299,7 @@ public final class Reconciler {
     if (!appetites.admits(speaker, listing.range(), lacking, surplus)) {
       if (local.isServer) for (int hint : lacking) want(hint, speaker, listing.deputy(), 0);
       else if (speaker.saysServer()) offer(surplus, lane, asked && leads);
-      letGo(local.isServer ? listing.range() : Range.ALL, speaker);
-
+      letGo(local.isServer ? listing.range() : Range.ALL, 0, speaker);
       return false;
     }
     // A few may be this node's loss alone.
@@ -341,7 +340,7 @@ public final class Reconciler {
           && inquiry.hasJustAsked()
           && appetites.allowsOnlySketches(speaker)) {
         appetites.abandon(speaker, Range.ALL);
-        letGo(Range.ALL, speaker);
+        letGo(Range.ALL, deficit, speaker);
       } else if (inquiry != null && inquiry.isOpen()) inquiry.needsRanges();
       else if (whole
           && Math.abs(deficit) >= sketch.sums().size()
