@@ -131,7 +131,9 @@ public final class Appetites {
             || (isPartial() && neighbour.lane.link.isInDenseCrowd()));
   }
 
-  /** No range that starts this early is looked into with the neighbour for a while. */
+  boolean hasAbandoned(Neighbour neighbour) { return local.timers.since(neighbour.standing().abandonedAt) < ABANDONED_MILLIS; }
+
+/** No range that starts this early is looked into with the neighbour for a while. */
   void abandon(Neighbour neighbour, Range range) {
     neighbour.standing().abandonedAt = local.timers.now();
     neighbour.standing().abandonedTo = range.from();
@@ -147,7 +149,7 @@ public final class Appetites {
     boolean theyWantAll = standing.appetite.wantsAll();
     if (local.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
     if (range.from() <= standing.abandonedTo
-        && local.timers.since(standing.abandonedAt) < ABANDONED_MILLIS) return false;
+        && hasAbandoned(neighbour)) return false;
     return Math.max(1, Math.abs(deficit)) <= limit(neighbour);
   }
 
