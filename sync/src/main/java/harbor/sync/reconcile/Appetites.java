@@ -44,6 +44,7 @@ public final class Appetites {
   /** In a rush a phone may have heard only a fifth of the talk. */
   private static final int MISSED_PER_HEARD = 4;
 
+  private static final int CROWD_FROM = 16;
   private static final int LISTINGS_FROM = 100;
   private static final long REFILL_MILLIS = 120_000;
   private static final long LISTINGS_MEMORY_MILLIS = 60_000;
@@ -62,6 +63,9 @@ public final class Appetites {
   private long mostCountedAt = Timers.LONG_AGO;
 
   private boolean partial;
+
+  /** Whether it is partial by its own lack, and not only for having met someone who lacks much. */
+  private boolean hasMissed;
 
   /** How much talk it has stored since it last had to do without other rooms. */
   private int keptUpWith;
@@ -92,6 +96,7 @@ public final class Appetites {
     if (air.isFed()) {
       keptUpWith = 0;
       partial = true;
+      hasMissed = true;
     } else {
       keptUpWith++;
       talk.add(1);
@@ -110,7 +115,12 @@ public final class Appetites {
 
   Item.Appetite own(Lane lane) {
     int shared = air.servesAllAtOnce(lane) ? (int) (MISSED_PER_HEARD * talk.count()) : 0;
-    int spare = air.isSwamped(lane) ? 0 : COPIES_MAX / air.copies(lane) + shared;
+    // In a crowd of such phones, small differences between pairs would add up to the whole backlog.
+    int alone =
+        hasMissed && !local.isServer && air.copies(lane) >= CROWD_FROM
+            ? 0
+            : COPIES_MAX / air.copies(lane);
+    int spare = air.isSwamped(lane) ? 0 : alone + shared;
     int left = local.isServer ? spare : Math.max(0, spare - (int) taken.count());
     return new Item.Appetite(left, local.isServer);
   }
@@ -131,9 +141,11 @@ public final class Appetites {
             || (isPartial() && neighbour.lane.link.isInDenseCrowd()));
   }
 
-  boolean hasAbandoned(Neighbour neighbour) { return local.timers.since(neighbour.standing().abandonedAt) < ABANDONED_MILLIS; }
+  boolean hasAbandoned(Neighbour neighbour) {
+    return local.timers.since(neighbour.standing().abandonedAt) < ABANDONED_MILLIS;
+  }
 
-/** No range that starts this early is looked into with the neighbour for a while. */
+  /** No range that starts this early is looked into with the neighbour for a while. */
   void abandon(Neighbour neighbour, Range range) {
     neighbour.standing().abandonedAt = local.timers.now();
     neighbour.standing().abandonedTo = range.from();
@@ -148,8 +160,7 @@ public final class Appetites {
     Standing standing = neighbour.standing();
     boolean theyWantAll = standing.appetite.wantsAll();
     if (local.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
-    if (range.from() <= standing.abandonedTo
-        && hasAbandoned(neighbour)) return false;
+    if (range.from() <= standing.abandonedTo && hasAbandoned(neighbour)) return false;
     return Math.max(1, Math.abs(deficit)) <= limit(neighbour);
   }
 
@@ -180,12 +191,14 @@ public final class Appetites {
     if (range.from() > 0 || 2L * local.held.count(range) < local.held.size()) return;
     partial &=
         local.held.size() < mostCounted && local.timers.since(mostCountedAt) < ABANDONED_MILLIS;
+    hasMissed &= partial;
     neighbour.standing().apart = false;
     neighbour.standing().hasMatched = true;
   }
 
   void noteLetGo(Neighbour neighbour, long deficit) {
     if (deficit > 0) {
+      hasMissed = true;
       mostCounted = local.held.size() + deficit;
       mostCountedAt = local.timers.now();
     }

@@ -220,12 +220,19 @@ public final class Reconciler {
     return new Item.Summary(summary.salt(), heeded, null, summary.appetite());
   }
 
-public boolean heeds(Item.Listing listing, Neighbour speaker) { return heedsDetailsOf(speaker) || local.self().equals(listing.asker()); }
+  public boolean heeds(Item.Listing listing, Neighbour speaker) {
+    return heedsDetailsOf(speaker) || local.self().equals(listing.asker());
+  }
 
-/** A partial phone reads only the listings and sketches that it has asked for. */
-private boolean heedsDetailsOf(Neighbour speaker) { return local.isServer || !isPartial() || isInquiringOf(speaker) || hasJustAsked(speaker); }
+  /** A partial phone reads only the listings and sketches that it has asked for. */
+  private boolean heedsDetailsOf(Neighbour speaker) {
+    return local.isServer || !isPartial() || isInquiringOf(speaker) || hasJustAsked(speaker);
+  }
 
-private boolean hasJustAsked(Neighbour speaker) { Inquiry inquiry = inquiries.get(speaker); return inquiry != null && inquiry.hasJustAsked() && !appetites.hasAbandoned(speaker); }
+  private boolean hasJustAsked(Neighbour speaker) {
+    Inquiry inquiry = inquiries.get(speaker);
+    return inquiry != null && inquiry.hasJustAsked() && !appetites.hasAbandoned(speaker);
+  }
 
   private boolean heeds(Item.Digest digest, int salt, Neighbour speaker) {
     Range range = digest.range();
@@ -321,7 +328,8 @@ private boolean hasJustAsked(Neighbour speaker) { Inquiry inquiry = inquiries.ge
     return returns;
   }
 
-  public void heard(Item.Sketch sketch, Neighbour speaker) { if (!heedsDetailsOf(speaker)) return;
+  public void heard(Item.Sketch sketch, Neighbour speaker) {
+    if (!heedsDetailsOf(speaker)) return;
     Inquiry inquiry = inquiries.get(speaker);
     int deficit = sketch.count() - held.sketch().count(sketch.from(), sketch.to());
     boolean whole = sketch.from() == 0 && sketch.to() >= Drawers.COUNT;
@@ -352,8 +360,11 @@ private boolean hasJustAsked(Neighbour speaker) { Inquiry inquiry = inquiries.ge
     if (inquiry != null && (whole || inquiry.awaitsSketch())) inquiry.explained(Range.ALL);
     // What has only just come here may still be on its way there.
     held.newsWithin(Describer.settleMillis(speaker.lane)).forEach(surplus::remove);
-    if (!appetites.admits(speaker, Range.ALL, lacking, List.of()) && !local.isServer) { letGo(Range.ALL, 0, speaker); return; }
-for (int hint : lacking) if (!isAtHand.test(hint)) fetcher.wantFrom(hint, speaker);
+    if (!appetites.admits(speaker, Range.ALL, lacking, List.of()) && !local.isServer) {
+      letGo(Range.ALL, 0, speaker);
+      return;
+    }
+    for (int hint : lacking) if (!isAtHand.test(hint)) fetcher.wantFrom(hint, speaker);
     if (whole) settle(Range.ALL, lacking, surplus, speaker);
     else for (int hint : lacking) shortfall.named(hint, speaker);
     boolean asked = inquiry != null && inquiry.hasJustAsked();
