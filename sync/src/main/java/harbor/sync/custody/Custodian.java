@@ -106,6 +106,7 @@ public final class Custodian {
   private void answer(Neighbour claimant, EventId id) {
     pending.remove(id.hint());
     if (!local.canStore()) return;
+    if (local.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
     for (Enrolment enrolment : local.trustedEnrolments(claimant.device)) {
       Item receipt = new Item.Receipt(id.hint(), seals.issue(enrolment, id));
       // A claim that is repeated has lost a receipt already, and two in one frame are lost

@@ -6,6 +6,7 @@ import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.time.Timers;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another node, as heard on one lane. Its name is its own claim. */
@@ -32,6 +33,7 @@ public final class Neighbour {
   private boolean speaker;
   private boolean real;
   private int frameCount;
+  private long questionedAt = Timers.LONG_AGO;
   private long lateAt = Timers.LONG_AGO;
 
   Neighbour(Lane lane, DeviceId device, Timers timers) {
@@ -53,6 +55,13 @@ public final class Neighbour {
         onlineAt = presence.reachesInternet() ? heardAt : Timers.LONG_AGO;
       }
     }
+  }
+
+  /** Asks for its enrolment, without which no seal between the two can be made or checked. */
+  public void askWhoItIs() {
+    if (timers.since(questionedAt) < lane.roundTripMillis()) return;
+    questionedAt = timers.now();
+    lane.send(Priority.CONTROL, new Item.WhoIs(address(), List.of(device)));
   }
 
   /** News came in this name. If it was signed in it too, the name is not made up. */
