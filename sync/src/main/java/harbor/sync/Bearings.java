@@ -127,7 +127,9 @@ final class Bearings implements Routes {
   private boolean isUsable(Station air) {
     Port connections = ports.connectionsOn(air.lane.link.medium());
     if (air.isIgnored()) return false;
-    if (connections == null || !air.lane.isSlow()) return true;
+    // Only a hub's beacon tells a node that has just started how slow the broadcasts are.
+    boolean isKnown = air.hub() != null || air.isResponsible();
+    if (connections == null || (isKnown && !air.lane.isSlow())) return true;
     if (connections.hasPeers() || connections.link.isInDenseCrowd())
       connectedAt = local.timers.now();
     return local.timers.since(connectedAt) > DIALLING_MILLIS;

@@ -13,6 +13,8 @@ final class Fetch {
   private final Host host;
   private final Transfers transfers;
   private final Set<Integer> awaited = new LinkedHashSet<>();
+  private List<Neighbour> nearby = List.of();
+  private int turn;
   private int gained;
   private int missed;
 
@@ -31,6 +33,22 @@ final class Fetch {
     if (local.spurned.contains(hint)) return;
     awaited.add(hint);
     if (!host.isAtHand(hint)) transfers.want(hint, source, urgent, spreads);
+    deal(hint);
+  }
+
+  /** Has these peers take turns at giving what has yet to be asked for. */
+  void dealTo(List<Neighbour> peers) {
+    nearby = peers;
+    awaited.forEach(this::deal);
+  }
+
+  private void deal(int hint) {
+    if (!nearby.isEmpty()) transfers.divert(hint, nearby.get(Math.floorMod(turn++, nearby.size())));
+  }
+
+  /** Takes back what has yet to be asked for. */
+  void cancel() {
+    awaited.forEach(transfers::withdraw);
   }
 
   /** How many have yet to be stored. */

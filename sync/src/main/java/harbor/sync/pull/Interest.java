@@ -132,6 +132,21 @@ final class Interest {
         && !(isStrandedKnown && misses > 0);
   }
 
+  /** Until it has been compared once, even one missing event may be one that this node has lost. */
+  boolean isBehind() {
+    return missingCount() >= (compared ? Pull.BEHIND_FROM : 1);
+  }
+
+  boolean isDue() {
+    return round == null && inDoubt && dueAt <= local.timers.now();
+  }
+
+  /** Another round is about to begin, and queries that go together share their frames. */
+  void keepCompany() {
+    if (misses == 0 && dueAt - local.timers.now() < local.timers.since(endedAt) / 2)
+      dueAt = Math.min(dueAt, local.timers.now());
+  }
+
   int missingCount() {
     RoomHints mine =
         local.timers.since(claimedAt) < CLAIM_MEMORY_MILLIS ? local.rooms.of(topic) : null;

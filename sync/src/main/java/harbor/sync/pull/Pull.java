@@ -72,7 +72,7 @@ public final class Pull {
     this.queries = new Queries(local);
     this.transfers = new Transfers(local, host);
     this.responder = new Responder(local, routes, new Own(), queries, transfers);
-    this.means = new Round.Means(local, host, queries, transfers);
+    this.means = new Round.Means(local, host, routes, queries, transfers);
     this.tick = local.timers.alarm(this::tick);
     if (local.isServer) return;
     keepUpWith(
@@ -181,7 +181,7 @@ public final class Pull {
     return count < BEHIND_FROM ? 0 : (int) Math.min(count, Integer.MAX_VALUE);
   }
 
-  /** As {@code missingCount() > 0}, as of the last look. It is cheap. */
+  /** Whether any are, as of the last look. It is cheap. */
   public boolean isBehind() {
     return local.timers.since(behindAt) <= IDLE_TICK_MILLIS;
   }
@@ -240,7 +240,8 @@ public final class Pull {
   }
 
   private void tick() {
-    queries.review();
+    Neighbour up = queries.size() == 0 ? null : routes.upstream();
+    queries.review(up != null && !up.lane.isBroadcast());
     responder.review();
     transfers.review();
     if (!local.isServer) pursue();
@@ -270,8 +271,10 @@ public final class Pull {
             });
     }
     fetchWantedPages();
+    if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
-    behindAt = missingCount() > 0 ? local.timers.now() : Timers.LONG_AGO;
+    behindAt =
+        interests.stream().anyMatch(Interest::isBehind) ? local.timers.now() : Timers.LONG_AGO;
   }
 
   /** A room's newest page is not needed where nothing is missing, and its own sweep fetches it. */

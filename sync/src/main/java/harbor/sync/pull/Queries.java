@@ -65,8 +65,19 @@ final class Queries {
   }
 
   void ask(Neighbour to, Question question, boolean urgent, int reach, Listener listener) {
-    int tag = local.random.nextInt(1 << Byte.SIZE * Item.Query.TAG_BYTES);
-    start(to, new Item.Query(to.address(), tag, 0, urgent, reach, question), listener);
+    start(to, new Item.Query(to.address(), newTag(), 0, urgent, reach, question), listener);
+  }
+
+  /** Asks for what the neighbour itself holds. */
+  void askOnly(Neighbour to, Question question, Listener listener) {
+    start(
+        to,
+        new Item.Query(to.address(), newTag(), Item.Query.HOPS_MAX, false, 0, question),
+        listener);
+  }
+
+  private int newTag() {
+    return local.random.nextInt(1 << Byte.SIZE * Item.Query.TAG_BYTES);
   }
 
   void forward(Neighbour to, Item.Query query, int reach, Listener listener) {
@@ -102,11 +113,17 @@ final class Queries {
     query.listener.answered(answer);
   }
 
-  void review() {
+  /**
+   * @param hasParent what was asked on slow broadcasts is better asked anew, of that
+   */
+  void review(boolean hasParent) {
     for (Key key : new ArrayList<>(open.keySet())) {
       Open query = open.get(key);
       if (query == null) continue;
-      if (!key.lane.isOpen() || local.timers.since(query.sentAt) > patienceMillis(key, query)) {
+      boolean isOutdone = hasParent && key.lane.isBroadcast() && key.lane.isSlow();
+      if (!key.lane.isOpen()
+          || isOutdone
+          || local.timers.since(query.sentAt) > patienceMillis(key, query)) {
         open.remove(key);
         query.listener.answered(null);
       } else if (!key.lane.link.isLossless() && query.repeatAt <= local.timers.now()) {
@@ -131,7 +148,7 @@ final class Queries {
   private void send(Lane lane, Open query) {
     boolean urgent = query.query.urgent();
     Item item = query.query.holding(query.parts.keySet());
-    lane.send(urgent ? Priority.CONTROL : Priority.RECONCILIATION, item);
+    lane.send(urgent || !lane.isBroadcast() ? Priority.CONTROL : Priority.RECONCILIATION, item);
     if ((urgent || !query.parts.isEmpty()) && Window.isRoomy(lane)) lane.sendAgain(item);
     int backOff = urgent && Window.isRoomy(lane) ? 0 : Math.min(query.tries++ / 2, 2);
     query.repeatAt = local.timers.now() + (lane.bulkRoundTripMillis() * 5L / 4 << backOff);

@@ -284,7 +284,9 @@ final class Responder {
     int size = lane.room() - PART_OVERHEAD_BYTES;
     int parts = (answer.length + size - 1) / size;
     boolean overtakes =
-        answered.query.urgent() && !lane.isBroadcast() && lane.queuedBytes(Priority.LIVE) < 4_000;
+        (answered.query.urgent() || parts == 1)
+            && !lane.isBroadcast()
+            && lane.queuedBytes(Priority.LIVE) < 4_000;
     for (int i = 0; i < parts && parts <= Item.Reply.PARTS_MAX; i++) {
       if (answered.query.holds(i)) continue;
       byte[] part = Arrays.copyOfRange(answer, i * size, Math.min(answer.length, (i + 1) * size));

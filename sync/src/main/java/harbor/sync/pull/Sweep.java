@@ -57,6 +57,7 @@ final class Sweep extends Round {
   private record Stretch(Range range, int lead, int differences) {}
 
   private final Means means;
+  private final Scout scout;
   private final int topic;
   private final @Nullable EventId room;
   private final int reach;
@@ -86,6 +87,7 @@ final class Sweep extends Round {
       boolean pressing) {
     super(means, source, reach);
     this.means = means;
+    this.scout = new Scout(means, topic);
     this.topic = topic;
     this.room = room;
     this.reach = reach;
@@ -95,6 +97,8 @@ final class Sweep extends Round {
 
   @Override
   boolean advance() {
+    if (room != null && !source.lane.isHurried())
+      scout.advance(missingCount(), page == null ? fetch : page.fetch);
     if (page != null) {
       if (!page.advance()) return false;
       // A source that has no page to give may still have the events.
@@ -105,7 +109,11 @@ final class Sweep extends Round {
     int awaited = fetch.review();
     if (isAsking()) return false;
     for (int i = 0; i < OFFERS_AT_ONCE && !hasFailed() && !surplus.isEmpty(); i++) offer();
-    if (hasFailed() || stretches.isEmpty()) return awaited == 0 && !isAsking();
+    if (hasFailed()) {
+      fetch.cancel();
+      return true;
+    }
+    if (stretches.isEmpty()) return awaited == 0 && !isAsking();
     RoomHints mine = local.rooms.of(topic);
     boolean isKnown = local.rooms.knows(topic);
     if (mine == null && isKnown) return false;
@@ -116,7 +124,8 @@ final class Sweep extends Round {
       page = new Errand(means, source, reach, newest, true);
     } else if (mine == null) {
       fail();
-    } else if (awaited < 2 * listedMax() && !isLeftToReconciliation()) {
+    } else if (awaited < (Window.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2)
+        && !isLeftToReconciliation()) {
       compare(stretches.element(), mine);
     }
     return false;
@@ -124,10 +133,12 @@ final class Sweep extends Round {
 
   @Override
   int missingCount() {
-    long count = fetch.awaitedCount();
-    for (Stretch stretch : stretches) count += Math.max(0, stretch.lead);
-    return (int)
-        Math.min(Integer.MAX_VALUE, Math.max(count, page == null ? 0 : page.missingCount()));
+    RoomHints mine = local.rooms.of(topic);
+    int counted =
+        mine == null
+            ? 0
+            : Math.max(sourceCount(), page == null ? 0 : page.sourceCount()) - mine.size();
+    return Math.max(counted, fetch.awaitedCount() + (page == null ? 0 : page.missingCount()));
   }
 
   /** Whether the source held about all that this node did, as a cache of recent talk would not. */

@@ -35,6 +35,13 @@ final class Transfers {
 
   private static final class Order {
     Supply supply;
+
+    /** Who named it. */
+    final Neighbour origin;
+
+    /** A nearer peer has failed to give it. */
+    boolean isBackAtOrigin;
+
     boolean isOwn;
 
     /** It is news to this node's other neighbours too. */
@@ -45,6 +52,7 @@ final class Transfers {
 
     Order(Supply supply) {
       this.supply = supply;
+      this.origin = supply.source;
     }
   }
 
@@ -112,6 +120,21 @@ final class Transfers {
     Order order = order(hint, source, urgent);
     order.isOwn = true;
     order.spreads |= spreads;
+  }
+
+  /** Tries a peer that may hold the event, unless it has been asked for already. */
+  void divert(int hint, Neighbour peer) {
+    Order order = orders.get(hint);
+    if (order != null
+        && !order.isBackAtOrigin
+        && order.supply.source != peer
+        && !order.supply.isAsked(hint)) move(hint, order, supplyOf(peer, order.supply.urgent));
+  }
+
+  /** This node no longer wants the event from its source. */
+  void withdraw(int hint) {
+    Order order = orders.get(hint);
+    if (order != null && order.askers.isEmpty() && !order.supply.isAsked(hint)) close(hint, order);
   }
 
   /** Orders events for the cache, since someone is about to ask for them. */
@@ -197,16 +220,22 @@ final class Transfers {
     Order order = orders.get(hint);
     if (order != null && (!urgent || order.supply.urgent || order.supply.isAsked(hint)))
       return order;
-    Supply supply =
-        supplies.computeIfAbsent(
-            new Key(source, urgent), key -> new Supply(source, urgent, local.timers));
-    if (order == null) order = new Order(supply);
+    if (order == null) order = new Order(supplyOf(source, urgent));
+    orders.put(hint, order);
+    move(hint, order, supplyOf(source, urgent));
+    return order;
+  }
+
+  private Supply supplyOf(Neighbour source, boolean urgent) {
+    return supplies.computeIfAbsent(
+        new Key(source, urgent), key -> new Supply(source, urgent, local.timers));
+  }
+
+  private void move(int hint, Order order, Supply supply) {
     order.supply.remove(hint);
     order.supply = supply;
-    orders.put(hint, order);
     supply.add(hint);
     ask.within(0);
-    return order;
   }
 
   private void ask() {
@@ -230,6 +259,11 @@ final class Transfers {
     for (int hint : hints) {
       Order order = orders.get(hint);
       if (order == null) continue;
+      if (order.supply.source != order.origin && order.origin.lane.isOpen()) {
+        order.isBackAtOrigin = true;
+        move(hint, order, supplyOf(order.origin, order.supply.urgent));
+        continue;
+      }
       close(hint, order);
       sources.remove(hint, order.supply.source);
       for (Neighbour asker : order.askers.keySet())

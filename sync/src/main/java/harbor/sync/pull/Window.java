@@ -14,6 +14,7 @@ final class Window {
 
   private static final double BACKFILL_LOAD = Double.parseDouble(System.getProperty("bl", "1.2"));
   private static final double CUT = 0.7;
+  private static final double GROWTH = 3;
 
   private static final int ROOMY_FIRST = 512;
   private static final int URGENT_FIRST = 24;
@@ -58,8 +59,7 @@ final class Window {
   void delivered(int owed) {
     if (isRoomy(lane) || lane.channel.load() <= (urgent ? URGENT_LOAD : BACKFILL_LOAD)) {
       boolean slowStart = cutAt == Timers.LONG_AGO;
-      if (2 * owed >= size)
-        size = Math.min(sizeMax(), size + (slowStart ? 1 : (urgent ? 4 : 1) / size));
+      if (2 * owed >= size) size = Math.min(sizeMax(), size + (slowStart ? 1 : GROWTH / size));
     } else if (timers.since(cutAt) > lane.bulkRoundTripMillis()) {
       cutAt = timers.now();
       size = Math.max(urgent ? 6 : 1, CUT * Math.min(size, sizeMax()));
