@@ -18,7 +18,8 @@ final class Ascent {
   /** A broken connection is noticed after 4 s, and is slow for a while before. */
   static final long BREAK_MILLIS = 12_000;
 
-  static final long MEMORY_MILLIS = 30_000;
+  /** What is older goes up as cargo. */
+ static final long MEMORY_MILLIS = 45_000;
   static final long ELECTION_MILLIS = 3_000;
   private static final int COUNT_MAX = 512;
 
@@ -47,9 +48,12 @@ final class Ascent {
   void review(Root newRoot, @Nullable Partner newParent) {
     boolean broke =
         parent != null && newParent != parent && (!parent.lane.isOpen() || parent.isShunned());
-    if (!newRoot.equals(root)) rootedAt = timers.now();
-    if (broke || !newRoot.equals(root) || (parent == null && newParent != null))
-      doubtedFrom = Math.min(doubtedFrom, timers.now() - BREAK_MILLIS);
+    boolean isRerooted = !newRoot.equals(root);
+    if (isRerooted) rootedAt = timers.now();
+    if (broke || isRerooted || (parent == null && newParent != null)) {
+      long millis = root.isWell() || !isRerooted ? BREAK_MILLIS : MEMORY_MILLIS;
+      doubtedFrom = Math.min(doubtedFrom, timers.now() - millis);
+    }
     root = newRoot;
     parent = newParent;
     boolean isSettled =

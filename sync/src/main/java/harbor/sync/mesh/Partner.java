@@ -22,8 +22,8 @@ public final class Partner {
   /** A parent that has let more events go by in a row is frozen, or lies. */
   private static final int LAPSES_MAX = 1;
 
-  /** A gap before these shows in what they refer to. */
-  private static final int RECALLED_FOR_NEW_CHILD = 8;
+  /** A node that has lost its only connection has another within this time. */
+  private static final long REDIAL_MILLIS = 30_000;
 
   private static final long SHUN_MIN_MILLIS = 120_000;
   private static final long SHUN_MAX_MILLIS = 3_600_000;
@@ -172,7 +172,7 @@ public final class Partner {
   void recall(IntPredicate rooms) {
     // With several connections, a node has a new parent as soon as it misses the old one.
     boolean hasSpares = lane.link.isLossless() && mesh.tree.plan().spansAll();
-    long millis = hasSpares ? Ascent.BREAK_MILLIS : Ascent.MEMORY_MILLIS;
+    long millis = hasSpares ? Ascent.BREAK_MILLIS : REDIAL_MILLIS;
     queue.recall(mesh.tree.topics.lately(millis, rooms));
   }
 
