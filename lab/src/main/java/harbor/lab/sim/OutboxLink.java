@@ -95,6 +95,11 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void setDepth(OptionalInt depth) {
+    outbox.execute(() -> link.setDepth(depth));
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     outbox.execute(() -> link.setProved(peer, proved));
   }

@@ -105,6 +105,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public void setDepth(OptionalInt depth) {
+    link.setDepth(depth);
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     link.setProved(peer, proved);
   }

@@ -94,6 +94,9 @@ public interface Link {
   /** Says whether talk takes this connection. A link that must give one up chooses another. */
   default void setInTree(long peer, boolean inTree) {}
 
+  /** How many connections lie between this node and a server, for a link that can advertise it. */
+  default void setDepth(OptionalInt depth) {}
+
   void send(long peer, byte[] frame);
 
   /**

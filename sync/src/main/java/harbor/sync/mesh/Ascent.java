@@ -19,7 +19,8 @@ final class Ascent {
   static final long BREAK_MILLIS = 12_000;
 
   /** What is older goes up as cargo. */
- static final long MEMORY_MILLIS = 45_000;
+  static final long MEMORY_MILLIS = 45_000;
+
   static final long ELECTION_MILLIS = 3_000;
   private static final int COUNT_MAX = 512;
 

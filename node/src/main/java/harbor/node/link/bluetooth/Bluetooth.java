@@ -39,6 +39,7 @@ public final class Bluetooth {
   private @Nullable On on;
   private Power power = Power.SCREEN_ON;
   private OptionalInt partition = OptionalInt.empty();
+  private OptionalInt depth = OptionalInt.empty();
   private long peersNumbered;
   private volatile Link.Reliance reliance = Link.Reliance.USUAL;
   private volatile int neighbours;
@@ -79,6 +80,7 @@ public final class Bluetooth {
   public void tick() {
     if (on == null) return;
     on.neighbourhood.setPartition(partition);
+    on.neighbourhood.setDepth(depth);
     boolean listens = on.broadcasts && power.listens() && reliance != Link.Reliance.TREE_ONLY;
     on.neighbourhood.tick(listens && reliance != Link.Reliance.TREE, neighboursWanted(on), now());
     radiosInRange = on.neighbourhood.sightedLately();
@@ -179,6 +181,11 @@ public final class Bluetooth {
     @Override
     public void setPartition(OptionalInt name) {
       radioThread.execute(() -> partition = name);
+    }
+
+    @Override
+    public void setDepth(OptionalInt now) {
+      radioThread.execute(() -> depth = now);
     }
 
     @Override
