@@ -87,9 +87,10 @@ class FarBehindIT extends CrowdTest {
         .isEqualTo(IntStream.range(0, drawn.size()).mapToObj(i -> drawn.get(0) + i).toList());
 
     tab.page().navigate(ana.localAddress() + "/#/room/" + RunningNode.id(room) + "/search");
-    tab.find(AriaRole.SEARCHBOX, "Search this room").fill("\"Remark 7.\"");
+    tab.find(AriaRole.SEARCHBOX, "Search this room").fill("\"Remark 6000.\"");
     Locator unsearched = tab.find(AriaRole.GROUP, "Not searched");
     assertThat(unsearched).containsText("Main stage");
+    assertThat(tab.page().getByText("0 results so far")).isVisible();
     tab.audit("gap-search");
 
     hall.slowTo(Integer.MAX_VALUE);
@@ -97,7 +98,7 @@ class FarBehindIT extends CrowdTest {
     Shell.await("the gap closes", () -> !ana.node().call("GET", newest, "").has("chat.harbor.gap"));
     tab.button("Search again").click();
     assertThat(unsearched).hasCount(0);
-    assertThat(tab.find(AriaRole.LIST, "Results")).containsText("Remark 7");
+    assertThat(tab.find(AriaRole.LIST, "Results")).containsText("Remark 6000");
     gateway.awaitText(room, "Just arrived");
   }
 

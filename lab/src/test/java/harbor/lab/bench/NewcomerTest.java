@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.bench.Conference.Session;
 import harbor.lab.time.Micros;
+import harbor.node.Gap;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
@@ -48,6 +49,19 @@ class NewcomerTest {
 
     assertThat(seconds[8]).isLessThanOrEqualTo(limit);
     assertThat(seconds[9]).isLessThanOrEqualTo(3 * limit);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theWindowGrowsAsTheRoomIsFetchedThoughNobodyScrolls(Link.Mode mode) {
+    Visit visit = BENCHMARK.arrive(mode, 1);
+    visit.join(PAST.plenary());
+    List<EventId> talk = PAST.newestTalk(PAST.plenary(), 4_000);
+    visit.awaitShown(visit.visitor, talk);
+
+    Gap gap = requireNonNull(visit.visitor.replica.backfill().gap(PAST.plenary()));
+    assertThat(talk.subList(0, 2_500)).doesNotContain(gap.end().id());
+    assertThat(gap.missing()).isBetween(1, gap.missingAtFirst() - 3_500);
   }
 
   /** Each loss of the post costs five seconds, and any frame may be lost. */

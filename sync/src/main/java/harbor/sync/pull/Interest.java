@@ -167,7 +167,9 @@ final class Interest {
     if (round == null && (inDoubt || hasGap()) && dueAt <= local.timers.now()) start();
     if (round == null) return;
     boolean isOver = round.advance();
-    if (room != null && hasGap()) local.holdings.paging().lacks(room, round.missingCount());
+    RoomHints mine = hasGap() ? local.rooms.of(topic) : null;
+    if (room != null && mine != null)
+      local.holdings.paging().lacks(room, Math.max(0, round.sourceCount() - mine.size()));
     if (isOver) end(round);
   }
 

@@ -66,6 +66,8 @@ final class Sweep extends Round {
   private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
   private @Nullable Errand page;
   private boolean paged;
+  private @Nullable Errand widening;
+  private int gainedAtWidening;
 
   /** Whether the last listing had authors that were new here. */
   private boolean lacksNeeds = true;
@@ -107,6 +109,7 @@ final class Sweep extends Round {
       page = null;
     }
     int awaited = fetch.review();
+    widenWindow();
     if (isAsking()) return false;
     for (int i = 0; i < OFFERS_AT_ONCE && !hasFailed() && !surplus.isEmpty(); i++) offer();
     if (hasFailed()) {
@@ -129,6 +132,18 @@ final class Sweep extends Round {
       compare(stretches.element(), mine);
     }
     return false;
+  }
+
+  /** Ranges go by clocks, so only a page can show that a stretch of the room's order is whole. */
+  private void widenWindow() {
+    if (widening != null) {
+      if (widening.advance()) widening = null;
+    } else if (room != null && fetch.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
+      gainedAtWidening += PageQuery.MESSAGES_MAX;
+      PageQuery next = local.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
+      if (next != null)
+        widening = new Errand(means, source, reach, new Question.PageOf(next), false);
+    }
   }
 
   @Override
