@@ -467,7 +467,7 @@ class BrowserKeyTest {
     }
   }
 
-  private static Client logIn(Phone host, Device device) {
+  static Client logIn(Phone host, Device device) {
     return host.client(tryToLogIn(host, device, device.key()).ok().path("access_token").asText());
   }
 
@@ -484,7 +484,8 @@ class BrowserKeyTest {
   }
 
   private String createRoom(Client client) {
-    return createRoom(client, ana, "{'name': 'Hall'}");
+    return createRoom(
+        client, ana, "{'name': 'Hall', 'creation_content': {'chat.harbor.sealed': false}}");
   }
 
   private static String createRoom(Client client, Device creator, String request) {

@@ -2,23 +2,25 @@ import { batch, signal } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
+import type { SealedRooms } from "../sealing/opening";
+import { Readers } from "../sealing/Readers";
+import { unsealing } from "../sealing/unsealing";
 import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
-import type { Status, Sync } from "./events";
+import type { RoomEvent, Status, Sync } from "./events";
 import { Mentions } from "./Mentions";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
 import { type Kept, Outbox } from "./Outbox";
-import { LONG_POLL_MILLIS, pauseAfter, type Request } from "./requests";
+import { pauseAfter, type Request } from "./requests";
 import { Roll } from "./Roll";
 import { Room } from "./Room";
 import { Shelf } from "./Shelf";
+import { type Line, SLOW_HEARTBEAT_MILLIS, streamPath, syncOf } from "./stream";
 import { tableOf } from "./Table";
 import { UrgentNews } from "./UrgentNews";
 
-// The first sync is to be quick. Later ones are to be whole: a limited one has the history
-// read again.
-const FIRST_LIMIT = 50;
-const LATER_LIMIT = 1_000;
+/** What the node has taken comes back on the stream within this time, if it ever does. */
+const ECHO_MILLIS = 10_000;
 
 /** Between this page and its node. `refused` is for good: the login no longer holds. */
 export type Connection = "connecting" | "live" | "lost" | "refused";
@@ -38,6 +40,8 @@ export class Session {
   readonly hosted = signal(false);
   /** With any membership: a room stays after a leave or a ban. */
   readonly rooms = signal<readonly Room[]>([]);
+  /** Its answers have plain text in place of what was sealed to this browser. */
+  readonly request: Request;
   readonly blocked: BlockList;
   readonly deliveries: Deliveries;
   /** Why the login no longer holds. */
@@ -47,17 +51,26 @@ export class Session {
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
   private readonly listeners = new Set<MessageListener>();
+  private readonly readers = new Map<string, Readers>();
   private stopped = false;
+  private stream = new AbortController();
+  private since: string | undefined;
   private showsSavedHistory = false;
   private hasSynced = false;
 
   constructor(
     readonly user: string,
-    readonly request: Request,
+    request: Request,
     storage: Storage,
     /** Only for a browser that keeps its own key, and so can use any host. */
     readonly hosts?: Hosts,
   ) {
+    const sealed: SealedRooms = {
+      has: (room) => this.readersOf(room).isSealed.peek(),
+      add: (room) => this.readersOf(room).noteSealed(),
+    };
+    this.request = hosts ? unsealing(request, hosts.signer.sealer.keys, sealed) : request;
+    if (hosts) hosts.signer.sealer.witnessOf = (room) => this.readersOf(room);
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.blocked = new BlockList(user, request, this.shelf);
@@ -66,12 +79,24 @@ export class Session {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
       signer: hosts?.signer,
       roams: hosts !== undefined,
+      sealsIn: (room) => hosts !== undefined && this.readersOf(room).isSealed.peek(),
       mentionedIn: (room, text, picked) => this.mentionsOf(room).listFor(text, picked),
     });
   }
 
   room(id: string): Room | undefined {
     return this.rooms.value.find((room) => room.id === id);
+  }
+
+  /** The outbox may need these before any sync has told of the room. */
+  readersOf(room: string): Readers {
+    if (!this.readers.has(room))
+      this.readers.set(room, new Readers(room, this, this.shelf.within(room)));
+    return this.readers.get(room)!;
+  }
+
+  get isStopped(): boolean {
+    return this.stopped;
   }
 
   /** Tells of each message that someone else sends from now on. Returns the way to stop that. */
@@ -83,20 +108,13 @@ export class Session {
   /** Follows the node until `stop`. */
   async run() {
     this.outbox.reload();
-    let since: string | undefined;
     for (let failures = 0; !this.stopped;) {
+      const { signal } = (this.stream = new AbortController());
       try {
-        if (!since) await this.identify();
-        const settleOutbox = this.outbox.accounted();
-        const sync = await this.request<Sync>("GET", this.syncPath(since));
-        if (this.stopped) return;
-        const unblocked = this.blocked.apply(sync);
-        batch(() => {
-          this.apply(sync);
-          settleOutbox();
-        });
-        [since, failures] = [unblocked ? undefined : sync.next_batch, 0];
+        if (!this.since) await this.identify();
+        if (!signal.aborted) await this.follow(signal, () => (failures = 0));
       } catch (failure) {
+        if (signal.aborted) continue;
         const refused = failure instanceof Refusal && failure.status === 401;
         if (refused) this.refusal = failure;
         this.connection.value = refused ? "refused" : "lost";
@@ -107,8 +125,41 @@ export class Session {
     }
   }
 
+  /** Fails when the stream ends. */
+  private follow(signal: AbortSignal, onSync: () => void): Promise<void> {
+    // The first sync accounts for all that the node had taken before it was asked for.
+    let [settleOutbox, accountedAt] = [this.outbox.accounted(), -Infinity];
+    const take = (line: Line) => {
+      const sync = syncOf(line, {
+        status: this.status.value,
+        ownMembership: (id) =>
+          (this.room(id)?.state.roll.eventsOf([this.user]) ?? []) as RoomEvent[],
+      });
+      if (signal.aborted) return;
+      const unblocked = sync && this.blocked.apply(sync);
+      batch(() => {
+        if (sync) this.apply(sync);
+        if (!line.next_batch || Math.abs(Date.now() - accountedAt) < ECHO_MILLIS) return;
+        settleOutbox();
+        [settleOutbox, accountedAt] = [this.outbox.accounted(), Date.now()];
+      });
+      if (sync) onSync();
+      this.since = unblocked ? undefined : (line.next_batch ?? this.since);
+      if (unblocked) this.reconnect();
+    };
+    const heartbeatMillis = this.hosts?.heartbeatMillis() ?? SLOW_HEARTBEAT_MILLIS;
+    const path = streamPath(this.since, heartbeatMillis);
+    return this.request("GET", path, undefined, { heartbeatMillis, signal, take });
+  }
+
+  /** Opens a new stream, which goes on where this one was. */
+  reconnect() {
+    this.stream.abort();
+  }
+
   stop() {
     this.stopped = true;
+    this.stream.abort();
     this.outbox.stop();
     this.hosts?.stop();
   }
@@ -133,6 +184,7 @@ export class Session {
   reload() {
     this.blocked.reload();
     this.urgent.reload();
+    for (const readers of this.readers.values()) readers.reload();
     this.outbox.reload();
     for (const room of this.rooms.value) {
       room.reading.reload();
@@ -148,22 +200,6 @@ export class Session {
   private async identify() {
     const me = await this.request<Record<string, unknown>>("GET", "/account/whoami");
     this.hosted.value = me["chat.harbor.hosted"] === true;
-  }
-
-  private syncPath(since: string | undefined): string {
-    const room = {
-      include_leave: true,
-      state: { lazy_load_members: true },
-      timeline: { limit: since ? LATER_LIMIT : FIRST_LIMIT },
-    };
-    const query = new URLSearchParams({
-      filter: JSON.stringify({ room }),
-      "chat.harbor.extensions": "true",
-    });
-    if (since) query.set("since", since);
-    // After a failure the answer is wanted at once, if only to show that the node is back.
-    if (this.connection.value === "live") query.set("timeout", String(LONG_POLL_MILLIS));
-    return `/sync?${query}`;
   }
 
   private apply(sync: Sync) {

@@ -1,5 +1,6 @@
 import { useEffect, useLayoutEffect } from "preact/hooks";
 import type { Session } from "../model/Session";
+import { People } from "../people/People";
 import { loadWhatCountsNeed } from "../rooms/counts";
 import { Directory } from "../rooms/Directory";
 import { RoomList } from "../rooms/RoomList";
@@ -50,6 +51,7 @@ function Page({ session, signOut }: Props) {
   if (page === "settings") return <Settings session={session} signOut={signOut} />;
   if (!session.ready.value) return null;
   if (page === "browse") return <Directory session={session} />;
+  if (page === "people") return <People session={session} />;
   if (page === "search") return <Search session={session} />;
   if (page === "room" && id) return <RoomPane key={id} session={session} id={id} rest={rest} />;
   return (

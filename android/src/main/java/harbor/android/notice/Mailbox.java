@@ -18,6 +18,7 @@ import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -93,8 +94,10 @@ public final class Mailbox implements harbor.node.Listener {
     String interest = preferences.interest();
     if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
     if (IgnoreList.of(replica, owner).contains(Ids.user(sender))) return;
-    Entry message = room.entry(placed);
-    if (mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
+    Entry message =
+        Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
+    boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
+    if (isDirect || mentionsOwner(message, room) || RoomView.isAnnouncements(room, replica)) {
       tell(message, room, Importance.MENTION);
     } else if (interest.equals("everything")) {
       tell(message, room, Importance.USUAL);

@@ -1,5 +1,7 @@
 package harbor.cli.browser;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import harbor.node.link.radio.AirDatagram;
 import harbor.node.link.radio.AirDatagram.Attach;
 import harbor.node.link.radio.AirDatagram.Neighbours;
@@ -31,6 +33,7 @@ final class Hall implements AutoCloseable {
   private final Set<Integer> away = new HashSet<>();
   private final Map<Integer, Long> freeAtNanos = new HashMap<>();
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
+  private final StringBuilder overheard = new StringBuilder();
   private long version;
   private long nanosPerByte;
 
@@ -60,6 +63,11 @@ final class Hall implements AutoCloseable {
     nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
+  /** Every frame so far, a character for each byte. */
+  synchronized String overheard() {
+    return overheard.toString();
+  }
+
   private void listen() {
     try {
       while (true) {
@@ -84,6 +92,7 @@ final class Hall implements AutoCloseable {
     } else if (datagram instanceof Transmit transmit) {
       Radio from = radios.get(transmit.station());
       if (from == null) return;
+      overheard.append(new String(transmit.frame(), ISO_8859_1));
       for (Radio to : neighboursOf(from)) {
         if (to.peer() == transmit.peer()) carry(transmit.frame(), from, to);
       }

@@ -14,6 +14,7 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
@@ -121,10 +122,11 @@ final class Client implements Listener {
   private void display(Placed message, Delivery delivery) {
     if (delivery == Delivery.ONLY_ON_THIS_DEVICE) return;
     outbox.execute(() -> audit.showsLeft(message.id()));
-    outbox.execute(() -> screen.showsLeft(textOf(message)));
+    String text = textOf(message);
+    outbox.execute(() -> screen.showsLeft(text));
   }
 
-  private static RoomSight sightOf(Room room) {
+  private RoomSight sightOf(Room room) {
     return new RoomSight(
         room.id(),
         messagesOf(room).stream()
@@ -150,7 +152,12 @@ final class Client implements Listener {
     return messages;
   }
 
-  private static String textOf(Placed message) {
-    return ((Body.Message) message.roomEvent().body()).text();
+  private String textOf(Placed message) {
+    Room sealed = replica.history().sealedRoom(message.room());
+    Placed opened =
+        sealed == null
+            ? message
+            : Sealing.of(replica.history()).opener.open(replica.device(), sealed, message);
+    return ((Body.Message) opened.roomEvent().body()).text();
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.account.IgnoreList;
 import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.feed.ReadThrottle;
+import harbor.matrix.feed.Streams;
 import harbor.matrix.feed.Syncs;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Routes;
@@ -15,6 +16,7 @@ import harbor.matrix.session.Session;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.ReadCache;
 import harbor.node.Answer;
+import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Request;
 import harbor.room.event.RoomEvent;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** The table of endpoints. None is reached without a session, but for those added as open. */
 public final class Api {
@@ -37,9 +40,11 @@ public final class Api {
   private final ReadQueue reads;
   private final Sessions sessions;
   private final SigningApi signing;
+  private final KeyGranter granter;
 
-  private Api(ReadQueue reads, Sessions sessions) {
+  private Api(ReadQueue reads, Sessions sessions, KeyGranter granter) {
     this.reads = reads;
+    this.granter = granter;
     this.sessions = sessions;
     this.signing = new SigningApi(reads.node);
   }
@@ -47,15 +52,25 @@ public final class Api {
   public static Routes routes(Node node, Sessions sessions, FairScheduler.Timer timer) {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
-    Api api = new Api(new ReadQueue(node, cache, throttle, timer), sessions);
+    Api api =
+        new Api(new ReadQueue(node, cache, throttle, timer), sessions, new KeyGranter(node, timer));
     api.routes.add("GET", CLIENT + "/versions", call -> completedFuture(ServerApi.versions()));
     ServerApi.addTo(api);
     new LoginApi(sessions, new Reception(node)).addTo(api);
     api.signing.addTo(api);
     Syncs syncs = new Syncs(node, cache, throttle, timer);
     new SyncApi(syncs, sessions).addTo(api);
+    Streams streams =
+        new Streams(
+            node, syncs, new Streams.Host(sessions, api.routes::describeHost), throttle, timer);
+    api.routes.addStream(CLIENT + "/unstable/chat.harbor/sync", new StreamApi(streams, sessions));
+    LongSupplier nodeDelay = LoadShedder.delayOf(node);
+    LongSupplier delay =
+        () -> Math.max(nodeDelay.getAsLong(), Math.max(syncs.delayMillis(), streams.delayMillis()));
     new AccountApi(new AccountData(node), syncs).addTo(api);
     KeysApi.addTo(api);
+    SealingApi.addTo(api);
+    UserDirectoryApi.addTo(api);
     ProfileApi.addTo(api);
     DirectoryApi.addTo(api);
     CreationApi.addTo(api);
@@ -63,7 +78,7 @@ public final class Api {
     new MembershipApi(changes).addTo(api);
     GapApi gaps = new GapApi(timer);
     gaps.addTo(api);
-    TimelineApi.addTo(api, syncs, gaps);
+    TimelineApi.addTo(api, syncs, gaps, new LoadShedder(delay, Clock.SYSTEM));
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);
@@ -106,6 +121,7 @@ public final class Api {
     Function<Exchange.Submitter, CompletableFuture<JsonNode>> run =
         submitter -> endpoint.answer(new Exchange(call, session, reads, submitter));
     if (!sessions.isGuest(session)) return run.apply(this::signHere);
+    if (!session.keyInBrowser()) granter.notice(session.user());
     return inFlight.run(
         session.user(),
         call.content().length,

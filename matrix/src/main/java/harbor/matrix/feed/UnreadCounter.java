@@ -215,11 +215,8 @@ final class UnreadCounter {
       Long position = feed.positionOf(token);
       if (position == null) return false;
       int bytes = 0;
-      for (FeedItem item : feed.from(position)) {
-        if (item instanceof FeedItem.Reset reset && reset.room().equals(room)) return false;
-        if (item instanceof FeedItem.GapChanged filled && filled.room().equals(room)) return false;
-        if (!(item instanceof FeedItem.Touched news) || !news.room().equals(view.room().id()))
-          continue;
+      for (FeedItem item : feed.about(room, position)) {
+        if (!(item instanceof FeedItem.Touched news)) return false;
         Entry entry = view.entry(news.id());
         Placed placed = entry.placed();
         bytes += placed.event().bytes().length;
@@ -263,7 +260,10 @@ final class UnreadCounter {
               || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
       if (eventJson.size() > 2 * EVENTS_MAX) eventJson.clear();
       JsonNode json =
-          eventJson.computeIfAbsent(entry.placed().id(), id -> EventJson.bare(view.line(entry)));
+          room.isSealed()
+              ? EventJson.bare(view.line(entry))
+              : eventJson.computeIfAbsent(
+                  entry.placed().id(), id -> EventJson.bare(view.line(entry)));
       String name = Objects.toString(replica.history().displayName(user), "");
       return new PushEvaluator.Facts(json, room.joinedCount(), name, mayNotifyRoom);
     }

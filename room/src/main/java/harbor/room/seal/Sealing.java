@@ -1,0 +1,44 @@
+package harbor.room.seal;
+
+import harbor.room.History;
+import harbor.room.KeyTracker;
+import harbor.room.event.Kind;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Placed;
+
+/**
+ * The end-to-end encryption of sealed rooms, as docs/encryption.md defines it. No rule reads it.
+ */
+public final class Sealing implements KeyTracker {
+  public final Sealer sealer;
+  public final Opener opener;
+  public final Grants grants;
+
+  private final History history;
+  private final Shares shares;
+
+  private Sealing(History history, EventStore store) {
+    this.history = history;
+    shares = new Shares(history);
+    sealer = new Sealer(history, store, shares);
+    grants = new Grants(history, store, shares);
+    opener = new Opener(history, shares, grants);
+  }
+
+  public static Sealing of(History history) {
+    return (Sealing) history.keyTracker(Sealing::new);
+  }
+
+  @Override
+  public void placed(Placed placed) {
+    boolean isShare = KeyShare.is(placed);
+    if (isShare) shares.placed(placed);
+    if (isShare || placed.kind() == Kind.JOIN) opener.reconsider(placed.room());
+  }
+
+  @Override
+  public boolean isLateKey(Placed placed) {
+    KeyShare share = KeyShare.in(placed);
+    return share != null && (share.header().isGrant() || history.isOverdrawn(placed.id()));
+  }
+}
