@@ -1,6 +1,7 @@
 package harbor.sync;
 
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
@@ -68,6 +69,15 @@ final class Bearings implements Routes {
   }
 
   @Override
+  public List<Root> roots() {
+    List<Root> roots = new ArrayList<>();
+    for (Port port :
+        ports.all()) // The names of wells change with every election, and stand for the same rooms.
+    if (port.mesh.upstream() != null && !port.mesh.root().isWell()) roots.add(port.mesh.root());
+    return roots;
+  }
+
+  @Override
   public List<Neighbour> subscribers(int room) {
     List<Neighbour> children = new ArrayList<>();
     for (Port port : ports.all())
@@ -84,7 +94,10 @@ final class Bearings implements Routes {
       Station air = ports.broadcastOn(medium);
       if (air == null || !isUsable(air) || !air.lane.hasListeners()) continue;
       Neighbour other = air.hub() != null ? air.hub() : air.anotherHub();
-      if (air.lane.crowd.size() <= FEW) peers.addAll(Census.nearOn(air.lane));
+      if (air.lane.crowd.size() <= FEW)
+        peers.addAll(
+            air.lane.crowd.latest(
+                FEW, each -> each.silentMillis() - air.lane.silentMillis() < HUB_MEMORY_MILLIS));
       else if (other != null) peers.add(other);
       else peers.addAll(air.lane.crowd.latest(1, each -> true));
     }

@@ -212,7 +212,10 @@ public final class Sync {
         if (!from.isApart()) gatherer.reconciler.noteGaps(item, from);
         continue;
       }
-      if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
+      if (item instanceof Item.Summary summary) {
+        pull.heard(summary, from);
+        item = gatherer.reconciler.narrow(summary, from);
+      }
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
         gatherer.reconciler.heardHub(from);
       if (item instanceof Item.Presence presence) bearings.heard(presence, from);

@@ -9,6 +9,9 @@ import java.util.Set;
 
 /** The events that one node has ordered for one purpose, until each is stored or given up. */
 final class Fetch {
+  /** For so long after a start, a missing event may be one that this device must not fork. */
+  private static final long RECOVERY_MILLIS = 300_000;
+
   private final Local local;
   private final Host host;
   private final Transfers transfers;
@@ -32,6 +35,7 @@ final class Fetch {
   void add(int hint, Neighbour source, boolean urgent, boolean spreads) {
     if (local.spurned.contains(hint)) return;
     awaited.add(hint);
+    if (urgent && local.timers.since(local.startedAt) < RECOVERY_MILLIS) host.noteGap(hint, source);
     if (!host.isAtHand(hint)) transfers.want(hint, source, urgent, spreads);
     deal(hint);
   }

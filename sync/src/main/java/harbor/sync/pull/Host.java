@@ -15,6 +15,9 @@ public interface Host {
   /** Whether the event has come, and waits to be stored. */
   boolean isAtHand(int hint);
 
+  /** The node lacks the event, and must go on knowing that even if it cannot get it. */
+  void noteGap(int hint, Neighbour namedBy);
+
   /** Has an event stored that came for another node, and is now wanted here too. */
   void take(Event event, Neighbour from);
 

@@ -3,6 +3,7 @@ package harbor.sync.pull;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
 import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Lane;
@@ -59,6 +60,7 @@ final class Interest {
   private long endedAt = Timers.LONG_AGO;
   private long dueAt = Timers.LONG_AGO;
   private long gapMillis = 2 * GAP_MIN_MILLIS;
+  private long busyGapMillis;
   private boolean inDoubt;
   private boolean prompted;
   private boolean compared;
@@ -92,8 +94,20 @@ final class Interest {
     inDoubt = true;
   }
 
+  /** The node has a new way to others, so earlier failures say nothing. */
+  void startOver() {
+    misses = 0;
+    if (room != null || !compared) prompt();
+    else hasten();
+  }
+
+  /** A neighbour is new, or has gained something that this node has not, so the quiet is over. */
+  void hasten() {
+    dueAt = Math.min(dueAt, endedAt + busyGapMillis);
+  }
+
   /** Something may have been missed just now, so it is compared soon. */
-  void prompt() {
+  private void prompt() {
     inDoubt = true;
     prompted = true;
     long rested = endedAt + (PROMPTED_GAP_MILLIS << Math.min(misses, MISSES_MAX));
@@ -251,14 +265,22 @@ final class Interest {
     gapMillis = last.fetch.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
     // All who hear a broadcast share one budget, and the venue's topics seldom change.
-    long gap =
-        gapMillis * (room == null ? 3 : 1) * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
+    int times = (room == null ? 3 : 1) * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
+    busyGapMillis =
+        local.about(
+            (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
+    long gap = gapMillis * times;
     if (!isSettled) gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, 12));
     dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
   }
 
   /** With no keeper in reach, a stranger's word will do. */
   private boolean isGoodEnough(Round last) {
-    return !(last instanceof Sweep sweep) || room == null || sweep.hasFoundNoLess();
+    if (room == null || !(last instanceof Sweep sweep)) return true;
+    return sweep.hasFoundNoLess() && (misses >= MISSES_MAX || !leadsToServer());
+  }
+
+  private boolean leadsToServer() {
+    return routes.roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY);
   }
 }

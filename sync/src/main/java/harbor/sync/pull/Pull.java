@@ -5,11 +5,13 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.window.PageQuery;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
+import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
@@ -59,6 +61,10 @@ public final class Pull {
   private final Map<PageQuery, Errand> pages = new LinkedHashMap<>();
   private final Map<PageQuery, Long> pagedAt = new Latest<>(64);
 
+  /** By how many events each neighbour was last ahead of this node. */
+  private final Map<DeviceId, Long> leads = new Latest<>(64);
+
+  private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
   private boolean roomsChanged = true;
   private int pagesFailed;
@@ -91,6 +97,16 @@ public final class Pull {
     else if (item instanceof Item.Get get) transfers.heard(get, from);
     else if (item instanceof Item.Lack lack) transfers.heard(lack, from);
     tick.within(item instanceof Item.Reply ? 0 : BUSY_TICK_MILLIS);
+  }
+
+  /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
+  public void heard(Item.Summary summary, Neighbour from) {
+    if (local.isServer || !host.isPartial()) return;
+    long lead = 0;
+    for (Item.Digest digest : summary.digests())
+      lead += digest.count() - (long) local.held.count(digest.range());
+    Long before = leads.put(from.device, lead);
+    if (before == null || before < lead) interests.forEach(Interest::hasten);
   }
 
   /** For every turn of the node, which may have become partial, or have a user waiting. */
@@ -261,14 +277,13 @@ public final class Pull {
     if (host.isPartial()) {
       Neighbour now = routes.upstream();
       // What went by between two parents was pushed to this node by neither.
-      boolean hasMoved = now != null && now != upstream && !now.lane.isBroadcast();
+      List<Root> rootsNow = routes.roots();
+      boolean hasMoved =
+          now != null && !now.lane.isBroadcast() && (now != upstream || !rootsNow.equals(roots));
       upstream = now;
+      roots = rootsNow;
       interests.forEach(Interest::doubt);
-      if (hasMoved)
-        topics.forEach(
-            (topic, interest) -> {
-              if (!HeldRooms.isOfTheVenue(topic)) interest.prompt();
-            });
+      if (hasMoved) interests.forEach(Interest::startOver);
     }
     fetchWantedPages();
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
@@ -325,7 +340,7 @@ public final class Pull {
 
     @Override
     public boolean accepts(Question.Surplus surplus, Neighbour from) {
-      if (!keepsWhole(surplus.topic()) && surplus.topic() != HeldRooms.VENUE) return false;
+      if (!local.isServer && !topics.containsKey(surplus.topic())) return false;
       if (!local.canStore() || !transfers.hasRoomFor(from)) return true;
       RoomHints mine = local.rooms.of(surplus.topic());
       List<Integer> lacking = new ArrayList<>(surplus.hints());

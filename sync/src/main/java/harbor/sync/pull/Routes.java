@@ -1,5 +1,6 @@
 package harbor.sync.pull;
 
+import harbor.sync.frame.Root;
 import harbor.sync.lane.Neighbour;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface Routes {
   /** The next node on the way to a gateway, or to whoever stands in for one. Null at that root. */
   @Nullable Neighbour upstream();
+
+  /** The roots of the trees that this node is in. */
+  List<Root> roots();
 
   /** The children behind which someone wants a room. */
   List<Neighbour> subscribers(int room);

@@ -106,6 +106,7 @@ final class Sweep extends Round {
       // A source that has no page to give may still have the events.
       if ((pressing && page.fetch.missed() > 0) || !source.lane.isOpen()) fail();
       noteCount(page.sourceCount());
+      expectAsCounted();
       page = null;
     }
     int awaited = fetch.review();
@@ -159,6 +160,17 @@ final class Sweep extends Round {
   /** Whether the source held about all that this node did, as a cache of recent talk would not. */
   boolean hasFoundNoLess() {
     return sourceCount() > 0 && sourceCount() + REPAIR_MAX >= countAtStart;
+  }
+
+  /** A page tells its source's count, which saves the comparison its first round trip. */
+  private void expectAsCounted() {
+    RoomHints mine = local.rooms.of(topic);
+    if (mine == null
+        || sourceCount() <= mine.size()
+        || stretches.size() != 1
+        || !stretches.element().range.equals(Range.ALL)) return;
+    stretches.clear();
+    stretches.add(new Stretch(Range.ALL, sourceCount() - mine.size(), sourceCount() - mine.size()));
   }
 
   private boolean isLeftToReconciliation() {
