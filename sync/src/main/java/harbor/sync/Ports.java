@@ -166,6 +166,12 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean hasNeighbours() {
+    Predicate<Port> hasAny = port -> port.hasPeers() || Census.countOn(port.stations.values()) > 0;
+    return any(Link.Medium.BLUETOOTH, hasAny) || any(Link.Medium.WIFI, hasAny);
+  }
+
+  @Override
   public Demand wantedBelow(Link.Medium medium) {
     Demand wanted = new Demand();
     if (medium != Link.Medium.WIFI) return wanted;

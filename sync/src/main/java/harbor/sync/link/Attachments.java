@@ -13,6 +13,11 @@ public interface Attachments {
   /** The names of the networks that this node is on, over faster media than the given one. */
   List<Integer> networksAbove(Link.Medium medium);
 
+  /** Whether any other node is in reach of its radios. */
+  default boolean hasNeighbours() {
+    return true;
+  }
+
   /** Whether this node is a hub on a slower medium than the given one. */
   boolean isHubBelow(Link.Medium medium);
 

@@ -76,7 +76,10 @@ public final class Partner {
     } else if (item instanceof Item.Want want) {
       for (int hint : want.hints()) usefulness.settle(hint, true);
     }
-    if (lane.isStream()) return;
+    if (lane.isStream()) {
+      if (item instanceof Item.Subscribe change) tie.take(change);
+      return;
+    }
     // Its first name stays, or every new one would be told to the whole mesh.
     if (!root.isPresent()) {
       root = OptionalInt.of(Item.Route.rootOf(from.device));
