@@ -4,7 +4,6 @@ import harbor.room.event.Event;
 import harbor.sync.custody.Porter;
 import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
@@ -27,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** This node's links, and what each needs to know of the others. */
 final class Ports implements Attachments {
   private final Map<Link, Port> ports = new LinkedHashMap<>();
-  private final Local local;
+
   private final BooleanSupplier level;
 
-  Ports(Local local, BooleanSupplier level) {
-    this.local = local;
+  Ports(BooleanSupplier level) {
+
     this.level = level;
   }
 

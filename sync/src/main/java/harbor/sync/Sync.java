@@ -75,7 +75,7 @@ public final class Sync {
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
-    ports = new Ports(local, this::isLevel);
+    ports = new Ports(this::isLevel);
     air = new SpareAir(ports);
     appetites = new Appetites(local, air);
     bearings = new Bearings(local, ports);
