@@ -91,7 +91,7 @@ public final class Sync {
 
     gatherer.isLeftToNetwork = this::isLeftToNetwork;
     census = new Census(local.timers, this::lanes);
-    allowance = new FrameAllowance(local, gatherer::solverSteps);
+    allowance = new FrameAllowance(local);
     outlook = new Outlook(local, this::lanes);
   }
 
@@ -244,8 +244,6 @@ public final class Sync {
       gatherer.heard(slice, from, station);
     } else if (item instanceof Item.Bead bead) {
       gatherer.heard(bead, from, station);
-    } else if (item instanceof Item.Repair repair) {
-      gatherer.heard(repair, from, station);
     } else if (item instanceof Item.Share share) {
       gatherer.unpacker.heard(share, from);
     } else if (item instanceof Item.Sketch sketch) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Random histories with splits, racing invitations and bans, new devices and wiped phones. */
 class SealedHistoriesTest {
-  private static final int SEEDS = Integer.getInteger("harbor.seeds", 25);
+  private static final int SEEDS = Integer.getInteger("harbor.seeds", 60);
   private static final int STEPS = 150;
 
   /** A message, and how its writer's node saw the room. */
@@ -54,7 +54,8 @@ class SealedHistoriesTest {
     System.out.printf(
         "%d read at once, %d by a grant, %d though overlooked, %d kept from the removed%n",
         readAtOnce, readByGrant, readThoughOverlooked, keptFromRemoved);
-    assertThat(List.of(readAtOnce, readByGrant, keptFromRemoved)).allMatch(count -> count > SEEDS);
+    assertThat(List.of(readAtOnce, readByGrant, readThoughOverlooked, keptFromRemoved))
+        .allMatch(count -> count > SEEDS);
   }
 
   private final class Run {

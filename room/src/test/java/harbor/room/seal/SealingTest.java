@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harbor.room.Action;
+import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Body;
 import harbor.room.event.Cut;
@@ -11,14 +12,19 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
+import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Relation;
 import harbor.room.identity.EncryptionKey;
 import harbor.room.state.Membership;
 import harbor.room.window.Page;
 import harbor.room.window.PageQuery;
 import harbor.room.wire.WireReader;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -178,7 +184,7 @@ class SealingTest {
   void aGrantOfRubbishDoesNotStopTheWritersOwn() throws Refused {
     Device cleo = conference.attendee();
     hall.act(ana, new Action.Invite(cleo.user()));
-    Epoch epoch = Epoch.madeBy(eve, hall.audience());
+    Epoch epoch = Epoch.madeBy(eve, hall.audience(), conference.nowMillis);
     hall.post(eve, "mine");
     RoomEvent welcome = hall.post(ana, "welcome");
     hall.act(cleo, new Action.Join());
@@ -192,7 +198,8 @@ class SealingTest {
 
   @Test
   void anEpochThatGivesOneMemberRubbishIsNotUsed() throws Refused {
-    KeyShare share = Epoch.madeBy(eve, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare share =
+        Epoch.madeBy(eve, hall.audience(), conference.nowMillis).sharesFor(hall.audience()).get(0);
     hall.sign(eve, spoiltFor(ben, share).asAction(hall.roomId, hall.roomId));
 
     assertThat(hall.read(ben, hall.post(ana, "for Ben too"))).isEqualTo("for Ben too");
@@ -207,7 +214,8 @@ class SealingTest {
   void anEpochFromSomeoneWhoWasRemovedIsNotUsedThoughItLeavesHerOut() throws Refused {
     Hall hers = hall.split();
     hall.act(ana, new Action.Kick(eve.user()));
-    KeyShare share = Epoch.madeBy(eve, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare share =
+        Epoch.madeBy(eve, hall.audience(), conference.nowMillis).sharesFor(hall.audience()).get(0);
     RoomEvent bait = hers.sign(eve, share.asAction(hall.roomId, hall.roomId));
     hall.hear(hers);
 
@@ -221,7 +229,9 @@ class SealingTest {
   void aWrapThatIsReplayedWithOtherInviteesEarnsNoGrant() throws Refused {
     hall.act(ana, new Action.Kick(eve.user()));
     RoomEvent secret = hall.post(ana, "without Eve");
-    KeyShare old = Epoch.madeBy(ana, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare old =
+        Objects.requireNonNull(
+            KeyShare.in(hall.history.related(Relation.REACTION, hall.roomId).iterator().next()));
     hall.act(ana, new Action.Invite(eve.user()));
     hall.act(eve, new Action.Join());
     KeyShare.Header header =
@@ -310,7 +320,8 @@ class SealingTest {
 
   @Test
   void anyDamageToAShareStopsNothing() throws Refused {
-    KeyShare share = Epoch.madeBy(eve, hall.audience()).sharesFor(hall.audience()).get(0);
+    KeyShare share =
+        Epoch.madeBy(eve, hall.audience(), conference.nowMillis).sharesFor(hall.audience()).get(0);
     RoomEvent blank = hall.split().sign(eve, share.asAction(hall.roomId, hall.roomId));
     for (int at = 1; at < share.toBytes().length; at++) {
       byte[] flipped = share.toBytes();
@@ -320,6 +331,37 @@ class SealingTest {
     }
 
     assertThat(hall.read(ben, hall.post(ana, "next"))).isEqualTo("next");
+  }
+
+  @Test
+  void aFloodOfSharesCostsOthersFewReadsAndFewGrants() throws Refused {
+    Device cleo = conference.attendee();
+    hall.act(ana, new Action.Invite(cleo.user()));
+    Epoch epoch = Epoch.madeBy(eve, hall.audience(), conference.nowMillis);
+    RoomEvent post = hall.post(eve, "first");
+    KeyShare share = epoch.sharesFor(hall.audience()).get(0);
+    KeyShare grant = epoch.grantTo(List.of(ben.enrolment()));
+    hall.act(cleo, new Action.Join());
+    int flood = 1_000;
+    for (int i = 0; i < flood; i++)
+      hall.sign(eve, (i % 2 == 0 ? share : grant).asAction(hall.roomId, hall.roomId));
+    int[] calls = {0};
+    InvocationHandler counter =
+        (proxy, method, arguments) -> {
+          calls[0]++;
+          return method.invoke(hall.store, arguments);
+        };
+    EventStore counted =
+        (EventStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {EventStore.class}, counter);
+    hall.history = new History(ana.venue(), counted, Notary.PLAIN, new History.Observer() {});
+
+    assertThat(hall.read(ben, post)).isEqualTo("first");
+    assertThat(Sealing.of(hall.history).grants.dueFrom(ben, hall.room()))
+        .hasSizeBetween(1, Grants.FAVOURS_MAX);
+
+    assertThat(calls[0]).isLessThan(2 * flood);
   }
 
   @Test
