@@ -1,8 +1,7 @@
 # Stopping the flood
 
-Halls collapsed when phones came late, or when hundreds of small rooms were busy. This entry has where the bytes went, what was tried, and what is left.
-**None of it is in the product.** [A patch](stopping-the-flood.patch) stops the latecomers' flood, but `overnight` and `small-rooms` still collapse with it.
-It was left out for three reasons. It was not shown to strand nobody, a false count lets anyone stop a crowd's phones from carrying, and it adds a mode of 450 lines while deleting none. It belongs with the pull, as a rule for every phone.
+Halls collapsed when phones came late, or when hundreds of small rooms were busy. Every node compared its whole store with its neighbours, and owed itself the difference.
+Now **a phone mends a difference only if spare air carries all of it,** pulls its own rooms, and offers what no server has until one does. [The manual](../docs/carrying.md) has the rules.
 
 All figures are simulated, on seed 1 unless others are named, and draws move such figures by a factor of two.
 So trust the counts of events and the large steps, and not the small differences.
@@ -27,7 +26,61 @@ In the end the broadcasts alone keep the air full. The hall has little slack to 
 **`small-rooms`** lost 54 messages, and has another cause. From 40 s on, long before its first latecomer, 120 messages in each 40 s came over connections 14,000 times to phones that did not want them, and 5,000 to 7,000 times as duplicates.
 The phones that wanted them got 600 to 1,100 copies. Swamped listeners are all wells, their partitions' names differ, and so up to 176 ends of crossings each want everything. There is no root for talk to go up to.
 
-## What the patch changes
+## The options
+
+Only the first and the last were built.
+
+| Option | Why, or why not |
+| --- | --- |
+| A mode that a neighbour's count switches on | [See below](#the-first-attempt-a-mode) |
+| Compare only the last half hour | In `overnight` that is 250 events for each of 140 phones, over half as many as they need. It needs right clocks, heavy talk is still a debt, and quiet venues no longer end equal |
+| Compare only what no home receipt covers | Nothing is ever covered while the internet is down. A phone that missed a receipt differs for good |
+| Compare from a mark before which a gateway has everything | One hours-old message, or one slow clock, moves the mark back, and the whole backlog since then falls due |
+| **Judge each digest by the size of its difference, and carry the rest by offers** | Chosen. It needs no clock, and small venues work as before: with this change alone, 1,229 of the 1,235 tests of sync and node passed, after those of the deleted parts had been rewritten |
+
+`Flood`, `Behind`, `AirShare`, `Unreported` and two of the four ranks of a feed are gone. The whole-store reconciler stays, since servers need it and since it is what gives forty returning phones one broadcast between them.
+With cargo and the search for receipts, this change adds more lines than it deletes.
+
+## What each change gained
+
+`guest-wifi`, each step on top of the last. Its limit is 45 MB.
+
+| Step | MB | Caught up, s |
+| --- | --- | --- |
+| Before, at `97b06091` | 184 | 1.8 |
+| Differences are let go, and a feeder rations other rooms' talk | 65.7 | 5.5 |
+| A smaller ration, and a home receipt goes only where its events came from | 43.3 | 17.2 |
+| Other rooms' talk goes whole or not at all | 34.9 | 4.0 |
+| A peer that seems slow is measured again. With the pull, on seeds 1 to 4 | 35.6 to 36.6 | 1.6 to 2.4 |
+
+The late ends were an older fault, which the flood had hidden. A peer whose first pings were lost passed for one behind a long queue, and got a frame in about ten seconds until traffic called for another ping.
+
+**The rule alone does not save a hall.** Before the pull and the tree, `late-arrival` lost 14 messages instead of 108, and still never caught up. Feeders went on fetching their children's rooms whole.
+
+RESULTS
+
+## What failed
+
+The debt kept coming back by side doors. Counting each fetched event by the line that asked for it found them all, and guessing found none.
+
+- **Every event as cargo.** Each partial phone offered all that it had overheard. In `real-phones`, which has no gateway, offers and manifests took 6.5 MB, four times the pull's events.
+  Near a server only the author and the custodian now answer for an event, and a crowd that is cut off shares one budget.
+- **Fetching an event's past for every claim.** A receipt covers the author's earlier talk, so partial custodians asked for 12,670 events in the first 230 s of `overnight`. They now wait until the author has tried others.
+- **A part of other rooms' talk.** A ration that lets a tenth of it through costs its air, and makes nobody a carrier.
+- **A small appetite for everyone.** When the talk in `small-rooms` ended, 300 phones read the sketches that were broadcast for others, asked for 58,000 events, and named those to each other: 14 MB in a minute.
+  Bounding each of these paths still left 88,000 requests in `overnight`. Small differences between pairs add up to the union of all stores. So in a crowd, a phone that has gone without other rooms has no appetite at all.
+
+## What is left
+
+- **No list of wanted rooms leaves a group that is cut off.** So in a busy venue a stranger brings its talk out, but not the answers in.
+- **Word of delivery is not signed,** except in a home receipt. That is tolerable only while nothing is evicted.
+- **A receipt still covers the author's earlier talk,** so a stranger who gives one must fetch that.
+- **Home receipts are still events.** The rule did not need them to change, but an author now has to search for one that it missed.
+
+## The first attempt: a mode
+
+[This patch](stopping-the-flood.patch) came before the pull, and was left out. It was not shown to strand nobody, a false count let anyone stop a crowd's phones from carrying, and it added 450 lines while deleting none.
+Its feeders also fetched their children's rooms whole: 180,000 events in `overnight`, where 63,000 were needed.
 
 A phone that lacks 1,000 events in a crowd is a partial replica: it keeps to its own rooms and its children's. The patch has the manual's section on it, and the two patches below go on top of it. The steps, each on top of the last. `on` is `overnight` with 100 phones on 25 by 18 m.
 
@@ -50,7 +103,7 @@ On seed 1, one step is refused without cause. `small-rooms` was last run after t
 
 **The cost.** On seed 1, every figure of `mule`, `custody`, both rejoins, `real-phones`, `packed`, `changeover`, `guest-wifi` and `keynote-hall` is unchanged. So they show that the rule stays out of the way, and nothing about carrying by partial replicas.
 
-## What failed
+### What failed on top of it
 
 - **Pacing the latecomers' rooms** ([patch](stopping-the-flood-pace.patch)). Each feeder's rate falls by 0.7 in a second with a queue, and grows by 5% otherwise. Together with the last step above, `overnight` then lost 1 message instead of 70, with 20 hubs at most, but 33 views still differed.
   `late-arrival` paid for it: the newest talk took 228 s instead of 59, catch-up 245 s instead of 161, and seven steps were refused. Hubs show a queue under ordinary talk, so the rate stays at its floor. A fixed 80 kB/s for all radios in range lost 29.
@@ -60,13 +113,3 @@ On seed 1, one step is refused without cause. `small-rooms` was last run after t
   - When the gateway died, its name went round in loops for four minutes, since a busy node retells its stand only every four round trips. The mean depth reached 18. The patch now has a bound as in Babel. With that bound, the whole `small-rooms` is worse than without the tree: 102 lost against 54, with up to 500 ends of crossings between trees that never merge.
   - A stand holds about 55 rooms, and then wants everything. So near the root nobody knows which rooms to compare.
   - When the talk ends the tree comes apart, and everyone is behind in other rooms: 300 ends of crossings, and 11,000 duplicates in 40 s.
-
-## What is left
-
-- **Feeders must not fetch their children's history.** In `overnight` 63,000 events are needed, and 180,000 came as wanted catch-up. A room is compared whole, so each new partial feeder fetches all of every room behind it, even from a child that has it already.
-  No pace mends that. It takes requests that a relay forwards without keeping the room, which is the pull.
-- **`small-rooms` needs the tree,** with exact subscriptions, sequence numbers against loops, and phones that stay partial when the talk ends. `Flood`, `Behind` and the rounds of carried rooms can go then. They still serve phones that heavy talk has left under 1,000 events behind.
-- **Thirty listeners cannot feed 170 phones.** All dial the listeners, which give up others to make room. In `overnight`, 40 to 90 feeders were lost that way or to the jam in each 40 s.
-- **Carrying.** A partial replica takes no backlog of other rooms, so it is no path for it. What it has carried in from before its start is named only to a feeder that keeps everything. A leaf whose hub is partial compares everything only with its peers and with newly met hubs.
-- **Among under 16 radios, and on Wi-Fi,** a phone still fetches everything. The home server's receipts are still compared whole.
-- **Anyone in a crowd can state a false count,** and so keep a phone to its own rooms for ten minutes. That is unmeasured.
