@@ -185,9 +185,11 @@ public final class Sync {
     Neighbour from = station.lane.heard(frame, bytes.length);
     census.heard(from.device);
     if (station.isIgnored()) {
-      for (Item item : frame.items())
-        if (item instanceof Item.Summary summary && !appetites.isPartial())
-          gatherer.reconciler.noteGaps(gatherer.reconciler.narrow(summary, from), from);
+      for (Item item : frame.items()) {
+        if (!compares(item) || appetites.isPartial()) continue;
+        if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
+        gatherer.reconciler.noteGaps(item, from);
+      }
       return;
     }
     if (wasAlone) claimant.restart();
@@ -219,6 +221,8 @@ public final class Sync {
       if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
         gatherer.reconciler.heardHub(from);
       if (item instanceof Item.Presence presence) bearings.heard(presence, from);
+      if (callsForEnrolment(item) && local.holdings.enrolments(from.device).isEmpty())
+        from.askWhoItIs();
       station.observe(item, from);
       if (!(item instanceof Item.Addressed addressed)) take(item, from, station);
       else if (addressed.to() != null && !local.self().equals(addressed.to()))
@@ -313,6 +317,16 @@ public final class Sync {
     return local.isServer
         || room == HeldRooms.VENUE
         || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
+  }
+
+  /** A partial phone is not sent the enrolments by which it knows servers and checks seals. */
+  private boolean callsForEnrolment(Item item) {
+    boolean isOfServer = item instanceof Item.Summary summary && summary.appetite().wantsAll();
+    boolean isSealed =
+        item instanceof Item.Vote
+            || item instanceof Item.VoteQuery
+            || item instanceof Item.RoomTimeQuery;
+    return (isOfServer || isSealed) && appetites.isPartial();
   }
 
   private static boolean compares(Item item) {
