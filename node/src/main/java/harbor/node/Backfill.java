@@ -161,6 +161,8 @@ public final class Backfill implements Paging, Duty {
   public @Nullable Page page(PageQuery query) {
     if (query instanceof PageQuery.Named named) {
       List<Event> events = archive.history().introductionsOf(directory.apply(named.term()));
+      // Only a host can tell that there is nobody of that name.
+      if (events.isEmpty() && !archive.isHost) return null;
       return new Page(events, PageEnd.at(new OrderKey(0, EventId.VENUE)), SEARCH_READS);
     }
     return archive.history().page(query);

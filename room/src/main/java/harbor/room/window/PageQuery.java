@@ -49,13 +49,16 @@ public sealed interface PageQuery {
   record Named(String term) implements PageQuery {
     public static final int TERM_BYTES_MAX = 64;
 
+    /** A room that no phone keeps, so that each passes the query on towards a server. */
+    private static final EventId NOBODYS = EventId.hashOf(new byte[0]);
+
     public Named {
       Limits.text(term, TERM_BYTES_MAX);
     }
 
     @Override
     public EventId room() {
-      return EventId.VENUE;
+      return NOBODYS;
     }
 
     @Override
