@@ -119,7 +119,7 @@ final class Bearings implements Routes {
   @Override
   public void seekPeers() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
-    if (connections != null) connections.mesh.seekPeers();
+    if (connections != null && !connections.channel.wasLatelyJammed()) connections.mesh.seekPeers();
   }
 
   private static List<Neighbour> peersOn(Port port) {

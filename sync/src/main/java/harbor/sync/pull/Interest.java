@@ -265,7 +265,9 @@ final class Interest {
     gapMillis = last.fetch.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
     Lane lane = last.source.lane;
     // All who hear a broadcast share one budget, and the venue's topics seldom change.
-    int times = (room == null ? 3 : 1) * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
+    int times =
+        (room != null ? 1 : lane.channel.wasLatelyJammed() ? 8 : 3)
+            * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
     busyGapMillis =
         local.about(
             (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));

@@ -28,6 +28,7 @@ final class Queries {
   /** A relay gives up before those behind it do, so that they still get its own answer. */
   private static final long HASTE_PER_HOP_MILLIS = 1_000;
 
+  private static final long JAM_PATIENCE_MILLIS = 30_000;
   private static final long PATIENCE_MIN_MILLIS = 4_000;
 
   /** Is told the answer, or null if none came. */
@@ -135,7 +136,8 @@ final class Queries {
   private static long patienceMillis(Key key, Open query) {
     return Math.max(
             PATIENCE_MIN_MILLIS, PATIENCE_MILLIS - HASTE_PER_HOP_MILLIS * query.query.hops())
-        + (long) PATIENCE_ROUND_TRIPS * key.lane.roundTripMillis();
+        + (long) PATIENCE_ROUND_TRIPS * key.lane.roundTripMillis()
+        + (key.lane.channel.wasLatelyJammed() ? JAM_PATIENCE_MILLIS : 0);
   }
 
   private void start(Neighbour to, Item.Query item, Listener listener) {

@@ -10,9 +10,9 @@ import harbor.sync.time.Timers;
  */
 final class Window {
   /** As multiples of the queue that the channel's own controller aims at. */
-  private static final double URGENT_LOAD = Double.parseDouble(System.getProperty("ul", "2.5"));
+  private static final double URGENT_LOAD = 3;
 
-  private static final double BACKFILL_LOAD = Double.parseDouble(System.getProperty("bl", "1.2"));
+  private static final double BACKFILL_LOAD = 1.2;
   private static final double CUT = 0.7;
   private static final double GROWTH = 3;
 
@@ -27,6 +27,9 @@ final class Window {
 
   /** Each event goes ten times to a phone that hardly listens. */
   private static final int ASLEEP_MAX = 8;
+
+  /** A channel that a few phones can jam carries only a few events a second. */
+  private static final int JAMMED_MAX = 2;
 
   private static final int FEW_NEIGHBOURS = 4;
 
@@ -48,7 +51,8 @@ final class Window {
   static boolean isRoomy(Lane lane) {
     return lane.crowd.size() <= FEW_NEIGHBOURS
         && !lane.link.isInDenseCrowd()
-        && !lane.channel.isFull();
+        && !lane.channel.isFull()
+        && !lane.channel.wasLatelyJammed();
   }
 
   int size() {
@@ -68,6 +72,7 @@ final class Window {
 
   private int sizeMax() {
     if (lane.isAsleep()) return ASLEEP_MAX;
+    if (lane.channel.wasLatelyJammed() && !lane.link.isInDenseCrowd()) return JAMMED_MAX;
     if (lane.isHurried()) return NETWORK_MAX;
     if (lane.isBroadcast() && lane.isSlow()) return BLUETOOTH_MAX / 2;
     return BLUETOOTH_MAX * Math.max(1, Math.min(6, lane.roundTripMillis() / 350));
