@@ -8,6 +8,7 @@ import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Rush;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,8 +199,9 @@ final class Interest {
     // One broadcast may be serving all who lack the same, and a full channel has no air for more.
     boolean canWait = compared && local.timers.since(dueAt) < GAP_UNDER_TALK_MILLIS;
     if (canWait
-        && (lane.isBroadcast() ? lane.isBusy() || lane.isCongested() : lane.channel.isCongested()))
-      return;
+        && (lane.isBroadcast()
+            ? lane.isBusy() || lane.isCongested() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
+            : lane.channel.isCongested())) return;
     round =
         starter.start(
             source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
