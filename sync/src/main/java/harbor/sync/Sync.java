@@ -186,7 +186,7 @@ public final class Sync {
     census.heard(from.device);
     if (station.isIgnored()) {
       for (Item item : frame.items()) {
-        if (!compares(item) || appetites.isPartial()) continue;
+        if (!compares(item) || (appetites.isPartial() && !local.isServer)) continue;
         if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
         gatherer.reconciler.noteGaps(item, from);
       }

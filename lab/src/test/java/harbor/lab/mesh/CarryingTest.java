@@ -51,9 +51,11 @@ class CarryingTest {
   @ValueSource(booleans = {false, true})
   void phonesThatWereOffAreNotSentWhatOtherRoomsSaidMeanwhile(boolean inPockets) {
     Plan quiet = morningAfter(0, inPockets);
+    // Unlike the quiet phones, these too must each pull their own room.
+    Plan aTenth = morningAfter(1, inPockets);
     Plan busy = morningAfter(10, inPockets);
     assertThat(busy.airBytes("floor", 400, 520))
-        .isLessThan(quiet.airBytes("floor", 400, 520) + 100_000);
+        .isLessThan(aTenth.airBytes("floor", 400, 520) + 100_000);
     assertThat(busy.airBytes("floor", 520, 1_000))
         .as("what a lasting difference costs")
         .isLessThan(quiet.airBytes("floor", 520, 1_000) * 3 / 2);

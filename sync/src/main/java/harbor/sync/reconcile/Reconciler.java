@@ -303,6 +303,7 @@ public final class Reconciler {
     Set<Integer> surplus = new LinkedHashSet<>(mine);
     listing.hints().forEach(surplus::remove);
     if (!appetites.admits(speaker, listing.range(), lacking, surplus)) {
+      if (local.isServer) offered(listing.hints(), speaker);
       if (local.isServer) for (int hint : lacking) want(hint, speaker, listing.deputy(), 0);
       else if (speaker.saysServer()) offer(surplus, lane, asked && leads);
       letGo(local.isServer ? listing.range() : Range.ALL, 0, speaker);
