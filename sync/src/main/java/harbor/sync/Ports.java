@@ -139,6 +139,12 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean hearsBroadcasts() {
+    Station air = broadcastOn(Link.Medium.BLUETOOTH);
+    return air != null && air.lane.hasListeners();
+  }
+
+  @Override
   public boolean broadcastsSlowly() {
     Station air = broadcastOn(Link.Medium.BLUETOOTH);
     return air != null && air.lane.isSlow();

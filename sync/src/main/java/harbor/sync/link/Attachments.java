@@ -33,6 +33,11 @@ public interface Attachments {
   /** Whether this node takes events from a Bluetooth connection instead of the broadcasts. */
   boolean ignoresBroadcasts();
 
+  /** Whether anyone has lately been heard on the Bluetooth broadcasts. */
+  default boolean hearsBroadcasts() {
+    return false;
+  }
+
   /** Whether this node's Bluetooth radio broadcasts far more slowly than its connections send. */
   default boolean broadcastsSlowly() {
     return false;

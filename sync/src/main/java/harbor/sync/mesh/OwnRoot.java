@@ -22,12 +22,14 @@ final class OwnRoot {
   private static final int PHONE_PEERS_MAX = 32;
 
   private static final int NAME_BITS = 22;
+  private static final int QUIET_BEATS_SKIPPED = 6;
 
   private final Link link;
   private final Local local;
   private final Attachments attachments;
   private int wellName;
   private int size;
+  private long beatAt = Timers.LONG_AGO;
   private long onNetworkAt = Timers.LONG_AGO;
   private long inPartitionAt = Timers.LONG_AGO;
 
@@ -57,6 +59,13 @@ final class OwnRoot {
    */
   void count(int nodes, boolean isRoot) {
     size = Math.max(isRoot ? size : 0, nodes < 4 ? 0 : nodes < 24 ? 1 : nodes < 128 ? 2 : 3);
+  }
+
+  /** In silence little is lost by a wait for the next beat, so they are rarer. */
+  int beat(boolean underTalk) {
+    long gapMillis = ParentChoice.BEAT_MILLIS * (underTalk ? 1 : QUIET_BEATS_SKIPPED);
+    if (local.timers.since(beatAt) >= gapMillis) beatAt = local.timers.now();
+    return (int) (beatAt / ParentChoice.BEAT_MILLIS) & 0xff;
   }
 
   Root review(AirPlan plan, List<Item.Stand> peers) {

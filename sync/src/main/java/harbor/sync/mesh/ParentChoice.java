@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * a path is <i>feasible</i> only if it is little longer than the shortest that the node has had.
  *
  * <p>In a tree that spans a crowd, a node that still has its parent waits before it moves, and the
- * longer the deeper it is. So one node moves a whole subtree, and the others need not.
+ * longer the deeper it is. So one node moves a whole subtree, and the others need not. The more
+ * hops a shortcut saves, the sooner it is taken.
  */
 final class ParentChoice {
   static final int DETOUR_MAX = 3;
@@ -105,7 +106,9 @@ final class ParentChoice {
       return timers.since(bestRootAt) < (ROUND_TRIPS_FOR_A_ROOT + turn) * roundTripMillis;
     }
     bestRootAt = timers.now();
-    return timers.since(bestPathAt) < (ROUND_TRIPS_FOR_A_SHORTCUT + 2 * turn) * roundTripMillis;
+    long gain = (parent.cost() - best.cost() + 1) / 2;
+    int wait = ROUND_TRIPS_FOR_A_SHORTCUT + 2 * ROUND_TRIPS_PER_HOP * best.stand().depth();
+    return timers.since(bestPathAt) * gain * gain < wait * roundTripMillis;
   }
 
   private static boolean isBetter(Offer<?> offer, Offer<?> than) {

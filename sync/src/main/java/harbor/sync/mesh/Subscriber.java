@@ -18,6 +18,7 @@ final class Subscriber {
   private static final long LAZY_MILLIS = 5_000;
 
   private final Timers timers;
+  private final long renewalMillis;
   private final int roomsPerItem;
   private final Consumer<Supplier<List<Item>>> send;
   private final Demand told = new Demand();
@@ -30,10 +31,12 @@ final class Subscriber {
   /**
    * @param send makes the item anew for each sending, so that a repeat is never stale
    */
-  Subscriber(Timers timers, int roomsPerItem, Consumer<Supplier<List<Item>>> send) {
+  Subscriber(
+      Timers timers, long renewalMillis, int roomsPerItem, Consumer<Supplier<List<Item>>> send) {
     this.timers = timers;
     this.roomsPerItem = roomsPerItem;
     this.send = send;
+    this.renewalMillis = renewalMillis;
   }
 
   /** The peer's list is not what it was told. It is repeated, ever more rarely. */
@@ -46,13 +49,15 @@ final class Subscriber {
     toldAt = Timers.LONG_AGO;
   }
 
-  void want(Demand wanted) {
+  /**
+   * @param renews the list matters enough to be kept from lapsing
+   */
+  void want(Demand wanted, boolean renews) {
     boolean repeats = isDoubted && timers.since(repeatedAt) >= repeatGapMillis;
     boolean isUrgent = wanted.wantsAll() != toldAll || !told.rooms().containsAll(wanted.rooms());
     if (!repeats && !isUrgent && timers.since(toldAt) < LAZY_MILLIS) return;
     List<Integer> changed = adopt(wanted);
-    boolean expires =
-        !told.rooms().isEmpty() && timers.since(toldAt) >= Subscriptions.LEASE_MILLIS / 3;
+    boolean expires = renews && timers.since(toldAt) >= renewalMillis;
     if (changed.isEmpty() && toldAll == wanted.wantsAll() && !repeats && !expires) return;
     toldAll = wanted.wantsAll();
     if (repeats) {

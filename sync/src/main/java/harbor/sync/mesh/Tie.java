@@ -51,8 +51,11 @@ final class Tie {
   }
 
   private static Subscriber newSubscriber(Lane lane, Local local, Dispatch dispatch) {
+    // By the name, so that a crowd that has come together does not renew together.
+    long third = Subscriptions.LEASE_MILLIS / 3;
+    long renewalMillis = third + Item.Route.rootOf(local.self()) % third;
     int rooms = Item.Subscribe.roomsIn(lane.room() - Dispatch.SERIAL_BYTES);
-    return new Subscriber(local.timers, rooms, dispatch::send);
+    return new Subscriber(local.timers, renewalMillis, rooms, dispatch::send);
   }
 
   Item.Stand heard() {
@@ -76,7 +79,7 @@ final class Tie {
   /** Says what this node wants of the peer. It follows the stand, and shares its frame. */
   void want(Demand now) {
     wanted = now;
-    if (!tell.isSet()) subscriber.want(now);
+    if (!tell.isSet()) subscriber.want(now, mine.role() == Item.Role.PARENT);
   }
 
   void resubscribe() {
@@ -186,6 +189,6 @@ final class Tie {
     told = mine;
     toldAt = local.timers.now();
     dispatch.send(() -> List.of(told));
-    subscriber.want(wanted);
+    subscriber.want(wanted, mine.role() == Item.Role.PARENT);
   }
 }

@@ -94,6 +94,10 @@ final class Topics {
     return hints;
   }
 
+  boolean isTalking() {
+    return !passed.isEmpty() && local.timers.since(passed.getLast().atMillis()) < CATCH_UP_MILLIS;
+  }
+
   Set<Integer> own() {
     if (own == null) {
       own = new LinkedHashSet<>();

@@ -23,7 +23,11 @@ class SubscriptionsTest {
   private final Timers timers = new Timers(0);
   private final List<Item> sent = new ArrayList<>();
   private final Subscriber child =
-      new Subscriber(timers, Item.Subscribe.roomsIn(FRAME_BYTES), item -> sent.addAll(item.get()));
+      new Subscriber(
+          timers,
+          Subscriptions.LEASE_MILLIS / 2,
+          Item.Subscribe.roomsIn(FRAME_BYTES),
+          item -> sent.addAll(item.get()));
   private final Subscriptions parent = new Subscriptions(timers);
   private final Demand wanted = new Demand();
   private final Random random = new Random(1);
@@ -97,7 +101,7 @@ class SubscriptionsTest {
   private void pass(int seconds) {
     for (int i = 0; i < seconds; i++) {
       timers.moveTo(timers.now() + 1_000);
-      child.want(wanted);
+      child.want(wanted, true);
       if (loss > 0) Collections.shuffle(sent, random);
       for (Item item : sent) {
         assertThat(Frame.encode(item)).hasSizeLessThanOrEqualTo(FRAME_BYTES);
