@@ -171,7 +171,7 @@ final class Lookup {
     List<Integer> needs = new ArrayList<>();
     ArrayDeque<Integer> unread = new ArrayDeque<>(names);
     while (!unread.isEmpty() && needs.size() < Answer.HINTS_MAX / 2) {
-      for (Event event : read(local.holdings.withHint(unread.remove()))) {
+      for (Event event : read(local.withHint(unread.remove()))) {
         if (event instanceof RoomEvent signed) devices.add(signed.device());
         for (EventId need : actsBehind(event)) {
           if (!local.held.hasHint(need.hint()) || !seen.add(need.hint())) continue;

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * A room that lacks more than a page gets its newest page first.
  */
 final class Sweep extends Round {
-  /** As many as the app shows when it opens a room. */
-  private static final int PAGE_MESSAGES = 50;
+  /** The 50 that the app shows, and some for what is said while a phone finds its way in. */
+  private static final int PAGE_MESSAGES = 60;
 
   /** No gap is opened for fewer. */
   private static final int PAGED_FROM = 70;
@@ -36,7 +36,7 @@ final class Sweep extends Round {
   /** So few were most likely lost on the way, and those behind this node lack them too. */
   private static final int REPAIR_MAX = 8;
 
-  private static final int OPENING_SUMS = 4;
+  private static final int OPENING_SUMS = 5;
   private static final int SPARE_SUMS = 6;
 
   /** A name takes a fiftieth of an event, so a listing pays if one in so many is news. */

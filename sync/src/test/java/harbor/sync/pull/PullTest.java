@@ -34,12 +34,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A phone pulls one room. The lab's {@code StrangersTest} has real rooms, pages and losses. */
+/** A phone pulls one room. The lab's {@code NewcomerTest} has real rooms, pages and losses. */
 class PullTest {
   private static final Event CREATION =
       Samples.CY.sign(
@@ -55,6 +56,8 @@ class PullTest {
   private static final EventId ROOM = CREATION.id();
   private static final List<Event> TALK =
       IntStream.range(0, 3_000).mapToObj(PullTest::said).toList();
+
+  private static final int REPLY_BYTES = 12;
 
   private final Row row = new Row();
 
@@ -78,7 +81,9 @@ class PullTest {
     passUntilAllHold(mixed);
 
     assertThat(row.carried(Item.Slice.class)).hasSize(phones + gateways);
-    assertThat(bytesSpentOnTheRoom()).isLessThan(100 + 30 * (phones + gateways));
+    // Every query has a reply, since silence could not be told from a loss on the way.
+    int acknowledgements = REPLY_BYTES * (int) queriesAboutTheRoom().count();
+    assertThat(bytesSpentOnTheRoom() - acknowledgements).isLessThan(40 + 30 * (phones + gateways));
   }
 
   @ParameterizedTest
@@ -95,6 +100,17 @@ class PullTest {
 
     assertThat(row.carried(Item.Slice.class))
         .hasSize(2 * union.size() - mine.size() - theirs.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "70, false", "71, true"})
+  void onlyAPhoneThatLacksMuchAsksForAPage(int lacking, boolean asks) {
+    row.add(Samples.BEN, withRoom(TALK.subList(0, 500)), ROOM);
+    row.add(Samples.GATEWAY, withRoom(TALK.subList(0, 500 + lacking)));
+    passUntilAllHold(TALK.subList(0, 500 + lacking));
+
+    assertThat(queriesAboutTheRoom().anyMatch(each -> each.question() instanceof Question.PageOf))
+        .isEqualTo(asks);
   }
 
   @Test
@@ -272,10 +288,14 @@ class PullTest {
     assertThat(row.rigs).allMatch(holdsAll);
   }
 
+  private Stream<Item.Query> queriesAboutTheRoom() {
+    return row.carried(Item.Query.class).stream()
+        .filter(each -> each.question().topic() == ROOM.hint());
+  }
+
   private int bytesSpentOnTheRoom() {
     List<Item> items = new ArrayList<>(row.carried(Item.Get.class));
-    for (Item.Query query : row.carried(Item.Query.class)) {
-      if (query.question().topic() != ROOM.hint()) continue;
+    for (Item.Query query : queriesAboutTheRoom().toList()) {
       items.add(query);
       for (Item.Reply reply : row.carried(Item.Reply.class))
         if (reply.tag() == query.tag()) items.add(reply);
