@@ -44,10 +44,9 @@ final class OwnRoot {
     return local.timers.since(onNetworkAt) < NETWORK_MEMORY_MILLIS;
   }
 
-  /**
-   * Whether this node is a server or on a network, and so takes over from such a root or joins it.
-   */
+  /** Whether this node is a server or on a network, and so takes over from such a root. */
   boolean outranks(Root other) {
+    if (other.isWell()) return false;
     return !attachments.networksAbove(link.medium()).isEmpty()
         || (isGateway() && other.rank() == Root.Rank.PHONE);
   }

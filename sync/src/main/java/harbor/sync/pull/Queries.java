@@ -121,7 +121,8 @@ final class Queries {
     for (Key key : new ArrayList<>(open.keySet())) {
       Open query = open.get(key);
       if (query == null) continue;
-      boolean isOutdone = hasParent && key.lane.isBroadcast() && key.lane.isSlow();
+      boolean isOutdone =
+          hasParent && key.lane.isBroadcast() && (key.lane.isSlow() || isDeafTo(key.lane));
       if (!key.lane.isOpen()
           || isOutdone
           || local.timers.since(query.sentAt) > patienceMillis(key, query)) {
@@ -131,6 +132,10 @@ final class Queries {
         send(key.lane, query);
       }
     }
+  }
+
+  private boolean isDeafTo(Lane lane) {
+    return !lane.isHurried() && !local.power().listens();
   }
 
   private static long patienceMillis(Key key, Open query) {

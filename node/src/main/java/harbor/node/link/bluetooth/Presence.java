@@ -79,6 +79,10 @@ record Presence(
     return isListener() ? 0 : mark;
   }
 
+  Presence withoutBeat() {
+    return new Presence(phone, mesh, (short) 0, settled, hops, neighbours, mark);
+  }
+
   boolean isListener() {
     return hops == 0;
   }
