@@ -46,9 +46,12 @@ public final class Backfill implements Paging, Duty {
   /** How long a gap that is said to be filled stays open for links that are still missing. */
   private static final long DOUBT_MILLIS = 60_000;
 
+  /** The same, if whoever said so holds a few events more, which a jam may be holding up. */
+  private static final long LONG_DOUBT_MILLIS = 600_000;
+
   private static final long RETRY_MILLIS = 10_000;
 
-  private record Closing(long triedAt, long dueAt) {}
+  private record Closing(long since, long triedAt, long dueAt) {}
 
   private record Progress(int missing, int missingAtFirst) {
     long step() {
@@ -68,6 +71,7 @@ public final class Backfill implements Paging, Duty {
   private final List<Runnable> reports = new ArrayList<>();
 
   private final Map<EventId, Closing> closings = new LinkedHashMap<>();
+  private final Set<EventId> behind = new HashSet<>();
   private final Map<EventId, Progress> progress = new HashMap<>();
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
@@ -191,7 +195,9 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public void lacks(EventId room, int events) {
+    behind.remove(room);
     if (events == 0 || !hasGap(room)) return;
+    behind.add(room);
     if (events >= SKIPPED_MIN) closings.remove(room);
     Progress before = progress.getOrDefault(room, UNKNOWN);
     Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));
@@ -213,6 +219,7 @@ public final class Backfill implements Paging, Duty {
     }
     OrderKey start = startOf(room);
     if (!isInRoom(end.start(), room)) return;
+    if (query instanceof PageQuery.Newest) archive.history().doubtLinksOf(room, end.waiting());
     if (start != null && end.start().compareTo(start) < 0) {
       if (!(query instanceof PageQuery.Before before) || before.event().equals(start.id()))
         move(room, end.start());
@@ -246,8 +253,7 @@ public final class Backfill implements Paging, Duty {
           if (!(event instanceof RoomEvent talk) || talk.roomHint() != room.hint()) return;
           EventId link = talk.link();
           if (link == null || !events.heldWithHint(link.hint()).isEmpty()) return;
-          boolean isBefore =
-              talk.clock() + talk.advance() - talk.linkAgeMillis() < end.start().time();
+          boolean isBefore = talk.linkTimeBound() <= end.start().time();
           if (isBefore && authors.add(talk.sender())) hints.add(link.hint());
         });
     return hints.size();
@@ -265,7 +271,9 @@ public final class Backfill implements Paging, Duty {
     long now = clock.steadyMillis();
     Closing before = closings.get(room);
     if (before != null && now - before.triedAt() < RETRY_MILLIS) return;
-    closings.put(room, new Closing(now, before == null ? now + DOUBT_MILLIS : before.dueAt()));
+    long since = before == null ? now : before.since();
+    long doubt = behind.contains(room) ? LONG_DOUBT_MILLIS : DOUBT_MILLIS;
+    closings.put(room, new Closing(since, now, since + doubt));
     archive.history().closeGapIfLinked(room);
   }
 

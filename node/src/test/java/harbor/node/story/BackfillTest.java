@@ -99,6 +99,20 @@ class BackfillTest {
   }
 
   @Test
+  void talkThatTheHolderKeepsWaitingIsNotShownOnlyToBeStranded() {
+    Peer cy = conference.member("cy");
+    List<Event> said = talk(cy, 2);
+    for (Event event :
+        requireNonNull(cy.replica().backfill().page(PageQuery.newest(room, 2))).events())
+      if (!event.equals(said.get(0))) List.of(ben, phone).forEach(peer -> peer.publish(event));
+    List<Event> all = talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+
+    assertThat(phone.holds(said.get(1))).isTrue();
+    assertThat(phone.timeline()).isEqualTo(all.subList(50, 60));
+  }
+
+  @Test
   void aWindowNeverStartsAtAMadeUpEvent() {
     talk(ben, 60);
     fetch(PageQuery.newest(room, 10));
