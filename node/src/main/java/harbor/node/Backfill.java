@@ -145,7 +145,8 @@ public final class Backfill implements Paging, Duty {
   }
 
   private boolean isOfUse(PageQuery query) {
-    if (query instanceof PageQuery.Newest || query instanceof PageQuery.Named) return true;
+    if (query instanceof PageQuery.Newest) return !hasGap(query.room());
+    if (query instanceof PageQuery.Named) return true;
     return query instanceof PageQuery.LastOf
         ? hasGap(query.room())
         : query.equals(next(query.room(), SCROLL_MESSAGES));

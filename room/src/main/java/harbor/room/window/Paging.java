@@ -34,10 +34,7 @@ public interface Paging {
   /** Whether the room is on some user's screen. */
   boolean isOpen(EventId room);
 
-  /**
-   * About how many of the room's events are missing. Users are shown it as progress. 0 says
-   * nothing.
-   */
+  /** About how many of the room's events are missing. Users are shown it as progress. */
   void lacks(EventId room, int events);
 
   /** Closes the gap: this node holds all the room's events that a peer with no gap holds. */
