@@ -5,18 +5,12 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
-import harbor.room.identity.DeviceId;
-import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
 import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
 import harbor.sync.custody.ReceiptFinder;
 import harbor.sync.custody.Receipted;
-import harbor.sync.custody.Reminder;
-import harbor.sync.fetch.Listener;
-import harbor.sync.frame.Frame;
-import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
@@ -33,7 +27,6 @@ import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -46,39 +39,28 @@ import org.jspecify.annotations.Nullable;
  * in a digest or acknowledged. Frames leave only during {@link #advance}.
  */
 public final class Sync {
-  private static final int BACKLOG_FROM = 8;
-
-  /** So many take over half a minute of a Bluetooth link, so their order matters. */
-  private static final int FAR_BEHIND_FROM = 3_000;
-
   private final Local local;
   private final Ports ports;
   private final Gatherer gatherer;
   private final Custodian custodian;
-  private final SpareAir air;
   private final Appetites appetites;
   private final Porter porter;
   private final ReceiptFinder receiptFinder;
   private final Claimant claimant;
   private final Recall recall;
-  private final Reminder reminder;
-  private final Bearings bearings;
   private final Pull pull;
   private final Census census;
   private final Outlook outlook;
-  private final FrameAllowance allowance;
   private final QueueLimit queueLimit = new QueueLimit();
-  private @Nullable TimeExchange timeExchange;
-  private @Nullable RoomTimeExchange roomTimeExchange;
-  private @Nullable RoomTimePoll roomTimePoll;
-  private @Nullable BadgeCheck badgeCheck;
+  private final Exchanges exchanges = new Exchanges();
+  private final Reception reception;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
     ports = new Ports(this::isLevel);
-    air = new SpareAir(ports);
+    SpareAir air = new SpareAir(ports);
     appetites = new Appetites(local, air);
-    bearings = new Bearings(local, ports);
+    Bearings bearings = new Bearings(local, ports);
     gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
     pull = gatherer.pull;
     gatherer.reconciler.homeLag().relyOn(pull);
@@ -87,31 +69,33 @@ public final class Sync {
     custodian = new Custodian(local, gatherer.fetcher, appetites, air);
     claimant = new Claimant(local, this::custodians);
     recall = new Recall(local, this::lanes, ports.links());
-    reminder = new Reminder(local);
 
     gatherer.isLeftToNetwork = this::isLeftToNetwork;
     census = new Census(local.timers, this::lanes);
-    allowance = new FrameAllowance(local);
     outlook = new Outlook(local, this::lanes);
+    var custody = new Reception.Custody(claimant, custodian, porter, receiptFinder, recall);
+    reception =
+        new Reception(
+            local, gatherer, appetites, air, bearings, custody, exchanges, census, outlook);
   }
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
     local.ages.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
-    timeExchange = new TimeExchange(local, outlook, time);
-    badgeCheck = new BadgeCheck(local, ports, claimant, timeExchange.poll);
+    exchanges.timeExchange = new TimeExchange(local, outlook, time);
+    exchanges.badgeCheck = new BadgeCheck(local, ports, claimant, exchanges.timeExchange.poll);
   }
 
   /** A host then keeps its rooms' order clocks level with those of other hosts. */
   public void shareRoomTimes(RoomTimeExchange.Source times) {
     if (RoomTimeExchange.isHost(local.device.enrolment()))
-      roomTimeExchange = new RoomTimeExchange(local, times);
+      exchanges.roomTimeExchange = new RoomTimeExchange(local, times);
   }
 
   /** From now on it answers questions about its rooms' order clocks. Returns how to ask them. */
   public RoomTimePoll pollRoomTimes(RoomTimePoll.Source times) {
-    roomTimePoll = new RoomTimePoll(local, this::lanes, times);
-    return roomTimePoll;
+    exchanges.roomTimePoll = new RoomTimePoll(local, this::lanes, times);
+    return exchanges.roomTimePoll;
   }
 
   /** Sets the time for the calls that follow. */
@@ -122,7 +106,7 @@ public final class Sync {
 
   /** Does what is due, and returns when it must next be called. */
   public long advance() {
-    if (badgeCheck != null) badgeCheck.reviewIfDue();
+    if (exchanges.badgeCheck != null) exchanges.badgeCheck.reviewIfDue();
     pull.look();
     long next = local.timers.ring();
     return gatherer.intake.isEmpty() ? next : local.timers.now();
@@ -159,140 +143,8 @@ public final class Sync {
     Station station =
         port(link).stations.get(link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer);
     if (station == null) return;
-    heard(station, delivered);
+    reception.heard(station, delivered);
     queueLimit.enforce(station);
-  }
-
-  private void heard(Station station, byte[] delivered) {
-    byte[] bytes = station.lane.fragments.reassemble(delivered);
-    if (bytes == null) return;
-    Frame frame;
-    try {
-      frame = Frame.decode(bytes);
-    } catch (Malformed e) {
-      DeviceId outdated = Frame.outdatedSender(bytes, local.venueTag);
-      if (outdated != null) outlook.noteOutdated(outdated);
-      return;
-    }
-    if (frame.sender().equals(Frame.AS_BEFORE)) {
-      Neighbour known = station.lane.isBroadcast() ? null : station.lane.crowd.lastHeard();
-      if (known == null) return;
-      frame = new Frame(local.venueTag, known.device, frame.backlogged(), frame.items());
-    }
-    if (frame.venueTag() != local.venueTag || frame.sender().equals(local.self())) return;
-    boolean wasAlone =
-        station.lane.silentMillis() > 30_000 || station.lane.crowd.lastHeard() == null;
-    Neighbour from = station.lane.heard(frame, bytes.length);
-    census.heard(from.device);
-    if (station.isIgnored()) {
-      for (Item item : frame.items()) {
-        if (!compares(item) || (appetites.isPartial() && !local.isServer)) continue;
-        if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
-        gatherer.reconciler.noteGaps(item, from);
-      }
-      return;
-    }
-    if (wasAlone) claimant.restart();
-    if (timeExchange != null) timeExchange.heard(from);
-    if (roomTimeExchange != null) roomTimeExchange.heard(from);
-    if (roomTimePoll != null) roomTimePoll.heardFrame();
-    if (station.lane.isBroadcast() && station.isResponsible())
-      gatherer.reconciler.compareOnce(from);
-    boolean fromHub = from.isSpeaker() && from == station.hub();
-    if (fromHub) gatherer.reconciler.suspectTrickle(from);
-    gatherer.reconciler.heard(
-        from, (station.isResponsible() || fromHub) && !station.isCatchingUp());
-    allowance.open(bytes.length);
-    for (Item item : frame.items()) {
-      if (!allowance.admits(item)) break;
-      if (item instanceof Item.Extension) {
-        outlook.noteUnknownItem();
-        continue;
-      }
-      station.lane.budget.open(item);
-      if (item instanceof Item.Listing listing && !gatherer.reconciler.heeds(listing, from)) {
-        if (!from.isApart()) gatherer.reconciler.noteGaps(item, from);
-        continue;
-      }
-      if (item instanceof Item.Summary summary) {
-        pull.heard(summary, from);
-        item = gatherer.reconciler.narrow(summary, from);
-      }
-      if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
-        gatherer.reconciler.heardHub(from);
-      if (item instanceof Item.Presence presence) bearings.heard(presence, from);
-      if (callsForEnrolment(item) && local.holdings.enrolments(from.device).isEmpty())
-        from.askWhoItIs();
-      station.observe(item, from);
-      if (!(item instanceof Item.Addressed addressed)) take(item, from, station);
-      else if (addressed.to() != null && !local.self().equals(addressed.to()))
-        overhear(addressed, from, station);
-      else if (from.isAsleep()) from.lane.repeatForSleepers(() -> answer(addressed, from, station));
-      else answer(addressed, from, station);
-    }
-  }
-
-  private void take(Item item, Neighbour from, Station station) {
-    if (item instanceof Item.Cargo cargo) porter.heard(cargo, from);
-    if (isLeftToOthers(item, from, station)) {
-      gatherer.reconciler.noteGaps(item, from);
-      return;
-    }
-
-    // It would find that the others lack what it has yet to send, and have them all ask for it.
-    if (compares(item) && from.lane.ownTalk.isWaiting()) {
-      gatherer.reconciler.noteGaps(item, from);
-      return;
-    }
-    if (item instanceof Item.Slice slice) {
-      gatherer.heard(slice, from, station);
-    } else if (item instanceof Item.Bead bead) {
-      gatherer.heard(bead, from, station);
-    } else if (item instanceof Item.Share share) {
-      gatherer.unpacker.heard(share, from);
-    } else if (item instanceof Item.Sketch sketch) {
-      gatherer.reconciler.heard(sketch, from);
-    } else if (item instanceof Item.Span span) {
-      gatherer.heard(span, from, station);
-    } else if (item instanceof Item.Have have) {
-      boolean bulk = have.tone() == Item.Tone.BULK;
-      // Slow broadcasts are needed for talk, and what a partial phone wants of a backlog it pulls.
-      boolean isOthers =
-          appetites.isPartial() && !local.isServer && station.leavesCatchUpToConnections();
-      if (bulk && from.lane.isBroadcast() && (isOthers || air.isSwamped(from.lane))) return;
-      if (bulk && !appetites.takesMore(from.lane, gatherer.fetcher.bulkCount())) return;
-      if (bulk) gatherer.reconciler.offered(have.hints(), from);
-      // A speaker names an event only when no repair of it is coming, and a peer when no push is.
-      boolean prompt = bulk || from.isSpeaker() || !from.lane.isBroadcast() || recall.isHolding();
-      long patience = prompt ? from.lane.roundTripMillis() / 8 : station.patienceMillis();
-      if (bulk && have.hints().size() >= BACKLOG_FROM) patience += from.lane.floor.patienceMillis();
-      for (int hint : have.hints()) gatherer.heardOf(hint, from, bulk, patience);
-    } else if (item instanceof Item.Receipt receipt) {
-      claimant.heard(receipt, from);
-      // For one who missed an event, another's receipt is often the first news of it.
-      gatherer.heardOf(receipt.hint(), from, false, station.patienceMillis());
-    } else if (item instanceof Item.Summary summary) {
-      // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
-      if (from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary))
-        gatherer.reconciler.heard(summary, from);
-      if (gatherer.reconciler.missingCount() >= FAR_BEHIND_FROM) pull.compareAll();
-    } else if (item instanceof Item.Listing listing) {
-      if (gatherer.reconciler.heard(listing, from))
-        station.describer.listInReturn(listing.range(), from);
-    } else if (item instanceof Item.Recall question) {
-      reminder.heard(question, from, station.isResponsible());
-    }
-  }
-
-  /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */
-  private boolean isLeftToOthers(Item item, Neighbour from, Station station) {
-    if (item instanceof Item.Slice || item instanceof Item.Receipt) return false;
-    if (from.isAsleep() || from.lane.isAsleep()) return false;
-    // It would only ask again. In a crowd, where all would act on one answer, that costs less.
-    if (from.lane.crowd.size() < Listener.SMALL_CROWD && gatherer.reconciler.isInquiringOf(from))
-      return false;
-    boolean offers = item instanceof Item.Have have && have.tone() == Item.Tone.BULK;
-    return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
   }
 
   /**
@@ -317,97 +169,6 @@ public final class Sync {
         || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
   }
 
-  /** A partial phone is not sent the enrolments by which it knows servers and checks seals. */
-  private boolean callsForEnrolment(Item item) {
-    boolean isOfServer = item instanceof Item.Summary summary && summary.appetite().wantsAll();
-    boolean isSealed =
-        item instanceof Item.Vote
-            || item instanceof Item.VoteQuery
-            || item instanceof Item.RoomTimeQuery;
-    return (isOfServer || isSealed) && appetites.isPartial();
-  }
-
-  private static boolean compares(Item item) {
-    return item instanceof Item.Summary
-        || item instanceof Item.Sketch
-        || item instanceof Item.Listing;
-  }
-
-  private void answer(Item.Addressed item, Neighbour from, Station station) {
-    if (item.to() == null && !station.isResponsible()) return;
-    if (item instanceof Item.Want want) {
-      station.answer(want, from);
-    } else if (item instanceof Item.Pulling pulling) {
-      pull.heard(pulling, from);
-    } else if (item instanceof Item.Shortage shortage) {
-      station.server.take(shortage);
-    } else if (item instanceof Item.WhoIs question) {
-      station.server.take(question);
-    } else if (item instanceof Item.Awaited question) {
-      receiptFinder.heard(question, from);
-
-    } else if (item instanceof Item.Claim claim) {
-      custodian.pressed(claim.hint(), from);
-      gatherer.heardOf(claim.hint(), from, false, 0);
-    } else if (item instanceof Item.Ask ask) {
-      // A listing of what is still coming in would only be answered with offers of it.
-      boolean futile =
-          from.lane.isBroadcast()
-              && station.isCatchingUp()
-              && local.held.count(ask.range()) <= ask.count()
-              && !from.isSpeaker();
-
-      boolean underWay = from.lane.ownTalk.isWaiting() || station.server.isVolunteering();
-      if (!futile && !underWay) station.describer.answer(ask, from);
-    } else if (item instanceof Item.Ping ping) {
-      from.lane.answerPing(from, ping.serial());
-    } else if (item instanceof Item.Pong pong) {
-      from.lane.pong(pong.serial(), from);
-    } else if (item instanceof Item.TimeQuery query && timeExchange != null) {
-      timeExchange.heard(query, from);
-    } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
-      timeExchange.heard(answer, from);
-    } else if (item instanceof Item.VoteQuery query && timeExchange != null) {
-      timeExchange.poll.heard(query, from);
-    } else if (item instanceof Item.Vote vote && timeExchange != null) {
-      timeExchange.heard(vote);
-      if (badgeCheck != null) badgeCheck.heard(vote, from);
-    } else if (item instanceof Item.RoomTime time && roomTimeExchange != null) {
-      roomTimeExchange.heard(time, from);
-    } else if (item instanceof Item.RoomTimeQuery query && roomTimePoll != null) {
-      roomTimePoll.heard(query, from);
-    } else if (item instanceof Item.RoomTimeAnswer answer && roomTimePoll != null) {
-      roomTimePoll.heard(answer, from);
-    } else if (item instanceof Item.Recalled answer) {
-      recall.heard(answer, from);
-      for (int hint : answer.hints()) gatherer.heardOf(hint, from, false, 0);
-    }
-  }
-
-  private void overhear(Item.Addressed item, Neighbour from, Station station) {
-    if (item instanceof Item.Want want) {
-      gatherer.fetcher.overheard(want, from.lane.crowd.named(Objects.requireNonNull(want.to())));
-      want.hints().forEach(from.lane.offers::withdraw);
-      if (want.bulk() && want.manner() == Item.Manner.PLAIN && station.describer.hasDelegated())
-        station.server.standBy(want, from);
-    } else if (item instanceof Item.Shortage shortage) {
-      gatherer.unpacker.overheard(shortage, from.lane);
-    } else if (item instanceof Item.Ask ask) {
-      gatherer.reconciler.overheard(ask, from);
-
-    } else if (item instanceof Item.More request) {
-      station.listener.overheard(request);
-    } else if (item instanceof Item.TimeQuery && timeExchange != null) {
-      timeExchange.overheardQuery(from.lane);
-    } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
-      timeExchange.overheard(answer, from.lane);
-    } else if (item instanceof Item.Recalled answer) {
-      reminder.overheard(answer);
-    } else if (item instanceof Item.WhoIs question && from.lane.doubt.isGrave()) {
-      gatherer.intake.orphans.leaveToAnother(question.devices());
-    }
-  }
-
   /** The events that have come since the last call. Their signatures are unchecked. */
   public List<Arrival> takeArrivals() {
     return gatherer.intake.take();
@@ -420,7 +181,7 @@ public final class Sync {
 
   public List<Receipted> takeReceipts() {
     List<Receipted> receipts = claimant.takeReceipts();
-    if (badgeCheck != null && !receipts.isEmpty()) badgeCheck.noteContact();
+    if (exchanges.badgeCheck != null && !receipts.isEmpty()) exchanges.badgeCheck.noteContact();
     return receipts;
   }
 
@@ -456,7 +217,7 @@ public final class Sync {
       Station station = from == null ? null : stationOf(from.lane);
       if (station != null) {
         station.lane.gained(arrival);
-        if (badgeCheck != null) badgeCheck.gained(station.lane);
+        if (exchanges.badgeCheck != null) exchanges.badgeCheck.gained(station.lane);
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp(arrival);
         station.noteClaim(arrival);
         custodian.stored(arrival.event());
@@ -559,7 +320,8 @@ public final class Sync {
 
   /** Until when own sends must wait after the start. It may move nearer. */
   public long holdsSendsUntil() {
-    long forTime = timeExchange == null ? Timers.LONG_AGO : timeExchange.holdsUntil();
+    long forTime =
+        exchanges.timeExchange == null ? Timers.LONG_AGO : exchanges.timeExchange.holdsUntil();
     return Math.max(recall.holdsUntil(), forTime);
   }
 

@@ -27,9 +27,6 @@ final class Need {
   /** It is old, but live talk cannot be shown without it, so it goes ahead of the backlog. */
   boolean urgent;
 
-  /** A guide has named it, and will serve it ahead of the rest of the backlog. */
-  boolean first;
-
   /** Others probably do not lack it. */
   boolean alone;
 

@@ -36,7 +36,7 @@ final class Sweep extends Round {
   /** So few were most likely lost on the way, and those behind this node lack them too. */
   private static final int REPAIR_MAX = 8;
 
-  private static final int OPENING_SUMS = 5;
+  private static final int OPENING_SUMS = 4;
   private static final int SPARE_SUMS = 6;
 
   /** A name takes a fiftieth of an event, so a listing pays if one in so many is news. */

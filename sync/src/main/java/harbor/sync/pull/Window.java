@@ -33,6 +33,9 @@ final class Window {
 
   private static final int FEW_NEIGHBOURS = 4;
 
+  /** A radio with fixed links sights no crowd. With more than these, it may well be in one. */
+  private static final int PEERS_IN_A_ROW = 2;
+
   private final Lane lane;
   private final Timers timers;
   private final boolean urgent;
@@ -50,6 +53,9 @@ final class Window {
   /** Whether so few share the lane's air that a round trip costs more than a spare frame. */
   static boolean isRoomy(Lane lane) {
     return lane.crowd.size() <= FEW_NEIGHBOURS
+        && (lane.link.isLossless()
+            || lane.isHurried()
+            || lane.channel.laneCount() <= PEERS_IN_A_ROW)
         && !lane.link.isInDenseCrowd()
         && !lane.channel.isFull()
         && !lane.channel.wasLatelyJammed();
