@@ -34,7 +34,7 @@ final class BroadcastStation extends Station implements Cell.Freight {
             local,
             attachments,
             listener,
-            unsettled -> local.canStore() ? summary(unsettled) : Optional.empty(),
+            unsettled -> local.canStore() && mayBeHeard() ? summary(unsettled) : Optional.empty(),
             this);
   }
 
@@ -107,5 +107,10 @@ final class BroadcastStation extends Station implements Cell.Freight {
   @Override
   @Nullable Neighbour hub() {
     return cell.hub();
+  }
+
+  /** Where Wi-Fi swallows multicast, every phone is a hub for nobody, and still takes the air. */
+  private boolean mayBeHeard() {
+    return !lane.isHurried() || lane.crowd.lastHeard() != null;
   }
 }
