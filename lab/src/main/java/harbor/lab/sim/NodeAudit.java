@@ -4,6 +4,7 @@ import harbor.node.Replica;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
@@ -136,7 +137,8 @@ final class NodeAudit implements Audit {
   }
 
   /**
-   * A server wants every event. A phone wants revocations, and each room that concerns its user.
+   * A server wants every event. A phone wants the venue's sanctions, and each room that concerns
+   * its user.
    */
   long countLacking(Collection<Placed> all) {
     Device self = Objects.requireNonNull(device);
@@ -150,7 +152,7 @@ final class NodeAudit implements Audit {
                 role == Role.GATEWAY
                     || role == Role.HOME
                     || rooms.contains(each.room())
-                    || each.event() instanceof Revocation)
+                    || isSanction(each))
         .filter(each -> durable().placed(each.id()) == null)
         .count();
   }
@@ -194,5 +196,11 @@ final class NodeAudit implements Audit {
                 each ->
                     each.event() instanceof Enrolment enrolment
                         && enrolment.device().equals(event.device()));
+  }
+
+  private static boolean isSanction(Placed placed) {
+    return placed.event() instanceof Revocation
+        || (placed.room().equals(EventId.VENUE)
+            && (placed.kind() == Kind.BAN || placed.kind() == Kind.RETIRE));
   }
 }

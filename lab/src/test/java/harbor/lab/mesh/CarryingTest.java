@@ -4,6 +4,7 @@ import static harbor.lab.mesh.Plan.all;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import harbor.lab.record.Line;
 import java.util.List;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +63,7 @@ class CarryingTest {
   }
 
   private static Plan morningAfter(int othersPerSecond, boolean inPockets) {
-    Plan plan = new Plan(1_000);
+    Plan plan = new Plan(1_300);
     plan.nodes("home", "home", 1);
     List<String> online = plan.nodes("o", "phone", 10);
     List<String> gateway = plan.nodes("g", "gateway", 1, 0, 0);
@@ -75,8 +76,14 @@ class CarryingTest {
     plan.befall(1, "kill", phones);
     plan.befall(400, "start", phones);
     if (inPockets) plan.befall(401, "pocket", phones.subList(0, 16));
+    // Alone, a phone can show of a room that it joins only what it had been sent.
+    plan.step(1_001, "'do': 'exit', 'cell': 'floor', 'nodes': " + phones);
+    for (int i = 0; i < 10; i++) plan.join(1_002, List.of(phones.get(5 + 2 * i)), "other" + i);
+    plan.step(1_010, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
     plan.expectCaughtUp(402, 90);
     plan.assertHolds();
+    assertThat(plan.lines(Line.Shown.class))
+        .noneMatch(shown -> shown.t() > 1_001 && shown.t() < 1_010);
     return plan;
   }
 }

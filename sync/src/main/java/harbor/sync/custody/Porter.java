@@ -133,7 +133,8 @@ public final class Porter {
     all.removeIf(way -> !way.leadsUp() && hasWayUp && (!isCutOff() || !hasSpareAir(way.lane())));
     if (!all.isEmpty() && isFarFromServers()) {
       Way one = all.get(local.random.nextInt(all.size()));
-      if (local.random.nextInt(air.copies(one.lane())) >= SPEAKERS_PER_ROUND) return;
+      if (one.lane().channel.wasLatelyFull()
+          || local.random.nextInt(air.copies(one.lane())) >= SPEAKERS_PER_ROUND) return;
       all = List.of(one);
     }
     Range range = all.isEmpty() ? null : local.held.rangeOfCargo(NEWS_MILLIS);
@@ -219,7 +220,9 @@ public final class Porter {
   /** With a server in reach, cargo takes one path. Without, everyone wants a copy. */
   private boolean mayFetchOn(Lane lane) {
     return !isFarFromServers()
-        || (!isPulling.getAsBoolean() && fetched.count() * air.copies(lane) < COPIES_PER_ROUND);
+        || (!isPulling.getAsBoolean()
+            && !lane.channel.wasLatelyFull()
+            && fetched.count() * air.copies(lane) < COPIES_PER_ROUND);
   }
 
   private void fetch(int hint, Neighbour from) {
@@ -243,7 +246,7 @@ public final class Porter {
   }
 
   private boolean hasSpareAir(Lane lane) {
-    return !air.isSwamped(lane) && !lane.isCongested() && !lane.channel.isFull();
+    return !air.isSwamped(lane) && !lane.isCongested() && !lane.channel.wasLatelyFull();
   }
 
   private boolean isFarFromServers() {

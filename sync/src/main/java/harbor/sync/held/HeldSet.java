@@ -33,6 +33,7 @@ public final class HeldSet {
   private static final byte CARGO = (byte) Stage.CARGO.ordinal();
   private static final byte DELIVERED = (byte) Stage.DELIVERED.ordinal();
 
+  private static final long UNKNOWN = -1;
   private static final int USUAL_SALT = 0;
   private static final int BLOCK = 128;
 
@@ -60,6 +61,7 @@ public final class HeldSet {
   /** Every event before this index is delivered. */
   private int deliveredTo;
 
+  private long oldestCargoClock = Long.MAX_VALUE;
   private long deliveryAt = Timers.LONG_AGO;
   private final Fading caughtUp;
   private int size;
@@ -84,6 +86,7 @@ public final class HeldSet {
     long cargoClock = oldestCargoClock();
     size = 0;
     cargoFrom = 0;
+    oldestCargoClock = Long.MAX_VALUE;
     deliveredTo = 0;
     blocksSummed = 0;
     sketch = null;
@@ -296,6 +299,11 @@ public final class HeldSet {
    * fetched with the events that need them.
    */
   public long oldestCargoClock() {
+    if (oldestCargoClock == UNKNOWN) oldestCargoClock = findOldestCargoClock();
+    return oldestCargoClock;
+  }
+
+  private long findOldestCargoClock() {
     for (int i = Math.max(firstCargo(), indexAfter(Range.positionOf(0, -1))); i < size; i++)
       if (stages[i] == CARGO) return Range.clockOf(positions[i]);
     return Long.MAX_VALUE;
@@ -348,6 +356,9 @@ public final class HeldSet {
 
   private void raise(int index, byte stage) {
     if (stages[index] >= stage) return;
+    long clock = Range.clockOf(positions[index]);
+    if (stage == CARGO && clock > 0) oldestCargoClock = Math.min(oldestCargoClock, clock);
+    else if (clock == oldestCargoClock) oldestCargoClock = UNKNOWN;
     stages[index] = stage;
     if (stage == CARGO) cargoFrom = Math.min(cargoFrom, index);
     else deliveryAt = timers.now();
