@@ -19,9 +19,12 @@ final class SpareAir implements Appetites.Air {
 
   @Override
   public int copies(Lane lane) {
-    if (lane.isBroadcast() && !lane.isSlow()) return 1;
     Port connections =
         lane.isBroadcast() ? ports.connectionsOn(lane.link.medium()) : ports.of(lane.link);
+    // A hub that has just been elected has yet to learn how slow its radio is.
+    boolean hasTree =
+        connections != null && !lane.isHurried() && connections.mesh.plan().spansAll();
+    if (lane.isBroadcast() && !lane.isSlow() && !hasTree) return 1;
     Station station = stationOf(lane);
     if (station != null && station.leavesCatchUpToConnections()) return COPIES_BESIDE_CONNECTIONS;
     return Math.max(lane.crowd.size(), connections == null ? 1 : connections.mesh.crowd());

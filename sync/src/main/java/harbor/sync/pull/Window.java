@@ -20,6 +20,9 @@ final class Window {
   private static final int URGENT_FIRST = 24;
   private static final int BACKFILL_FIRST = 4;
 
+  /** Several hops make a round trip seconds long, and a relay asks for several at once. */
+  private static final int CALM_FACTOR = 4;
+
   /** What a Bluetooth link carries in two seconds. */
   private static final int BLUETOOTH_MAX = 128;
 
@@ -46,8 +49,9 @@ final class Window {
     this.lane = lane;
     this.timers = timers;
     this.urgent = urgent;
-    this.size =
-        isRoomy(lane) || lane.isBroadcast() ? ROOMY_FIRST : urgent ? URGENT_FIRST : BACKFILL_FIRST;
+    int first =
+        (urgent ? URGENT_FIRST : BACKFILL_FIRST) * (lane.channel.wasLatelyFull() ? 1 : CALM_FACTOR);
+    this.size = isRoomy(lane) || lane.isBroadcast() ? ROOMY_FIRST : first;
   }
 
   /** Whether so few share the lane's air that a round trip costs more than a spare frame. */
