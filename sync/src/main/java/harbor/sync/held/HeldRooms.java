@@ -98,6 +98,13 @@ public final class HeldRooms {
     return VENUE <= topic && topic <= PEOPLE;
   }
 
+  /** How many events of the topic have been read from the store yet. */
+  public int countSoFar(int topic) {
+    Reading reading = readings.get(topic);
+    RoomHints hints = reading == null ? ready.get(topic) : reading.hints;
+    return hints == null ? 0 : hints.size();
+  }
+
   public boolean knows(int topic) {
     return idsByRoom().containsKey(topic);
   }

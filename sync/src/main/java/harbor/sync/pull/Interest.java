@@ -62,6 +62,7 @@ final class Interest {
   private long dueAt = Timers.LONG_AGO;
   private long gapMillis = 2 * GAP_MIN_MILLIS;
   private long busyGapMillis;
+  private boolean hasFilledGap;
   private boolean inDoubt;
   private boolean prompted;
   private boolean compared;
@@ -121,6 +122,13 @@ final class Interest {
     stranded = event.id();
     strandedAt = local.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();
     isStrandedKnown = false;
+  }
+
+  /** Somebody holds so many events of the topic. */
+  void noteClaim(int count) {
+    if (count < claimed && local.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
+    claimed = count;
+    claimedAt = local.timers.now();
   }
 
   boolean isRunning() {
@@ -241,10 +249,8 @@ final class Interest {
     round = null;
     rounds++;
     endedAt = local.timers.now();
-    if (last.sourceCount() >= claimed || local.timers.since(claimedAt) > CLAIM_MEMORY_MILLIS) {
-      claimed = last.sourceCount();
-      claimedAt = endedAt;
-    }
+    noteClaim(last.sourceCount());
+    hasFilledGap = hasGap() && (hasFilledGap || last.fetch.gained() >= Pull.BEHIND_FROM);
     reviewStranded();
     boolean isSettled =
         !last.hasFailed()
@@ -281,6 +287,8 @@ final class Interest {
   /** With no keeper in reach, a stranger's word will do. */
   private boolean isGoodEnough(Round last) {
     if (room == null || !(last instanceof Sweep sweep)) return true;
+    // A stranger that has nothing for a gap cannot say that it is filled.
+    if (hasGap() && !hasFilledGap && misses < 2 * MISSES_MAX) return false;
     return sweep.hasFoundNoLess() && (misses >= MISSES_MAX || !leadsToServer());
   }
 

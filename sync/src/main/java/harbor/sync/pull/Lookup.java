@@ -40,6 +40,8 @@ final class Lookup {
   /** Its creator names a room at once. */
   private static final int OPENING_EVENTS = 8;
 
+  private static final int COUNTED_MAX = 4_096;
+
   private final Local local;
   private final Fading steps;
 
@@ -127,16 +129,24 @@ final class Lookup {
         null);
   }
 
-  private Answer page(PageQuery query, boolean whole) {
+  private @Nullable Answer page(PageQuery query, boolean whole) {
+    int room = query.room().hint();
+    // Its count keeps the asker from taking a cache for the whole. A long room need not be counted
+    // out.
+    int count = local.rooms.countSoFar(room);
+    if (!HeldRooms.isOfTheVenue(room)
+        && local.rooms.knows(room)
+        && local.rooms.of(room) == null
+        && count < COUNTED_MAX) return null;
     Page page = whole || !hasOnlyScraps(query.room()) ? local.holdings.paging().page(query) : null;
     if (page != null) steps.add((double) STEPS_PER_READ * page.reads());
     if (page == null || page.events().size() > Answer.HINTS_MAX)
       return Answer.bare(Answer.Form.UNKNOWN, false, 0);
-    RoomHints all = local.rooms.of(query.room().hint());
+
     return new Answer(
         Answer.Form.PAGE,
         whole,
-        all == null ? 0 : all.size(),
+        count,
         List.of(),
         hintsOf(page.events()),
         List.of(),

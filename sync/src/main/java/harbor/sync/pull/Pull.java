@@ -61,6 +61,9 @@ public final class Pull {
   private final Map<PageQuery, Errand> pages = new LinkedHashMap<>();
   private final Map<PageQuery, Long> pagedAt = new Latest<>(64);
 
+  /** What pages have told of their rooms' sizes. A page may come before its room is joined. */
+  private final Map<Integer, Integer> pagedCounts = new Latest<>(64);
+
   /** By how many events each neighbour was last ahead of this node. */
   private final Map<DeviceId, Long> leads = new Latest<>(64);
 
@@ -286,6 +289,12 @@ public final class Pull {
       if (hasMoved) interests.forEach(Interest::startOver);
     }
     fetchWantedPages();
+    pagedCounts.forEach(
+        (room, count) -> {
+          Interest interest = topics.get(room);
+          if (interest != null) interest.noteClaim(count);
+        });
+    pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
     behindAt =
@@ -314,6 +323,7 @@ public final class Pull {
       if (!errand.advance()) continue;
       pages.remove(page);
       pagedAt.put(page, local.timers.now());
+      pagedCounts.put(page.room().hint(), errand.sourceCount());
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
     for (PageQuery page : wantedPages()) {
