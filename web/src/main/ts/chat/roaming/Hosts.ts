@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { HARBOR, Refusal } from "../../common/api";
+import { HARBOR, Refusal, StreamEnded } from "../../common/api";
 import {
   type Follower,
   Moved,
@@ -164,6 +164,7 @@ export class Hosts {
       if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
       if (to === this.last && !abort.signal.aborted) this.search();
+      if (failure instanceof StreamEnded) throw failure;
       throw new (to === this.last ? Error : Moved)("The host is gone.");
     } finally {
       this.underway.delete(abort);
@@ -276,7 +277,9 @@ export class Hosts {
         this.connection = result;
       };
       const tryHost = async (address: string) => {
-        if (address === askedLast && addresses.length > 1) await pause(ASKING_PATIENCE_MILLIS);
+        // One host may answer at two addresses, and must not get the page back by the other.
+        const isLastResort = address === askedLast || this.distrusted.has(address);
+        if (isLastResort && addresses.length > 1) await pause(ASKING_PATIENCE_MILLIS);
         if (address !== preferred) await pause(HEAD_START_MILLIS);
         for (let failures = 0; !over && !this.stopped; failures++) {
           try {
