@@ -62,7 +62,6 @@ final class Interest {
   private long dueAt = Timers.LONG_AGO;
   private long gapMillis = 2 * GAP_MIN_MILLIS;
   private long busyGapMillis;
-  private boolean hasFilledGap;
   private boolean inDoubt;
   private boolean prompted;
   private boolean compared;
@@ -250,7 +249,6 @@ final class Interest {
     rounds++;
     endedAt = local.timers.now();
     noteClaim(last.sourceCount());
-    hasFilledGap = hasGap() && (hasFilledGap || last.fetch.gained() >= Pull.BEHIND_FROM);
     reviewStranded();
     boolean isSettled =
         !last.hasFailed()
@@ -287,8 +285,9 @@ final class Interest {
   /** With no keeper in reach, a stranger's word will do. */
   private boolean isGoodEnough(Round last) {
     if (room == null || !(last instanceof Sweep sweep)) return true;
-    // A stranger that has nothing for a gap cannot say that it is filled.
-    if (hasGap() && !hasFilledGap && misses < 2 * MISSES_MAX) return false;
+    // A stranger cannot know what it lacks, so it closes a gap only after minutes of searching.
+    // Quick broadcasts mend whole stores, so a stranger there is believed sooner.
+    if (hasGap() && misses < (last.source.lane.isBroadcast() ? 2 : 2 * MISSES_MAX)) return false;
     return sweep.hasFoundNoLess() && (misses >= MISSES_MAX || !leadsToServer());
   }
 
