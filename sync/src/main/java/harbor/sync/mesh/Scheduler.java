@@ -20,6 +20,10 @@ final class Scheduler {
   static final long RETRY_MILLIS = 200;
 
   private static final long GAP_MIN_MILLIS = 20;
+  private static final long JAM_MEMORY_MILLIS = 3_000;
+
+  /** What all radios in range may push to their children in a jam, besides talk. */
+  private static final int JAM_BYTES_PER_SECOND = 8_000;
 
   /** For so many steps of the controller, cutting what can wait is given time to work. */
   private static final int STEPS_TO_CUT = 4;
@@ -30,6 +34,7 @@ final class Scheduler {
   private final Set<PeerSendQueue> waiting = new LinkedHashSet<>();
   private long probedAt = Timers.LONG_AGO;
 
+  private long jammedAt = Timers.LONG_AGO;
   private long backlogSentAt = Timers.LONG_AGO;
 
   Scheduler(SharedChannel channel, Timers timers) {
@@ -47,6 +52,11 @@ final class Scheduler {
   /** Whether this node can ease a congested channel by slowing a backlog, and not the talk. */
   boolean hasBacklogToCut() {
     return timers.since(backlogSentAt) < STEPS_TO_CUT * channel.stepMillis();
+  }
+
+  /** A hub in earshot shows a queue, which a phone at the edge of a floor cannot see for itself. */
+  void noteJam() {
+    jammedAt = timers.now();
   }
 
   private void serve() {
@@ -89,6 +99,11 @@ final class Scheduler {
     int bytesMax = Math.max(TURN_BYTES_MIN, queue.lane().room() * 7 / 8);
     while (bytes < bytesMax && queue.rank() == rank) bytes += queue.sendNext();
 
+    if (rank == Arrears.CATCH_UP
+        && queue.lane().isToChild()
+        && timers.since(jammedAt) < JAM_MEMORY_MILLIS)
+      queue.catchUpPausedUntil =
+          timers.now() + 1_000L * bytes * queue.lane().link.radiosInRange() / JAM_BYTES_PER_SECOND;
     waiting.remove(queue);
     waiting.add(queue);
     return bytes;
@@ -102,6 +117,7 @@ final class Scheduler {
       int rank = queue.rank();
       if (rank > bestRank || !queue.hasRoom()) continue;
 
+      if (rank == Arrears.CATCH_UP && timers.now() < queue.catchUpPausedUntil) continue;
       if (rank < bestRank) due.clear();
       bestRank = rank;
       due.add(queue);

@@ -149,13 +149,35 @@ class SchedulerTest {
   }
 
   @Test
-  void lateRepairsOfARushKeepToTheRateAndNewTalkDoesNot() {
+  void inAJammedCrowdCatchUpKeepsASmallShareAndIsQuickAgainAMinuteLater() {
     radiosInRange = 100;
+    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
+    List<Event> owed = owe(first, WANTED, 30);
+    for (int second = 0; second < 60; second++) {
+      mesh.overheardQueue(1_000);
+      bench.pass(1_000);
+      if (second == 20) assertThat(sentTo(first)).hasSizeBetween(10, 22);
+    }
+    assertThat(sentTo(first)).isEqualTo(owed);
+
+    bench.pass(60_000);
+    owe(first, WANTED, 30);
+    bench.pass(10_000);
+    assertThat(sentTo(first)).hasSize(60);
+  }
+
+  @Test
+  void lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot() {
+    radiosInRange = 100;
+    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
     Lane air = bench.broadcastLane();
     bench.local.ages.keepTimeBy(millis -> true);
-    for (int i = 0; i < 100; i++) hearOn(air, message(WANTED));
-    bench.pass(1_000);
-    assertThat(sentTo(first)).hasSizeBetween(1, 29);
+    for (int second = 0; second < 10; second++) {
+      for (int i = 0; i < 3; i++) hearOn(air, message(WANTED));
+      mesh.overheardQueue(1_000);
+      bench.pass(1_000);
+    }
+    assertThat(sentTo(first)).hasSizeBetween(1, 15);
 
     bench.local.ages.keepTimeBy(millis -> false);
     Event talk = message(WANTED);
