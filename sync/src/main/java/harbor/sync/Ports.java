@@ -151,11 +151,6 @@ final class Ports implements Attachments {
   }
 
   @Override
-  public boolean isWithheld(Event event) {
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.isWithheld(event));
-  }
-
-  @Override
   public boolean isKnownCalm(Link.Medium medium) {
     return any(medium, port -> port.channel.isKnownCalm());
   }

@@ -62,7 +62,7 @@ abstract class Station {
     server.take(want, asker);
   }
 
-  /** Whether the lane is the way between this node's basin and another. */
+  /** Whether the lane is the way between this node's tree and another network's. */
   boolean isCrossing() {
     return false;
   }

@@ -43,14 +43,6 @@ public interface Attachments {
     return false;
   }
 
-  /**
-   * Whether the crowd is behind on purpose in the event's room, as far as this node knows. Then it
-   * is not to be broadcast as catch-up.
-   */
-  default boolean isWithheld(Event event) {
-    return false;
-  }
-
   /** Whether connections on the given medium have just shown that its channel has room. */
   boolean isKnownCalm(Link.Medium medium);
 

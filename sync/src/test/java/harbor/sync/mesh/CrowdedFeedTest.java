@@ -45,6 +45,7 @@ class CrowdedFeedTest {
 
   private boolean lossless = true;
   private boolean answersPings;
+  private Link.Reliance reliance = Link.Reliance.USUAL;
   private int pathMillis;
   private int clock;
   private int sentBytes;
@@ -144,6 +145,7 @@ class CrowdedFeedTest {
   void aSlightlyLongerPathDoesNotHoldTheBacklogForGood() {
     oweABacklog();
     bytesPerSecond(90, 400);
+    topUp();
     assertThat(bytesPerSecond(30, 400)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
   }
 
@@ -152,6 +154,7 @@ class CrowdedFeedTest {
   void aMuchLongerPathDoesNotHoldTheBacklogForGood() {
     oweABacklog();
     bytesPerSecond(120, 1_000);
+    topUp();
     assertThat(bytesPerSecond(30, 1_000)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
   }
 
@@ -171,15 +174,29 @@ class CrowdedFeedTest {
     }
   }
 
+  @Test
+  void aListenerWhosePeersLackItsRoomLooksForMoreForAWhile() {
+    bench.pass(5_000);
+    mesh.seekPeers();
+    bench.pass(2_000);
+    assertThat(reliance).isEqualTo(Link.Reliance.MORE_CONNECTIONS);
+    bench.pass(65_000);
+    assertThat(reliance).isEqualTo(Link.Reliance.USUAL);
+  }
+
+  private void topUp() {
+    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
+  }
+
   /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
   private void oweABacklog() {
     answersPings = true;
     hear(first, Stands.CHILD);
     hear(first, Stands.rooms(List.of(WANTED.hint())));
     bench.pass(5_000);
-    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
+    topUp();
     bytesPerSecond(30, 0);
-    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
+    topUp();
   }
 
   /** What is sent while every frame comes so much later than at first. */
@@ -269,6 +286,11 @@ class CrowdedFeedTest {
     @Override
     public int mtu() {
       return 244;
+    }
+
+    @Override
+    public void setReliance(Reliance now) {
+      reliance = now;
     }
 
     @Override
