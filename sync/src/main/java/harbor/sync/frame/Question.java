@@ -61,7 +61,7 @@ public sealed interface Question {
 
   /**
    * A comparison has shown that you lack these. Get them from me. A hint that two of my events
-   * share is given twice.
+   * share is given twice. With none, from a parent: I have got a backlog, so compare again.
    */
   record Surplus(int topic, List<Integer> hints) implements Question {
     public static final int HINTS_MAX = 44;

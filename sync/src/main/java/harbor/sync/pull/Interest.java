@@ -65,6 +65,7 @@ final class Interest {
   private boolean inDoubt;
   private boolean prompted;
   private boolean compared;
+  private boolean hasVouchedInError;
   private int heldAtLastRound;
   private long startedAt;
 
@@ -108,7 +109,7 @@ final class Interest {
   }
 
   /** Something may have been missed just now, so it is compared soon. */
-  private void prompt() {
+  void prompt() {
     inDoubt = true;
     prompted = true;
     long rested = endedAt + (PROMPTED_GAP_MILLIS << Math.min(misses, MISSES_MAX));
@@ -128,6 +129,13 @@ final class Interest {
     if (count < claimed && local.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
     claimed = count;
     claimedAt = local.timers.now();
+  }
+
+  /** Whether it has just got a backlog, after passing for whole. True only once. */
+  boolean takeCorrection() {
+    boolean is = hasVouchedInError && misses == 0;
+    hasVouchedInError &= !is;
+    return is;
   }
 
   boolean isRunning() {
@@ -261,6 +269,7 @@ final class Interest {
     else if (witness == last.source) witness = null;
     unvouched =
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
+    hasVouchedInError |= compared && last.fetch.gained() >= Pull.BEHIND_FROM;
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();

@@ -297,6 +297,10 @@ public final class Pull {
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
+    topics.forEach(
+        (topic, interest) -> {
+          if (interest.takeCorrection()) rouseSubscribers(topic);
+        });
     behindAt =
         interests.stream().anyMatch(Interest::isBehind) ? local.timers.now() : Timers.LONG_AGO;
   }
@@ -315,6 +319,12 @@ public final class Pull {
 
   private boolean mayLackRooms() {
     return host.isPartial() || isUnproved() || (local.startedEmpty && host.isReconciling());
+  }
+
+  /** Members who are equally behind vouch for each other, so the first to learn better tells. */
+  private void rouseSubscribers(int topic) {
+    for (Neighbour child : routes.subscribers(topic))
+      queries.askOnly(child, new Question.Surplus(topic, List.of()), answer -> {});
   }
 
   private void fetchWantedPages() {
@@ -350,6 +360,12 @@ public final class Pull {
 
     @Override
     public boolean accepts(Question.Surplus surplus, Neighbour from) {
+      if (surplus.hints().isEmpty() && from == routes.upstream()) {
+        Interest interest = topics.get(surplus.topic());
+        if (interest != null) interest.prompt();
+        else rouseSubscribers(surplus.topic());
+        return true;
+      }
       if (!local.isServer && !topics.containsKey(surplus.topic())) return false;
       if (!local.canStore() || !transfers.hasRoomFor(from)) return true;
       RoomHints mine = local.rooms.of(surplus.topic());
