@@ -90,9 +90,10 @@ public final class HeldSet {
     deliveredTo = 0;
     blocksSummed = 0;
     sketch = null;
-    hintSet = new HintSet();
+    holdings.forEach((clock, id) -> insertListing(size, Range.positionOf(clock, id.hint()), id));
+    hintSet = new HintSet(size);
     sharedHints = new HintSet();
-    holdings.forEach((clock, id) -> insert(size, Range.positionOf(clock, id.hint()), id));
+    for (int i = 0; i < size; i++) addUnlisted(hints[i]);
     sort();
     carryFrom(cargoClock);
   }

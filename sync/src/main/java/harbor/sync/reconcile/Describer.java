@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class Describer {
   private static final int LISTINGS_MAX = 48;
 
+  /** Their names fit in the room that an asker has when it asks. */
+  private static final int LISTINGS_PER_PAGE = 10;
+
+  private static final int PAGED_FROM_EVENTS = 10_000;
   private static final int SKETCH_SLACK = 14;
   private static final double LONG_ANSWER_ROUND_TRIPS = 2.2;
   private static final int PARTS = 8;
@@ -123,9 +127,21 @@ public final class Describer {
     appetites.heard(ask.appetite(), asker);
     long deficit = ask.count() - (long) held.count(ask.range());
     if (!appetites.mends(asker, ask.range(), deficit)) decline(ask.range());
+    else if (isPaged(lane, -deficit) && ask.count() < -deficit / 2) answerWithPage(ask, asker);
     else if (ask.brief() || (ask.range().from() == 0 && appetites.allowsOnlySketches(asker)))
       answerBriefly(Math.abs(deficit));
     else answerInFull(ask, asker);
+  }
+
+  /** Whether one who lacks so many gets their names a page at a time, as fast as it asks. */
+  static boolean isPaged(Lane lane, long lacking) {
+    return lane.isStream() && lacking > PAGED_FROM_EVENTS;
+  }
+
+  private void answerWithPage(Item.Ask ask, Neighbour asker) {
+    lane.offers.notePage();
+    if (lane.queuedBytes(Priority.RECONCILIATION) == 0)
+      list(ask.range(), asker, List.of(), LISTINGS_PER_PAGE);
   }
 
   /** The digest shows the asker what this node has seen: that the difference is to be let go. */
@@ -170,7 +186,7 @@ public final class Describer {
     answered.add(new Answered(range, local.timers.now()));
     // Where many differ, naming them all costs little beside the events, and saves round trips.
     if (lists) {
-      list(range, asker, deputies(surplus, asker));
+      list(range, asker, deputies(surplus, asker), LISTINGS_MAX);
     } else {
       divide(range);
     }
@@ -189,14 +205,14 @@ public final class Describer {
     for (Range range : owed) count += held.count(range);
     Neighbour asker = Objects.requireNonNull(owedTo);
     List<Neighbour> deputies = deputies(count, asker);
-    for (Range range : owed) list(range, asker, deputies);
+    for (Range range : owed) list(range, asker, deputies, LISTINGS_MAX);
     owed.clear();
   }
 
-  private void list(Range range, Neighbour asker, List<Neighbour> deputies) {
+  private void list(Range range, Neighbour asker, List<Neighbour> deputies, int listingsMax) {
     if (!deputies.isEmpty()) delegatedAt = local.timers.now();
     Range rest = lane.budget.isShortOfNames() ? randomTail(range) : range;
-    for (int i = 0; i < LISTINGS_MAX; i++) {
+    for (int i = 0; i < listingsMax; i++) {
       Range part = held.head(rest, hintsPerListing);
       if (!hasJustListed(part)) {
         if (!lane.budget.affordsNames(LISTING_OVERHEAD_BYTES + 4 * held.count(part))) return;

@@ -9,6 +9,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The ranges in which this node differs from one neighbour, and has yet to learn how. */
@@ -16,6 +17,7 @@ final class Inquiry {
   private static final int RANGES_MAX = 64;
   private static final int TRIES_MAX = 5;
   private static final int ON_ORDER_MIN = 64;
+  private static final long ROOM_REVIEW_MILLIS = 10;
 
   private final Neighbour speaker;
   private final Local local;
@@ -36,6 +38,11 @@ final class Inquiry {
 
   /** A sketch may yet settle it. */
   private boolean brief;
+
+  private boolean wantsPage;
+
+  /** Where the last page that was wanted begins. */
+  private long pagedFrom = -1;
 
   private boolean answered;
   private int tries;
@@ -60,11 +67,15 @@ final class Inquiry {
    */
   void differs(Range range, boolean slight, boolean behind, boolean fitsSketch) {
     if (!hasAsked() && open.stream().anyMatch(each -> each.covers(range))) return;
+    // A digest of everything must not send it back to the first page.
+    if (isPaging() && isOpen() && range.from() < open.get(0).from()) return;
     boolean fresh = open.isEmpty();
     boolean narrows = open.stream().anyMatch(each -> each.covers(range) && !each.equals(range));
     subtract(range);
     if (open.size() < RANGES_MAX) open.add(range);
     if (fresh) {
+      wantsPage = false;
+      pagedFrom = -1;
       tries = 0;
       deferrals = 0;
       answered = false;
@@ -74,6 +85,19 @@ final class Inquiry {
     personal = slight;
     farBehind = (farBehind && !fresh) || (behind && !slight);
     if (fresh || narrows) turn.after(speaker.lane.bulkRoundTripMillis() / 8 + turnMillis());
+  }
+
+  /** As soon as there is room for it, so that a long catch-up goes at the pace of this node. */
+  void askForNextPage() {
+    open.sort(Comparator.comparingLong(Range::from));
+    if (open.isEmpty() || (isPaging() && !wantsPage && open.get(0).from() == pagedFrom)) return;
+    pagedFrom = open.get(0).from();
+    wantsPage = true;
+    turn.within(0);
+  }
+
+  boolean isPaging() {
+    return wantsPage || (pagedFrom >= 0 && hasJustAsked());
   }
 
   boolean awaitsSketch() {
@@ -158,11 +182,15 @@ final class Inquiry {
         && !leads
         && !idle) open.clear();
     if (open.isEmpty()) return;
+    if (wantsPage && !fetcher.hasRoomForCatchUp()) {
+      turn.after(ROOM_REVIEW_MILLIS);
+      return;
+    }
     if (fetcher.hasRoomForCatchUp() || doubt.isGrave()) {
       tries++;
       askedAt = local.timers.now();
       deferrals = 0;
-      for (Range range : brief ? open.subList(0, 1) : open) {
+      for (Range range : brief || wantsPage ? open.subList(0, 1) : open) {
         Item ask =
             new Item.Ask(
                 speaker.address(),
@@ -177,6 +205,7 @@ final class Inquiry {
           speaker.lane.sendAgain(ask);
       }
     }
+    wantsPage = false;
     awaitAnswer();
   }
 

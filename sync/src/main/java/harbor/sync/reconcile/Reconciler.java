@@ -37,6 +37,10 @@ public final class Reconciler {
   private static final long STRANGER_MILLIS = 10_000;
   private static final int FEW_TO_OFFER = 3;
   private static final long SUSPICION_GAP_MILLIS = 20_000;
+
+  /** A listing is not compared name by name with a range in which more than this are held. */
+  private static final int COMPARED_MAX = 65_536;
+
   private static final int INQUIRIES_MAX = 16;
   private static final int INQUIRIES_WHILE_FULL_MAX = 4;
 
@@ -287,6 +291,10 @@ public final class Reconciler {
   public boolean heard(Item.Listing listing, Neighbour speaker) {
     Lane lane = speaker.lane;
     boolean leads = !lane.isBroadcast() || local.self().equals(listing.asker());
+    if (held.count(listing.range()) > COMPARED_MAX) {
+      takeFromOneFarBehind(listing, speaker, leads);
+      return false;
+    }
     List<Integer> mine = held.hints(listing.range());
     Set<Integer> lacking = new LinkedHashSet<>(listing.hints());
     mine.forEach(lacking::remove);
@@ -327,6 +335,17 @@ public final class Reconciler {
       }
     }
     return returns;
+  }
+
+  /** It is offered nothing, since the next digest makes it ask, a part at a time. */
+  private void takeFromOneFarBehind(Item.Listing listing, Neighbour speaker, boolean leads) {
+    Set<Integer> lacking = new LinkedHashSet<>(listing.hints());
+    lacking.removeIf(held::hasHint);
+    follow(listing.range(), speaker, leads, lacking.size());
+    for (int hint : lacking) {
+      want(hint, speaker, listing.deputy(), 0);
+      shortfall.named(hint, speaker);
+    }
   }
 
   public void heard(Item.Sketch sketch, Neighbour speaker) {
@@ -451,6 +470,7 @@ public final class Reconciler {
 
   private static void offer(Collection<Integer> surplus, Lane lane, boolean leads) {
 
+    if (lane.offers.isPeerPaging()) return;
     for (int hint : surplus) if (!lane.offers.addIfAffordable(hint)) break;
     if (leads) lane.offers.hurry();
   }
@@ -521,6 +541,12 @@ public final class Reconciler {
     return inquiry != null && inquiry.isOpen();
   }
 
+  /** Whether this node is far behind the neighbour, and gets its names a page at a time. */
+  public boolean isPagingFrom(Neighbour neighbour) {
+    Inquiry inquiry = inquiries.get(neighbour);
+    return inquiry != null && inquiry.isOpen() && inquiry.isPaging();
+  }
+
   public boolean isInquiring() {
     for (Inquiry inquiry : inquiries.values()) if (inquiry.isOpen()) return true;
     return false;
@@ -553,6 +579,7 @@ public final class Reconciler {
         slight,
         deficit > 0,
         fitsSketch);
+    if (Describer.isPaged(speaker.lane, deficit)) inquiry.askForNextPage();
   }
 
   /** A full node will never agree with anyone, but may hold what nobody else does. */
