@@ -13,7 +13,9 @@ class OpenBugsTest {
   @Test
   @ExpectedToFail(value = "Too many hubs repeat each event", withExceptions = AssertionError.class)
   void aWideHallSendsAtMostThreeTimesTheMessageBytes() throws IOException {
-    assertThat(Trial.findings(read("wide-hall"))).isEmpty();
+    Scenario hall = read("wide-hall");
+    assertThat(Trial.findings(hall)).isEmpty();
+    for (int seed = 2; seed <= 8; seed++) assertThat(Trial.findings(hall.withSeed(seed))).isEmpty();
   }
 
   @Test

@@ -19,6 +19,7 @@ public final class Rush {
   private final Timers timers;
   private final Fading talk;
   private long seenAt = Timers.LONG_AGO;
+  private long suppliedAt = Timers.LONG_AGO;
   private List<Neighbour> suppliers = List.of();
 
   Rush(Lane lane, Timers timers) {
@@ -49,6 +50,7 @@ public final class Rush {
   /** Sets the hubs that this node cannot do without. A leaf has one. */
   public void relyOn(List<Neighbour> hubs) {
     suppliers = hubs;
+    if (wasSeenWithin(WAKE_MILLIS) && isSupplied()) suppliedAt = timers.now();
   }
 
   /** Whether this node should complete that sender's parcels of a rush. */
@@ -64,6 +66,15 @@ public final class Rush {
     if (!wasSeenWithin(WAKE_MILLIS)) return false;
     if (!lane.isSpeaker()) return isSupplied();
     return source.isParcellingRush() && !lane.ledger.wasAiredWithin(WAKE_MILLIS, hint);
+  }
+
+  /**
+   * After a rush a leaf's parent has all of it, and is heard better than whoever named an event.
+   */
+  public Neighbour inPlaceOf(Neighbour source) {
+    return lane.isSpeaker() || suppliers.isEmpty() || timers.since(suppliedAt) > WAKE_MILLIS
+        ? source
+        : suppliers.get(0);
   }
 
   private boolean isSupplied() {

@@ -12,6 +12,7 @@ import harbor.sync.lane.Rush;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +38,17 @@ final class Overflow {
   private static final int ROOMS_MAX = 16;
   private static final int PUT_OFF_MAX = 64;
   private static final long LULL_MILLIS = 1_000;
+  private static final long PRELUDE_MILLIS = 5_000;
   private static final double URGENT_PER_SECOND_MAX = 1;
+
+  private record Live(Arrival arrival, long atMillis) {}
 
   private final Lane lane;
   private final Local local;
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
   private final Fading quietTalk;
   private final List<Arrival> putOff = new ArrayList<>(0);
+  private final ArrayDeque<Live> prelude = new ArrayDeque<>(0);
   private long putOffSince;
   private long overflowedAt = Timers.LONG_AGO;
 
@@ -76,6 +81,23 @@ final class Overflow {
     }
     if (overflows) overflowedAt = local.timers.now();
     return overflows ? Way.PARCEL : Way.LIVE;
+  }
+
+  /** The talk has been repeated as it came. */
+  void noteLive(Arrival arrival) {
+    prelude.add(new Live(arrival, local.timers.now()));
+    while (local.timers.since(prelude.element().atMillis) > PRELUDE_MILLIS) prelude.remove();
+  }
+
+  /**
+   * What went live as a heavy rush began. Its mixes stop when the parcels start, so it goes in them
+   * too, and a leaf that completes its parent's parcels lacks nothing.
+   */
+  List<Arrival> takePrelude() {
+    if (!lane.rush.isHeavy() || lane.isSlow()) return List.of();
+    List<Arrival> all = prelude.stream().map(Live::arrival).toList();
+    prelude.clear();
+    return all;
   }
 
   /** The home server's receipts wait for a heavy rush to ebb. Returns whether this one does. */

@@ -114,13 +114,21 @@ final class Term {
     Set<Speaker> substitutes = substitutes();
     // Lost frames would pass for consent.
 
-    if (substitutes.isEmpty() || (lane.isCongested() && hasOwnLeaves()) || lane.isBusy()) {
+    if (substitutes.isEmpty()
+        || (lane.isCongested() && hasOwnLeaves())
+        || lane.isBusy()
+        || isRelayingRush()) {
       noticeEndsAt = Timers.NEVER;
     } else if (noticeEndsAt == Timers.NEVER && isTimeToTry(substitutes)) {
       substitutesTried = substitutes;
       noticeEndsAt = local.timers.now() + NOTICE_ROUND_TRIPS * lane.roundTripMillis() + 1_000;
     }
     return local.timers.now() >= noticeEndsAt;
+  }
+
+  /** Leaves that lose their hub now would have to complete the parcels of one further away. */
+  private boolean isRelayingRush() {
+    return lane.rush.isHeavy() && !lane.isCongested() && !election.keepsSpares();
   }
 
   private boolean hasLostToRival() {
