@@ -174,6 +174,8 @@ public final class DaysBenchmark {
         "From a kill to the first sync: %s s, against %s s",
         Report.spread(full), Report.spread(empty));
     report.figure("with all stored", " s", 2, Report.median(full));
+    report.figure(
+        "with all stored / with nothing", "x", 2, Report.median(full) / Report.median(empty));
     report.figure("resident", " MiB", 100, restartPeakBytes / 0x1p20);
   }
 
