@@ -96,6 +96,7 @@ class FarBehindIT extends CrowdTest {
     hall.slowTo(Integer.MAX_VALUE);
     String newest = "v3/rooms/" + RunningNode.id(room) + "/messages?dir=b&limit=1";
     Shell.await("the gap closes", () -> !ana.node().call("GET", newest, "").has("chat.harbor.gap"));
+    Assertions.assertThat(ana.node().texts(room)).hasSize(MESSAGES + 3);
     tab.button("Search again").click();
     assertThat(unsearched).hasCount(0);
     assertThat(tab.find(AriaRole.LIST, "Results")).containsText("Remark 6000");
