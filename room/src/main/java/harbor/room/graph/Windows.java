@@ -14,13 +14,8 @@ import org.jspecify.annotations.Nullable;
  * gap. No verdict in a window depends on what such a link leads to, since links go back in time.
  */
 public final class Windows {
-  private final EventStore store;
   private final Map<EventId, OrderKey> starts = new TreeMap<>();
   private final Map<EventId, Set<Integer>> doubted = new TreeMap<>();
-
-  public Windows(EventStore store) {
-    this.store = store;
-  }
 
   /** A live view, by room. */
   public Map<EventId, OrderKey> starts() {
