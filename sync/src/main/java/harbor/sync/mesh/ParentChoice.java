@@ -106,7 +106,7 @@ final class ParentChoice {
       return timers.since(bestRootAt) < (ROUND_TRIPS_FOR_A_ROOT + turn) * roundTripMillis;
     }
     bestRootAt = timers.now();
-    long gain = (parent.cost() - best.cost() + 1) / 2;
+    long gain = (parent.cost() - best.cost() + 1L) / 2;
     int wait = ROUND_TRIPS_FOR_A_SHORTCUT + 2 * ROUND_TRIPS_PER_HOP * best.stand().depth();
     return timers.since(bestPathAt) * gain * gain < wait * roundTripMillis;
   }
