@@ -138,7 +138,8 @@ final class Lookup {
         && local.rooms.knows(room)
         && local.rooms.of(room) == null
         && count < COUNTED_MAX) return null;
-    Page page = whole || !hasOnlyScraps(query.room()) ? local.holdings.paging().page(query) : null;
+    Page page =
+        local.isServer || !hasOnlyScraps(query.room()) ? local.holdings.paging().page(query) : null;
     if (page != null) steps.add((double) STEPS_PER_READ * page.reads());
     if (page == null || page.events().size() > Answer.HINTS_MAX)
       return Answer.bare(Answer.Form.UNKNOWN, false, 0);
