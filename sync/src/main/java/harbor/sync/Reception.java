@@ -13,15 +13,13 @@ import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.Appetites;
 import java.util.Objects;
 
 /** Takes each frame apart, and hands its items to the parts of sync that they are for. */
 final class Reception {
   private static final int BACKLOG_FROM = 8;
-
-  /** So many take over half a minute of a Bluetooth link, so their order matters. */
-  private static final int FAR_BEHIND_FROM = 3_000;
 
   /** The parts that see events to safety. */
   record Custody(
@@ -177,7 +175,7 @@ final class Reception {
       // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
       if (from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary))
         gatherer.reconciler.heard(summary, from);
-      if (gatherer.reconciler.missingCount() >= FAR_BEHIND_FROM) gatherer.pull.compareAll();
+      if (gatherer.reconciler.missingCount() >= Pull.FAR_BEHIND_FROM) gatherer.pull.compareAll();
     } else if (item instanceof Item.Listing listing) {
       if (gatherer.reconciler.heard(listing, from))
         station.describer.listInReturn(listing.range(), from);

@@ -41,6 +41,9 @@ public final class Pull {
   /** Fewer are most likely talk that is on its way. */
   static final int BEHIND_FROM = 8;
 
+  /** So many take over half a minute of a Bluetooth link, so their order matters. */
+  public static final int FAR_BEHIND_FROM = 3_000;
+
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
   private static final long PAGE_RETRY_MILLIS = 2_000;
@@ -104,10 +107,12 @@ public final class Pull {
 
   /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
   public void heard(Item.Summary summary, Neighbour from) {
-    if (local.isServer || !host.isPartial()) return;
+    if (local.isServer || !(host.isPartial() || local.startedEmpty)) return;
     long lead = 0;
     for (Item.Digest digest : summary.digests())
       lead += digest.count() - (long) local.held.count(digest.range());
+    if (local.startedEmpty && lead >= FAR_BEHIND_FROM) from.lane.noteStartedFarBehind();
+    if (!host.isPartial()) return;
     Long before = leads.put(from.device, lead);
     if (before == null || before < lead) interests.forEach(Interest::hasten);
   }

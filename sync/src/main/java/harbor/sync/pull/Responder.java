@@ -106,11 +106,15 @@ final class Responder {
 
   void heard(Item.Query query, Neighbour asker) {
     forgetOld();
+    if (query.urgent()) greet(asker);
     Key key = new Key(asker, query.tag());
     Case known = cases.get(key);
     if (known != null && known.query.question().equals(query.question())) {
       known.query = query;
-      if (local.timers.since(known.repliedAt) > asker.lane.roundTripMillis() / 2) send(known);
+      if (local.timers.since(known.repliedAt) <= asker.lane.roundTripMillis() / 2) return;
+      send(known);
+      if (query.urgent() && query.partsHeld() != 0 && Window.isRoomy(asker.lane))
+        asker.lane.doAgain(() -> send(known));
       return;
     }
     if (openCounts.getOrDefault(asker.lane, 0) >= OPEN_PER_LANE_MAX) return;
@@ -129,6 +133,14 @@ final class Responder {
     } else {
       reply(fresh, Answer.bare(Answer.Form.SAME, false, 0), false);
     }
+  }
+
+  /** A newcomer's first post would otherwise wait a round trip for its enrolment. */
+  private void greet(Neighbour asker) {
+    if (local.held.size() >= Pull.FAR_BEHIND_FROM
+        && Window.isRoomy(asker.lane)
+        && local.holdings.enrolments(asker.device).isEmpty())
+      asker.lane.send(Priority.CONTROL, new Item.WhoIs(asker.address(), List.of(asker.device)));
   }
 
   void review() {
