@@ -49,6 +49,7 @@ A relay also fetches a page before it is asked, among a few neighbours. That sho
   The highest count now stands for two minutes, and a stranger closes a gap only after eight sweeps. Eight on broadcasts too took one venue from 5 s to 285 s, so there it is two.
 - **Ending a sweep at the first event that does not come.** One need that its holder lacked stopped a room for good.
 - **Dropping the newcomer's doubled frames** with the tour. Seven first posts in 200 then took over 17 s. They are back, and a keeper asks a newcomer for its enrolment at its first query.
+  One in 10,000 still took 20.3 s, behind parcels that mended its store, so those now wait for its first 20 s.
 - **Higher targets of delay,** 3.5 and 2.2 for 2.5 and 1.2: 52 s for 47 in `late-arrival`, and 143 s for 131 in `real-phones`.
 - **Giving up a sweep after 5 s without progress** ([patch](the-pull-stalls.patch)). The tail of `overnight` is queries that take 20 to 45 s to fail. The p90 went from 36 s to 32 on one seed, and from 52 to 57 on another.
 - **A thin channel that twelve phones jam** (`StrainedConnectionsTest`). The old code misses its ten minutes on 8 of 48 other seeds. The pull missed on 13 of 16, and with no sweeps at all the rest missed on 7.

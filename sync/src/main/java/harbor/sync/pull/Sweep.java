@@ -185,7 +185,9 @@ final class Sweep extends Round {
     int count = mine.count(stretch.range);
     boolean opens = !opened;
     long needed =
-        stretch.differences == 0 ? OPENING_SUMS : stretch.differences * 5L / 4 + SPARE_SUMS;
+        stretch.differences == 0
+            ? OPENING_SUMS
+            : stretch.differences * 5L / 4 + (stretch.lead == 0 ? OPENING_SUMS : SPARE_SUMS);
     boolean fitsSums = stretch.differences < Question.Compare.SUMS_MAX;
     boolean lists =
         count <= (long) LISTED_PER_NEWS * stretch.differences && (!fitsSums || count < needed);
