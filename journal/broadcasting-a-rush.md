@@ -55,6 +55,21 @@ One pair in a hundred is missed by both the reader and the hub, and waits over 4
 
 The wait is bought with air, within the promised 3×. `rejoin` pays the same, from 3.5× to 3.9×, and its p99 falls from 11 s to 6.5. Runs of four losses cost 2.9 to 3.0×, against 3.0 to 3.2×.
 
+## Tails that were mended later
+
+| Change | Gain |
+| --- | --- |
+| The talk that went live as the rush began is parcelled too. A leaf finishes a parcel that it has asked for, and afterwards asks its parent by name | `keynote-hall`, seeds 11 and 12: from 49 and 29 s to 27 and 12 s |
+| A hub gives no notice in a heavy rush | Seed 13: from 57 s to 35 s, with other changes between |
+| No shortcut is elected once a rush is heavy, and no weak link between hubs is dropped | Seed 15: 38 s before, 77 s with the first alone, and 37 s with both. No gain was shown |
+| A bridge takes back a silent deputy's events at once, and asks each deputy three times | `HallsTest`'s long catch-up, on 27 seeds: a mean of 8.7 s against 9.7, and 12.9 s at worst against 13.3 |
+| Deputies for what a gateway gets from the internet | None, so it was dropped |
+
 ## Not reached
+
+**`keynote-hall` does not hold 20 s on seven seeds of eight.** The last runs of seeds 1 to 8 took 11 to 15 s, but most of those had guided the work. With the pull merged in, seeds 11 to 17 took 27, 12, 35, 11, 37, 67 and 62 s, at 1.5 to 3.2×, on builds a few changes apart.
+In the four misses that were traced, the election had not settled when the rush began, 70 s after the phones started. Either a corner had no near hub, or hubs were elected and resigned in the middle of it. On seeds 15 to 17, all but two to four phones were level within 20 s.
+Left to try: let a new hub send a burst of small frames, so that its links are known before they are needed; and let a weak leaf pull from a neighbour.
+
 
 In `rejoin` the parcels are over after 13 s, and in `rejoin-bridge` after 49. The rest is rounds of comparing, after lost listings and requests, which this change does not touch.
