@@ -154,7 +154,7 @@ class NewcomerTest {
   @EnumSource
   void whatIsSaidMeanwhileIsShownLongBeforeTheRestHasCome(Link.Mode mode) {
     Visit visit = BENCHMARK.arrive(mode, 1);
-    Session room = PAST.rooms.get(1);
+    Session room = PAST.rooms.get(0);
     List<EventId> talk = PAST.newestTalk(room.id(), 50);
     visit.act(room.id(), new Action.Join());
     double saidAt = visit.awaitShown(visit.visitor, talk) + 30;
