@@ -117,6 +117,12 @@ final class Bearings implements Routes {
   }
 
   @Override
+  public boolean isPushedUnderLoad() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    return connections != null && connections.mesh.isPushedUnderLoad();
+  }
+
+  @Override
   public void seekPeers() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
     if (connections != null && !connections.channel.wasLatelyJammed()) connections.mesh.seekPeers();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,12 @@ final class Arrears {
   /** Returns whether it was among the room's catch-up. */
   boolean removeCatchUp(int hint, int room) {
     return remove(hint, new Line(room, Sort.CATCH_UP));
+  }
+
+  void keepOnly(IntPredicate rooms) {
+    keys.removeIf(line -> !rooms.test(line.room()));
+    lines.keySet().retainAll(keys);
+    count = lines.values().stream().mapToInt(Set::size).sum();
   }
 
   void remove(int hint) {

@@ -99,6 +99,10 @@ final class Feed {
         && local.timers.since(caughtUpAt) < FLOW_MILLIS;
   }
 
+  boolean isPushedUnderLoad() {
+    return tree.hasRoutes() && topics.isHeavy() && isFlowing();
+  }
+
   boolean isIdle(Partner partner) {
     return !tree.hasRoutes()
         && tree.isInside()

@@ -133,7 +133,13 @@ public final class Partner {
 
   /** Whether more is said in rooms that the peer does not want than spare air carries. */
   public boolean isOutrunByOtherRooms() {
-    return queue.isOutrunByOtherRooms();
+    Topics topics = mesh.tree.topics;
+    // After heavy talk on lossy connections, each of six peers would offer the same backlog.
+    boolean isLeftOut =
+        mesh.tree.hasRoutes()
+            && topics.mayHaveLeftBacklog()
+            && (topics.leavesNoAir() || (!tie.isFeeding() && isInTree() && tie.heard().isInside()));
+    return isLeftOut || queue.isOutrunByOtherRooms();
   }
 
   public boolean isCrossing() {
@@ -280,7 +286,8 @@ public final class Partner {
   private void heard(Item.Subscribe change) {
     boolean wantedAll = tie.demand().wantsAll();
     Set<Integer> added = tie.take(change);
-    boolean wantsRest = !wantedAll && tie.demand().wantsAll();
+    if (wantedAll && !tie.demand().wantsAll() && mesh.tree.hasRoutes()) queue.dropUnwanted();
+    boolean wantsRest = !wantedAll && tie.demand().wantsAll() && !mesh.tree.hasRoutes();
     if (tie.isFeeding() && (wantsRest || !added.isEmpty()))
       recall(room -> wantsRest || added.contains(room));
     mesh.tree.reviewSoon();

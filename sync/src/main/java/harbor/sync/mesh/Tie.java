@@ -141,6 +141,7 @@ final class Tie {
     if (overloadedAt >= toldAt
         && !partner.lane.link.isLossless()
         && mine.isInside()
+        && feeding
         && local.timers.since(toldAt) > REPEAT_MILLIS) {
       subscriber.renew();
       tell.within(0);

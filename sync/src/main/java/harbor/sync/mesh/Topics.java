@@ -36,6 +36,7 @@ final class Topics {
   private static final double RUSH_PER_SECOND = 4;
 
   private static final long RUSH_SPAN_MILLIS = 3_000;
+  private static final long RUSH_WAKE_MILLIS = 150_000;
   private static final long CATCH_UP_MILLIS = 30_000;
   private static final int ROOMS_MAX = 256;
 
@@ -51,6 +52,7 @@ final class Topics {
   private final ArrayDeque<Passed> passed = new ArrayDeque<>();
   private @Nullable Set<Integer> own;
 
+  private long rushAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long backlogAt = Timers.LONG_AGO;
 
@@ -79,6 +81,7 @@ final class Topics {
     if (passed.size() > PASSED_MAX) passed.remove();
     Fading inRoom = talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS));
     inRoom.add(1);
+    if (!isCalm(room)) rushAt = local.timers.now();
     if (!own().contains(room)) foreignTalk.add(1);
     boolean wasHeavy = isHeavy();
     if (foreignTalk.perSecond() > HEAVY_PER_SECOND) heavyAt = local.timers.now();
@@ -118,6 +121,12 @@ final class Topics {
   /** The node is still taking in a backlog, or passing one on. */
   void noteBacklog() {
     if (isHeavy()) backlogAt = local.timers.now();
+  }
+
+  /** Whether heavy talk goes on, or the backlog of a rush may still be on its way. */
+  boolean leavesNoAir() {
+    return local.timers.since(heavyAt) < RUSH_SPAN_MILLIS
+        || (isHeavy() && local.timers.since(rushAt) < RUSH_WAKE_MILLIS);
   }
 
   boolean isHeavyNow() {

@@ -24,4 +24,9 @@ public interface Routes {
 
   /** None of them has been of use, so the radio should dial others. */
   void seekPeers();
+
+  /** Whether a parent is pushing heavy talk, or its backlog, over connections that lose frames. */
+  default boolean isPushedUnderLoad() {
+    return false;
+  }
 }
