@@ -122,7 +122,10 @@ final class Sweep extends Round {
     boolean isKnown = local.rooms.knows(topic);
     if (mine == null && isKnown) return false;
     boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
-    if (room != null && !paged && (isFresh || stretches.element().lead > PAGED_FROM)) {
+    // In a rush the source has holes of its own, so no page of its is whole.
+    boolean isFarBehind =
+        stretches.element().lead > PAGED_FROM && !means.routes().isPushedUnderLoad();
+    if (room != null && !paged && (isFresh || isFarBehind)) {
       paged = true;
       Question newest = new Question.PageOf(PageQuery.newest(room, PAGE_MESSAGES));
       page = new Errand(means, source, reach, newest, true);
