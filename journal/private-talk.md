@@ -46,6 +46,7 @@ What went wrong on the way:
 - The test of that then showed each honest member signing 256 grants for one flood, which would have spent their allowances. A device that did not write under an epoch now stops at 32.
 - 25 random histories passed, and 400 found two faults. In seed 49 an epoch's maker had lost her own invitation, and her shares were passed over. In seed 51 a restored device derived an old secret again and published it later, so a member who was invited in between was granted older talk. The time now goes into the secret.
   The 400 then had 53,888 readings at once, 2,359 by a grant, 1,014 by someone overlooked, and 16,241 that were rightly denied to a former or later member.
+- An attack by a second model, which had written none of this, found what the histories had not, since they then changed no levels. An overlooked invitee was granted an epoch, a concurrent demotion then felled her invitation, and the audience was again the one that the epoch had been made for. She read all new talk. The digest now covers events of any verdict, and so never repeats.
 
 ## 10,000 messages in a browser
 
@@ -62,3 +63,5 @@ Opening 10,000 short posts takes 145 ms in Node.js once it is warm, of which the
 ## Left open
 
 There is no forward secrecy. A room's name and topic are plain, since settings are acts that an invitation must show. Signing out revokes nothing, so dead devices stay in each audience. A browser checks the signatures of shares, and not of each post.
+
+`small-rooms` has not yet kept its promises with its 300 rooms sealed. One seed was run, on an early version of the pull that missed the same seven checks without sealing. Plain and sealed, the p90 was 13 and 11 s, the p99 31 and 52 s, a newcomer's newest talk took 107 and 151 s, and 14 and 18 messages were undelivered.
