@@ -97,8 +97,13 @@ final class Topics {
     return hints;
   }
 
+  /** Since the last talk, or else since the start. */
+  long silentMillis() {
+    return local.timers.since(passed.isEmpty() ? local.startedAt : passed.getLast().atMillis());
+  }
+
   boolean isTalking() {
-    return !passed.isEmpty() && local.timers.since(passed.getLast().atMillis()) < CATCH_UP_MILLIS;
+    return !passed.isEmpty() && silentMillis() < CATCH_UP_MILLIS;
   }
 
   Set<Integer> own() {
