@@ -38,7 +38,7 @@ Only the first and the last were built.
 | Compare from a mark before which a gateway has everything | One hours-old message, or one slow clock, moves the mark back, and the whole backlog since then falls due |
 | **Judge each digest by the size of its difference, and carry the rest by offers** | Chosen. It needs no clock, and small venues work as before: with this change alone, 1,229 of the 1,235 tests of sync and node passed, after those of the deleted parts had been rewritten |
 
-`Flood`, `Behind`, `AirShare`, `Unreported` and two of the four ranks of a feed are gone. The whole-store reconciler stays, since servers need it and since it is what gives forty returning phones one broadcast between them.
+`Flood`, `Behind`, `AirShare`, `Unreported` and two of the four ranks of a feed are gone. Of `AirShare` one rule is left: while a hub shows a queue, pushed catch-up keeps to a small share. The whole-store reconciler stays, since servers need it and since it is what gives forty returning phones one broadcast between them.
 With cargo and the search for receipts, this change adds more lines than it deletes.
 
 ## What each change gained
@@ -57,7 +57,15 @@ The late ends were an older fault, which the flood had hidden. A peer whose firs
 
 **The rule alone does not save a hall.** Before the pull and the tree, `late-arrival` lost 14 messages instead of 108, and still never caught up. Feeders went on fetching their children's rooms whole.
 
-RESULTS
+Together with the pull and the tree, on seeds 1 and 2:
+
+| Scenario | Lost; unequal views | Caught up, s (limit) | p90 of talk, s | Newest talk, p90, s (limit 25) |
+| --- | --- | --- | --- | --- |
+| `late-arrival` | 0; 0 | 20 and 55 (400) | 1.7 | 15.5 and 17.4 |
+| `overnight` | 0; 0 | 61 and 87 (200) | 4.6 and 5.4, but one room was late on one seed | **35 and 40** |
+
+Members who were equally behind vouched for each other, and found their error only in the next round. Now a phone that pulls a backlog late tells the room's subscribers.
+By itself, that took 24 phones which start together from 69–88 s to 18–28 s, on twelve seeds.
 
 ## What failed
 
@@ -76,6 +84,15 @@ The debt kept coming back by side doors. Counting each fetched event by the line
 - **Word of delivery is not signed,** except in a home receipt. That is tolerable only while nothing is evicted.
 - **A receipt still covers the author's earlier talk,** so a stranger who gives one must fetch that.
 - **Home receipts are still events.** The rule did not need them to change, but an author now has to search for one that it missed.
+
+### What can be deleted next
+
+| What | Lines | Once |
+| --- | --- | --- |
+| `ReceiptFinder` and `Awaited` | 150 | Servers sign `Delivered`, and it replaces home receipts |
+| `Custodian`'s search for the past | 60 | A receipt covers only its event |
+| The digest of the newest events, and the delivered counts | 80 | Cargo is cheap enough to run between level phones too, and an ablation shows that relays do without |
+| `Appetites`, `SpareAir`, `Shortfall`, `Stocktakes`, `Stalemates`, and the broadcast half of `Reconciler`, `Inquiry` and `Describer` | about 1,000 | One broadcast answers the pulls of all who lack the same, as both rejoins need, and sleepers can pull. Only servers then compare whole stores |
 
 ## The first attempt: a mode
 

@@ -61,7 +61,8 @@ class AcceptanceTest {
           "wifi-filtered",
           "packed",
           "hall",
-          "guest-wifi");
+          "guest-wifi",
+          "late-arrival");
 
   private static final Map<String, FutureTask<Verdict>> RUNS = new ConcurrentHashMap<>();
 
@@ -69,12 +70,17 @@ class AcceptanceTest {
 
   @BeforeAll
   static void makeTheScenarios() throws IOException, InterruptedException {
+    make("make-scenarios");
+    make("make-congress");
+  }
+
+  private static void make(String script) throws IOException, InterruptedException {
     Process maker =
-        new ProcessBuilder("python3", "../scripts/make-scenarios", OUT.toString())
+        new ProcessBuilder("python3", "../scripts/" + script, OUT.toString())
             .redirectOutput(Redirect.DISCARD)
             .redirectError(Redirect.INHERIT)
             .start();
-    assertThat(maker.waitFor()).as("the exit code of make-scenarios").isZero();
+    assertThat(maker.waitFor()).as("the exit code of %s", script).isZero();
   }
 
   @ParameterizedTest(name = "{0}")
@@ -95,6 +101,14 @@ class AcceptanceTest {
             promise != Promise.CAUGHT_UP
                 && promise != Promise.AIRTIME
                 && !isOfOneRoom(promise, flaw));
+  }
+
+  /** The newest talk comes later than the scenario allows, and a single room can be late. */
+  @Test
+  @Execution(CONCURRENT)
+  void aHallThatWasOffOvernightLosesNothingAndCatchesUpInTime() throws Exception {
+    assertKeeps(
+        "overnight", (promise, flaw) -> promise != Promise.RECENT && !isOfOneRoom(promise, flaw));
   }
 
   /** While everyone walks, single rooms are within a few points of their limit, either way. */

@@ -41,7 +41,6 @@ class ExtrasTest {
   }
 
   @Test
-  @ExpectedToFail("When nobody talks, this floor carries more than its limit")
   void aFloorWithWalkersAndPocketsFallsQuiet() {
     assertThat(findingsOnAFloorWithWalkersAndPockets()).isEmpty();
   }
@@ -51,7 +50,6 @@ class ExtrasTest {
     assertThat(findingsOnAFloorWithWalkersAndPockets()).allMatch(each -> each.contains("idle"));
   }
 
-  /** It falls quiet on two in three draws of its losses. */
   private static List<String> findingsOnAFloorWithWalkersAndPockets() {
     Set<Extra> extras = EnumSet.of(Extra.CONNECTIONS, Extra.WALKERS, Extra.POCKETS);
     Scenario floor = Scenario.parse(Generator.scenario(923_820, extras));
