@@ -88,7 +88,7 @@ public final class DaysBenchmark {
     List<Device> people = conference.enrol(count);
     rooms.add(conference.convene(people));
     int sessions = Math.max(Conference.SESSIONS, count / PEOPLE_PER_SESSION);
-    int members = Math.min(SESSION_MEMBERS, count);
+    int members = Math.min(SESSION_MEMBERS, Math.max(2, count / PEOPLE_PER_SESSION));
     for (int room = 0; room < sessions; room++) {
       int first = room * (count - members) / (sessions - 1);
       rooms.add(conference.convene(people.subList(first, first + members)));
@@ -109,8 +109,8 @@ public final class DaysBenchmark {
           "%9s %9s %16s %9s %9s %12s",
           "in all", "held", "CPU for an event", "send", "page", "first sync");
       List<Stage> stages = new ArrayList<>();
-      int messages = (events - told) / STAGES;
-      for (int i = 0; i < STAGES; i++) stages.add(stage(phone, home, messages));
+      int messages = events - told;
+      for (int i = 0; i < STAGES; i++) stages.add(stage(phone, home, (messages + i) / STAGES));
       // The first stage also pays for compiling the code.
       Stage early = stages.get(1);
       Stage last = stages.get(STAGES - 1);
@@ -143,8 +143,9 @@ public final class DaysBenchmark {
     List<Session> others = new ArrayList<>(rooms);
     others.removeAll(joined);
     for (int burst = 0; burst < BURSTS_PER_STAGE; burst++) {
-      conference.chat(rooms, messages / BURSTS_PER_STAGE - 1);
-      conference.chat(others, (elsewhere - 1) * (messages / BURSTS_PER_STAGE));
+      int share = (messages + burst) / BURSTS_PER_STAGE;
+      conference.chat(rooms, share - 1);
+      conference.chat(others, (elsewhere - 1) * share);
       conference.chat(joined.subList(SESSIONS_JOINED.size(), joined.size()), 1);
       tell();
       awaitAll(phone, home);
