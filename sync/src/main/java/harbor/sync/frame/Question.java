@@ -5,12 +5,14 @@ import harbor.room.identity.DeviceId;
 import harbor.room.window.PageQuery;
 import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
-import harbor.sync.held.HeldRooms;
 import java.util.List;
 
 /** What an {@link Item.Query} asks. Equal questions have equal answers, whoever asks. */
 public sealed interface Question {
-  /** The hint of the room that it is about, or one of the venue's topics in {@link HeldRooms}. */
+  /** The topic of the questions about one person, or one room's members. */
+  int PEOPLE = EventId.VENUE.hint() + 3;
+
+  /** The hint of the room that it is about, or one of the venue's topics. */
   int topic();
 
   /**
@@ -47,7 +49,7 @@ public sealed interface Question {
   record Mine(DeviceId device, int sum) implements Question {
     @Override
     public int topic() {
-      return HeldRooms.PEOPLE;
+      return PEOPLE;
     }
   }
 
@@ -55,7 +57,7 @@ public sealed interface Question {
   record Keys(EventId room, int sum) implements Question {
     @Override
     public int topic() {
-      return HeldRooms.PEOPLE;
+      return PEOPLE;
     }
   }
 

@@ -8,6 +8,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
@@ -40,7 +41,7 @@ public final class HeldRooms {
   public static final int DIRECTORY = VENUE + 2;
 
   /** Stands for what grows with the venue, and so is never compared: enrolments, names and more. */
-  public static final int PEOPLE = VENUE + 3;
+  public static final int PEOPLE = Question.PEOPLE;
 
   private static final int PAGE = 256;
   private static final int ENTRIES_PER_PAGE = 16;

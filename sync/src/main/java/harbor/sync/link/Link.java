@@ -1,5 +1,6 @@
 package harbor.sync.link;
 
+import harbor.sync.frame.Fragments;
 import java.util.OptionalInt;
 
 /**
@@ -56,6 +57,11 @@ public interface Link {
 
   /** The most that one call of {@link #send} takes, at least {@link #MTU_MIN}. */
   int mtu();
+
+  /** Of a frame that may be cut into fragments. */
+  default int frameBytesMax() {
+    return Fragments.frameBytesMax(mtu(), medium() == Medium.INTERNET);
+  }
 
   /** Whether frames to a peer arrive in order and without loss, for as long as it is a peer. */
   default boolean isLossless() {
