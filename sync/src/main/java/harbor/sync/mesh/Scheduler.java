@@ -78,7 +78,7 @@ final class Scheduler {
   private long serveInTurn(List<PeerSendQueue> due) {
     probe(due.get(0));
 
-    channel.setDemand(waiting.size());
+    channel.setDemand(waiting.size(), false);
     long wait = channel.waitMillis();
     // Answers can take the whole rate first, so what peers want takes turns with them.
     boolean passedOver = channel.takeHasAnswered();
