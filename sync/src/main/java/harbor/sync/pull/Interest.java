@@ -66,6 +66,7 @@ final class Interest {
   private boolean inDoubt;
   private boolean prompted;
   private boolean compared;
+  private boolean wasVouchedFor;
   private boolean hasVouchedInError;
   private int heldAtLastRound;
   private long startedAt;
@@ -158,7 +159,11 @@ final class Interest {
   }
 
   boolean isWhole() {
+    // Two who have just joined would otherwise vouch for each other, and never ask the server.
+    boolean mayLearnBetter =
+        compared && !wasVouchedFor && routes.roots().stream().anyMatch(Root::leadsToServer);
     return !isUnproved()
+        && !mayLearnBetter
         && missingCount() < Pull.BEHIND_FROM
         && !hasGap()
         && !(isStrandedKnown && misses > 0);
@@ -282,6 +287,7 @@ final class Interest {
     unvouched =
         isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
     hasVouchedInError |= compared && last.fetch.gained() >= Pull.BEHIND_FROM;
+    wasVouchedFor |= isSettled && last.isVouchedFor();
     compared |= isSettled || misses >= 2;
     misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
     if (!isSettled && misses > 1 && room != null) routes.seekPeers();
