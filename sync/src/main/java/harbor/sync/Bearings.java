@@ -123,6 +123,14 @@ final class Bearings implements Routes {
   }
 
   @Override
+  public boolean isInServersTree() {
+    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
+    return connections != null
+        && connections.mesh.plan().spansAll()
+        && connections.mesh.root().leadsToServer();
+  }
+
+  @Override
   public void seekPeers() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
     if (connections != null && !connections.channel.wasLatelyJammed()) connections.mesh.seekPeers();

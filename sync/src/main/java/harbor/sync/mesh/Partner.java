@@ -25,6 +25,9 @@ public final class Partner {
   /** A node that has lost its only connection has another within this time. */
   private static final long REDIAL_MILLIS = 30_000;
 
+  /** With so few peers a node is in a row or a ring, where copies do not multiply. */
+  private static final int ROW_PEERS_MAX = 3;
+
   private static final long SHUN_MIN_MILLIS = 120_000;
   private static final long SHUN_MAX_MILLIS = 3_600_000;
 
@@ -137,6 +140,7 @@ public final class Partner {
     // After heavy talk on lossy connections, each of six peers would offer the same backlog.
     boolean isLeftOut =
         mesh.tree.hasRoutes()
+            && crowd() > ROW_PEERS_MAX
             && topics.mayHaveLeftBacklog()
             && (topics.leavesNoAir() || (!tie.isFeeding() && isInTree() && tie.heard().isInside()));
     return isLeftOut || queue.isOutrunByOtherRooms();

@@ -101,6 +101,11 @@ final class Interest {
 
   /** The node has a new way to others, so earlier failures say nothing. */
   void startOver() {
+    // Its source may now be below this node, and would send its questions back here.
+    if (round != null && !round.hasOrdered() && routes.isInServersTree()) {
+      round = null;
+      inDoubt = true;
+    }
     misses = 0;
     if (room != null || !compared) prompt();
     else hasten();
@@ -160,8 +165,7 @@ final class Interest {
 
   boolean isWhole() {
     // Two who have just joined would otherwise vouch for each other, and never ask the server.
-    boolean mayLearnBetter =
-        compared && !wasVouchedFor && routes.roots().stream().anyMatch(Root::leadsToServer);
+    boolean mayLearnBetter = compared && !wasVouchedFor && routes.isInServersTree();
     return !isUnproved()
         && !mayLearnBetter
         && missingCount() < Pull.BEHIND_FROM

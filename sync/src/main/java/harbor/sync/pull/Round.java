@@ -62,6 +62,10 @@ abstract class Round {
     sourceCount = Math.max(sourceCount, count);
   }
 
+  boolean hasOrdered() {
+    return fetch.awaitedCount() + fetch.gained() > 0;
+  }
+
   final void fail() {
     failed = true;
   }

@@ -25,8 +25,9 @@ public interface Routes {
   /** None of them has been of use, so the radio should dial others. */
   void seekPeers();
 
+  /** Whether one tree spans the crowd around this node, and leads to a server. */
+  boolean isInServersTree();
+
   /** Whether a parent is pushing heavy talk, or its backlog, over connections that lose frames. */
-  default boolean isPushedUnderLoad() {
-    return false;
-  }
+  boolean isPushedUnderLoad();
 }

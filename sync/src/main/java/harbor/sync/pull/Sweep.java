@@ -98,6 +98,11 @@ final class Sweep extends Round {
   }
 
   @Override
+  boolean hasOrdered() {
+    return super.hasOrdered() || (page != null && page.hasOrdered());
+  }
+
+  @Override
   boolean advance() {
     if (room != null && !source.lane.isHurried())
       scout.advance(missingCount(), page == null ? fetch : page.fetch);
