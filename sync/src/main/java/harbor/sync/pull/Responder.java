@@ -205,8 +205,10 @@ final class Responder {
 
   private void forward(Case first, List<Neighbour> next) {
     Item.Query query = first.query;
-    if (query.question() instanceof Question.Surplus surplus)
+    if (query.question() instanceof Question.Surplus surplus) {
       transfers.noteSource(surplus.hints(), first.asker);
+      for (Neighbour to : next) transfers.noteNamed(surplus.hints(), to);
+    }
     int reach = query.reach() - (next.size() > 1 ? 1 : 0);
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
     Search search = forwarded.computeIfAbsent(passage, each -> new Search());
@@ -267,6 +269,8 @@ final class Responder {
    */
   private void reply(Case open, Answer answer, boolean isPaid) {
     close(open);
+    transfers.noteNamed(answer.needs(), open.asker);
+    transfers.noteNamed(answer.names(), open.asker);
     byte[] bytes = answer.encode();
     Lane lane = open.asker.lane;
     if (lane.link.isLossless()) cases.remove(new Key(open.asker, open.query.tag()));

@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the events that answers have named. Each is on order from one source at a time, however
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transfers {
   private static final int SOURCES_MAX = 32_768;
-  private static final int CACHE_BYTES_MAX = 2 << 20;
   private static final int ORDERS_PER_LANE_MAX = 4_096;
   private static final int PREFETCHED_MAX = 512;
   private static final int PULLED_MAX = 8_192;
@@ -65,12 +63,9 @@ final class Transfers {
   /** Who named each event in an answer that this node passed on. */
   private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
 
-  /** The least recently used first. */
-  private final Map<Integer, Event> cache = new LinkedHashMap<>(16, 0.75f, true);
-
+  private final RelayCache cache = new RelayCache();
   private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
   private final Timers.Alarm ask;
-  private int cacheBytes;
 
   Transfers(Local local, Host host) {
     this.local = local;
@@ -90,7 +85,7 @@ final class Transfers {
 
   /** Whether the event is on order for anyone, or has lately been passed on. */
   boolean handles(int hint) {
-    return orders.containsKey(hint) || cache.containsKey(hint);
+    return orders.containsKey(hint) || cache.has(hint);
   }
 
   /** Whether the event came as a part of this node's own backlog, and so is no news to others. */
@@ -105,13 +100,18 @@ final class Transfers {
     }
   }
 
+  /** These events are being named to a neighbour, in an answer or an offer. */
+  void noteNamed(List<Integer> hints, Neighbour to) {
+    for (int hint : hints) cache.noteNamed(hint, to);
+  }
+
   boolean hasRoomFor(Neighbour source) {
     return orders.size() < ORDERS_PER_LANE_MAX || !supplies.containsKey(new Key(source, false));
   }
 
   /** Orders an event for this node itself. */
   void want(int hint, Neighbour source, boolean urgent, boolean spreads) {
-    Event cached = uncache(hint);
+    Event cached = cache.remove(hint);
     if (cached != null) {
       if (!spreads) pulled.put(hint, true);
       host.take(cached, source);
@@ -140,7 +140,7 @@ final class Transfers {
   /** Orders events for the cache, since someone is about to ask for them. */
   void prefetch(List<Integer> hints, Neighbour source) {
     for (int hint : hints)
-      if (orders.size() < PREFETCHED_MAX && !local.held.hasHint(hint) && !cache.containsKey(hint))
+      if (orders.size() < PREFETCHED_MAX && !local.held.hasHint(hint) && !cache.has(hint))
         order(hint, source, true);
   }
 
@@ -192,7 +192,7 @@ final class Transfers {
         });
     if (order.isOwn && !order.spreads && isAnswer) pulled.put(hint, true);
     if (order.isOwn || !isAnswer) return false;
-    remember(event);
+    cache.add(event, order.askers.keySet());
     return true;
   }
 
@@ -278,7 +278,7 @@ final class Transfers {
 
   /** Returns whether the event is stored or cached here, and the lane's budget has room for it. */
   private boolean sendAtHand(int hint, Neighbour asker, boolean urgent) {
-    Event cached = cache.get(hint);
+    Event cached = cache.giveTo(asker, hint);
     List<Event> events = cached != null ? List.of(cached) : local.withHint(hint);
     for (Event event : events) {
       if (cached == null) asker.lane.budget.allowFor(event);
@@ -300,18 +300,5 @@ final class Transfers {
         && !to.lane.link.isLossless()
         && Window.isRoomy(to.lane)
         && to.lane.budget.affordsEvents(1, event.bytes().length)) to.lane.doAgain(sending);
-  }
-
-  private void remember(Event event) {
-    uncache(event.id().hint());
-    cache.put(event.id().hint(), event);
-    cacheBytes += event.bytes().length;
-    while (cacheBytes > CACHE_BYTES_MAX) uncache(cache.keySet().iterator().next());
-  }
-
-  private @Nullable Event uncache(int hint) {
-    Event event = cache.remove(hint);
-    if (event != null) cacheBytes -= event.bytes().length;
-    return event;
   }
 }

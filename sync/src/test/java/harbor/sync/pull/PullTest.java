@@ -53,7 +53,7 @@ class PullTest {
               new Citations(null, null, List.of()),
               List.of(),
               new Body.Create(JoinRule.PUBLIC, PowerLevels.USUAL)));
-  private static final EventId ROOM = CREATION.id();
+  static final EventId ROOM = CREATION.id();
   private static final List<Event> TALK =
       IntStream.range(0, 3_000).mapToObj(PullTest::said).toList();
 
@@ -328,7 +328,7 @@ class PullTest {
     return some;
   }
 
-  private static List<Event> withRoom(List<Event> talk) {
+  static List<Event> withRoom(List<Event> talk) {
     List<Event> events = new ArrayList<>(talk);
     events.add(CREATION);
     return events;
@@ -342,7 +342,7 @@ class PullTest {
     return events.stream().map(event -> event.id().hint()).toList();
   }
 
-  private static Event said(int clock) {
+  static Event said(int clock) {
     return Samples.CY.sign(
         new Draft(
             ROOM, 0, null, clock, null, Samples.JOINED, List.of(), new Body.Message("hello")));

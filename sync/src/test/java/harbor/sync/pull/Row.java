@@ -11,6 +11,7 @@ import harbor.sync.frame.Range;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes with one connection each to the next, which carries the pull's items and no others. */
@@ -25,6 +26,12 @@ final class Row {
 
   /** All that was carried. */
   final List<Item> carried = new ArrayList<>();
+
+  /** Whether the connections that are made from now on promise to lose nothing. */
+  boolean isLossless = true;
+
+  /** What is carried in place of an item. */
+  UnaryOperator<Item> lie = item -> item;
 
   private record End(Rig rig, Device device, Tap tap) {}
 
@@ -47,7 +54,9 @@ final class Row {
   private void connect(Rig rig, Device device) {
     ends.add(
         new End(
-            rig, device, rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true))));
+            rig,
+            device,
+            rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, isLossless))));
   }
 
   /** Has the first node find that it is partial, so that it begins to pull. */
@@ -68,10 +77,17 @@ final class Row {
     return carried.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
+  private boolean isCarried(Item item) {
+    return item instanceof Item.Pulling
+        || item instanceof Item.Slice
+        || (!isLossless && item instanceof Item.Share);
+  }
+
   private void carry(End from, End to) {
     List<Item> sent = new ArrayList<>(from.tap.sent());
     from.tap.sent().clear();
-    sent.removeIf(item -> !(item instanceof Item.Pulling || item instanceof Item.Slice));
+    sent.removeIf(item -> !isCarried(item));
+    sent.replaceAll(lie);
     carried.addAll(sent);
     for (Item item : sent) to.rig.hear(to.tap, from.device, item);
   }
