@@ -87,7 +87,9 @@ final class Reception {
     census.heard(from.device);
     if (station.isIgnored()) {
       for (Item item : frame.items()) {
-        if (!compares(item) || (appetites.isPartial() && !local.isServer)) continue;
+        boolean isPartial = appetites.isPartial() && !local.isServer;
+        if (isPartial && item instanceof Item.Listing listing) gatherer.unheeded.note(listing);
+        if (isPartial || !compares(item)) continue;
         if (item instanceof Item.Summary summary) item = gatherer.reconciler.narrow(summary, from);
         gatherer.reconciler.noteGaps(item, from);
       }
@@ -110,7 +112,8 @@ final class Reception {
       }
       station.lane.budget.open(item);
       if (item instanceof Item.Listing listing && !gatherer.reconciler.heeds(listing, from)) {
-        if (!from.isApart()) gatherer.reconciler.noteGaps(item, from);
+        if (from.isApart()) gatherer.unheeded.note(listing);
+        else gatherer.reconciler.noteGaps(item, from);
         continue;
       }
       if (item instanceof Item.Summary summary) {

@@ -361,13 +361,21 @@ public final class Sync {
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
   public boolean knowsOfGaps() {
-    return gatherer.reconciler.knowsOfGaps() || pull.isBehind();
+    return gatherer.reconciler.knowsOfGaps() || pull.isBehind() || unheededAt().isPresent();
   }
 
   /** When they last did, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
     if (pull.isBehind()) return OptionalLong.of(local.timers.now());
-    return gatherer.reconciler.gapsSpokenOfAt();
+    return later(gatherer.reconciler.gapsSpokenOfAt(), unheededAt());
+  }
+
+  private OptionalLong unheededAt() {
+    return appetites.isPartial() ? OptionalLong.empty() : gatherer.unheeded.spokenOfAt();
+  }
+
+  private static OptionalLong later(OptionalLong one, OptionalLong other) {
+    return one.orElse(Long.MIN_VALUE) >= other.orElse(Long.MIN_VALUE) ? one : other;
   }
 
   /** See {@link Appetites#isPartial}. */
