@@ -17,6 +17,7 @@ import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Pull {
 
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
+  private static final long INFLOW_SPAN_MILLIS = 500;
   private static final long PAGE_RETRY_MILLIS = 2_000;
 
   private final Local local;
@@ -69,6 +71,9 @@ public final class Pull {
 
   /** By how many events each neighbour was last ahead of this node. */
   private final Map<DeviceId, Long> leads = new Latest<>(64);
+
+  /** By room, the old events that this server has just got over the internet. */
+  private final Map<Integer, Fading> inflows = new Latest<>(1_024);
 
   private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
@@ -151,7 +156,10 @@ public final class Pull {
 
   /** For every event that has been stored. */
   public void stored(Arrival arrival) {
-    if (local.isServer) return;
+    if (local.isServer) {
+      noteInflow(arrival);
+      return;
+    }
     Event event = arrival.event();
     if (concernsOwnUser(event)) {
       roomsChanged = true;
@@ -161,6 +169,17 @@ public final class Pull {
     Neighbour from = arrival.from();
     if (from != null && interest != null && !wasPulled(event) && host.isPartial())
       interest.heard(event, from.lane);
+  }
+
+  private void noteInflow(Arrival arrival) {
+    Neighbour from = arrival.from();
+    if (from == null || !from.lane.isStream()) return;
+    if (arrival.bulk() || local.ages.isOld(arrival.event()))
+      inflows
+          .computeIfAbsent(
+              HeldRooms.roomOf(arrival.event()),
+              room -> new Fading(local.timers, INFLOW_SPAN_MILLIS))
+          .add(1);
   }
 
   /** The node now holds the proof that this marker stands for. */
@@ -361,6 +380,12 @@ public final class Pull {
     public boolean keepsWhole(int topic) {
       Interest interest = topics.get(topic);
       return local.isServer || (interest != null && interest.isWhole());
+    }
+
+    @Override
+    public boolean isFilling(int topic) {
+      Fading inflow = inflows.get(topic);
+      return inflow != null && inflow.count() >= BEHIND_FROM;
     }
 
     @Override

@@ -42,6 +42,9 @@ final class Responder {
   interface Keeper {
     boolean keepsWhole(int topic);
 
+    /** Whether a backlog of the topic is pouring in, so that any page of it would have holes. */
+    boolean isFilling(int topic);
+
     /** Gets what it lacks of these, if it wants the topic. Returns whether it does. */
     boolean accepts(Question.Surplus surplus, Neighbour from);
   }
@@ -259,7 +262,8 @@ final class Responder {
 
   private void answerHere(Case open) {
     Question question = open.query.question();
-    Answer answer = lookup.answer(question, keeper.keepsWhole(question.topic()));
+    boolean isTooSoon = question instanceof Question.PageOf && keeper.isFilling(question.topic());
+    Answer answer = isTooSoon ? null : lookup.answer(question, keeper.keepsWhole(question.topic()));
     if (answer == null) waiting.add(open);
     else reply(open, answer, false);
   }
