@@ -57,6 +57,24 @@ A relay also fetches a page before it is asked, among a few neighbours. That sho
 - **Pulling beside a pushed backlog** on lossy connections (`BasinTest`'s rush) brought a third of it twice. Making sweeps wait while such a backlog flows, with no mending of stores meanwhile, took 158–191 s to 118 at worst on three seeds, against a limit of 100.
   Stopping the mending on every full lossy channel took `packed` from 126 s to 152.
 
+## Wrong answers found in review
+
+Each has a test that fails without its fix. Seeds 5, 19 and 195 of the third day had all been redrawn into passing by then, so a pass there shows nothing. A fresh sweep of seeds 1 to 60 failed on 15, 27 and 33, and afterwards only on 15.
+
+| Wrong answer | Cause | Fix and test |
+| --- | --- | --- |
+| A gap closed with 240 of 300 messages missing, much as on seed 195 | A keeper's count lapsed after two minutes, and eight failed searches made any cache good enough | Counts and missing citations keep it open. `GapClosingTest` |
+| A window lacked 6 messages (seed 33) | The newest page of a holder that was behind ended before the window, and widened it all the same | The page must name the window's first event. `GapClosingTest` |
+| A window lacked 48 for under a second (`summit`) | The home server gave a page in the 1.5 s in which 1,800 events of an outage reached it | The page waits. `GapClosingTest`; the scenario itself was not run again with this change |
+| No "catching up" (seed 19) | Listings on an ignored link were not noted | It was already mended, and now has `UnheededTest` |
+| No "catching up" (seed 27) | A partial phone let a listing go by, and a digest in the same frame ended its being partial | It remembers the listing for 30 s. `UnheededTest` |
+| One forgery hid a message for the whole five minutes of a run, in three of four set-ups | A relay served its copy by hint, and each request renewed it | The copy is dropped when its receiver asks anew. `RelayCacheTest` |
+| A wiped moderator's ban waited anew for an event whose holder had left | A remembered count passed both for a catch-up under way and for a word just spoken | It is dated by its answer. `RecoveryTest` |
+
+Two simpler rules were weighed, and not built. Never believing a stranger would leave a gap for good with a room's only member in a hall with no server. Checking signatures at relays needs enrolments that a relay lacks, and stops no liar who has a badge.
+
+Seed 15 looks like the checker's fault. A phone leaves a room before it joins, and is rightly refused. But the refusal is held until after the join was asked for, and `AnswerCheck` goes by the time of the refusal.
+
 ## What is left
 
 - `real-phones` takes 131 to 142 s and 2.8 times its bytes, against 55 s and 2.0. While the forty return, the pull has under a third of a full channel. Talk takes as much, a third of that as duplicates, and names take an eighth.
@@ -64,7 +82,9 @@ A relay also fetches a page before it is asked, among a few neighbours. That sho
 - `packed` takes 126 s, against 90. Its backlog is still pushed.
 - `changeover` catches up in 6 s, at 1.74 times its bytes against 1.3.
 - The directory is a topic that every phone keeps, so it still grows with the public rooms. A name that changes while a phone is away comes only with a page.
-- A forwarded answer is paid from the budget of the link where it began, which everyone behind that link shares. Liars behind a relay were not measured.
+- A forwarded answer is paid from the budget of the link where it began, which everyone behind that link shares.
+- A relay remembers on whose side a keeper last spoke, by a count that it cannot check. With no way up and no subscriber, a liar there gets every query that is not a wide search. This was read, not run.
+- A false keeper, or a member that is behind and does not know it, can still close a gap. A stranger's page can have holes, and a server answers sweeps as a keeper in the middle of a backlog. The highest count is forgotten at a restart.
 
 ## What can be deleted next
 

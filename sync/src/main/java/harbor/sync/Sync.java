@@ -359,6 +359,13 @@ public final class Sync {
     return gatherer.fetcher.bulkCount() > 0 || gatherer.reconciler.isBehind() || pull.isBehind();
   }
 
+  /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
+  public boolean isFetching() {
+    return gatherer.fetcher.bulkCount() > 0
+        || gatherer.reconciler.isBehind()
+        || (pull.isBehind() && pull.hasOrders());
+  }
+
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
   public boolean knowsOfGaps() {
     return gatherer.reconciler.knowsOfGaps() || pull.isBehind() || unheededAt().isPresent();
@@ -366,8 +373,7 @@ public final class Sync {
 
   /** When they last did, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
-    if (pull.isBehind()) return OptionalLong.of(local.timers.now());
-    return later(gatherer.reconciler.gapsSpokenOfAt(), unheededAt());
+    return later(pull.gapsSpokenOfAt(), later(gatherer.reconciler.gapsSpokenOfAt(), unheededAt()));
   }
 
   private OptionalLong unheededAt() {

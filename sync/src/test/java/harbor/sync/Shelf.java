@@ -35,6 +35,11 @@ public final class Shelf implements Holdings {
   /** The rooms of this node's user. */
   public final List<EventId> joined = new ArrayList<>();
 
+  /** The rooms that have a gap. */
+  public final Set<EventId> gaps = new HashSet<>();
+
+  public Paging paging = new NoPages(gaps);
+
   /** Held events of an overdrawn badge, all void. */
   public final List<EventId> overdrawn = new ArrayList<>();
 
@@ -142,7 +147,7 @@ public final class Shelf implements Holdings {
 
   @Override
   public Paging paging() {
-    return NoWindows.INSTANCE;
+    return paging;
   }
 
   @Override

@@ -46,6 +46,7 @@ final class Interest {
   private final int topic;
   private final @Nullable EventId room;
   private final Starter starter;
+  private final @Nullable GapEvidence evidence;
   private @Nullable Round round;
 
   /** Whose side last had a node that keeps the topic. */
@@ -80,6 +81,9 @@ final class Interest {
 
   private long claimedAt = Timers.LONG_AGO;
 
+  /** When a source last counted more than this node holds. */
+  private long spokenOfAt = Timers.LONG_AGO;
+
   /** An event that cannot be placed, which shows a gap whatever a source may say. */
   private @Nullable EventId stranded;
 
@@ -92,6 +96,7 @@ final class Interest {
     this.topic = topic;
     this.room = room;
     this.starter = starter;
+    this.evidence = room == null ? null : new GapEvidence(local, room);
   }
 
   /** Nothing else vouches for it, so it is compared when its time has come. */
@@ -133,10 +138,21 @@ final class Interest {
   }
 
   /** Somebody holds so many events of the topic. */
-  void noteClaim(int count) {
+  void noteClaim(int count, long saidAt) {
+    if (evidence != null) evidence.noteClaim(count);
+    if (exceedsOwn(count)) spokenOfAt = Math.max(spokenOfAt, saidAt);
     if (count < claimed && local.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
     claimed = count;
     claimedAt = local.timers.now();
+  }
+
+  private boolean exceedsOwn(int count) {
+    return count > local.rooms.countSoFar(topic);
+  }
+
+  /** When someone last spoke of what is missing, if it {@link #isBehind}. */
+  long spokenOfAt() {
+    return round != null && round.missingCount() > 0 ? round.answeredAt() : spokenOfAt;
   }
 
   /** Whether it has just got a backlog, after passing for whole. True only once. */
@@ -277,14 +293,20 @@ final class Interest {
     round = null;
     rounds++;
     endedAt = local.timers.now();
-    noteClaim(last.sourceCount());
+    noteClaim(last.sourceCount(), last.answeredAt());
     reviewStranded();
     boolean isSettled =
         !last.hasFailed()
             && (last.isVouchedFor() || isGoodEnough(last))
             && missingCount() < Pull.BEHIND_FROM
-            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX);
-    if (isSettled && room != null) local.holdings.paging().whole(room);
+            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX)
+            && !(evidence != null
+                && hasGap()
+                && evidence.refutes(last.isVouchedFor(), leadsToServer()));
+    if (isSettled && evidence != null && last.isVouchedFor()) evidence.clear();
+    // A page may be about to open a gap, against which a stranger's word has not been checked.
+    if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
+      local.holdings.paging().whole(room);
     if (isSettled) settledAt = startedAt;
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;

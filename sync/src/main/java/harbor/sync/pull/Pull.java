@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -229,6 +230,12 @@ public final class Pull {
     return local.timers.since(behindAt) <= IDLE_TICK_MILLIS;
   }
 
+  /** When others last spoke of them, if it {@link #isBehind}. */
+  public OptionalLong gapsSpokenOfAt() {
+    if (!isBehind()) return OptionalLong.empty();
+    return interests.stream().filter(Interest::isBehind).mapToLong(Interest::spokenOfAt).max();
+  }
+
   private boolean concernsOwnUser(Event event) {
     UserId user = local.self().user();
     if (!event.kind().isState() || !(event instanceof RoomEvent act)) return false;
@@ -316,7 +323,7 @@ public final class Pull {
     pagedCounts.forEach(
         (room, count) -> {
           Interest interest = topics.get(room);
-          if (interest != null) interest.noteClaim(count);
+          if (interest != null) interest.noteClaim(count, local.timers.now());
         });
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
@@ -357,7 +364,7 @@ public final class Pull {
       if (!errand.advance()) continue;
       pages.remove(page);
       pagedAt.put(page, local.timers.now());
-      pagedCounts.put(page.room().hint(), errand.sourceCount());
+      pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
     for (PageQuery page : wantedPages()) {

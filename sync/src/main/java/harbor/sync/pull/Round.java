@@ -21,6 +21,7 @@ abstract class Round {
   private final int reach;
   private int unanswered;
   private int sourceCount;
+  private long answeredAt;
   private boolean failed;
   private boolean whole = true;
 
@@ -32,6 +33,7 @@ abstract class Round {
     this.queries = means.queries;
     this.source = source;
     this.reach = reach;
+    this.answeredAt = local.timers.now();
     this.fetch = new Fetch(means.local, means.host, means.transfers);
   }
 
@@ -56,6 +58,11 @@ abstract class Round {
   /** The most events of the topic that whoever answered has said it holds. */
   final int sourceCount() {
     return sourceCount;
+  }
+
+  /** When the last answer came, or else when the round began. */
+  final long answeredAt() {
+    return answeredAt;
   }
 
   final void noteCount(int count) {
@@ -87,6 +94,7 @@ abstract class Round {
             failed = true;
             return;
           }
+          answeredAt = local.timers.now();
           whole &= answer.whole() || question instanceof Question.Surplus;
           then.accept(answer);
         });

@@ -6,11 +6,16 @@ import harbor.room.window.PageEnd;
 import harbor.room.window.PageQuery;
 import harbor.room.window.Paging;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The paging of a node that serves no pages, and fills every room in order. */
-enum NoWindows implements Paging {
-  INSTANCE;
+/** The paging of a node that serves no pages, and has only the gaps that it is given. */
+public class NoPages implements Paging {
+  private final Set<EventId> gaps;
+
+  public NoPages(Set<EventId> gaps) {
+    this.gaps = gaps;
+  }
 
   @Override
   public @Nullable Page page(PageQuery query) {
@@ -22,7 +27,7 @@ enum NoWindows implements Paging {
 
   @Override
   public boolean hasGap(EventId room) {
-    return false;
+    return gaps.contains(room);
   }
 
   @Override
@@ -44,5 +49,7 @@ enum NoWindows implements Paging {
   public void lacks(EventId room, int events) {}
 
   @Override
-  public void whole(EventId room) {}
+  public void whole(EventId room) {
+    gaps.remove(room);
+  }
 }
