@@ -33,6 +33,7 @@ The first wait for a shortcut was too long: 26 phones that gathered stood nine d
 - **"Whenever talk is heavy"** failed in `changeover`, whose round trips take 2 s. One listener saw a burst, its plan spread, and the p90 went from 7 s to 71 in a tree 25 deep. Such a floor now keeps its listeners as wells.
 - **With no broadcasts and no server,** the tree took 22 MB where the old way takes 64, but its p90 was 1.3 s against 0.8, and 6 s against 1.2 where three in ten walk. Light talk keeps the old way there.
 - **Plans that roots inherit** kept each other alive in silence, twice: between two networks, and between orphans. A plan is now inherited only within two minutes of talk.
+- **The way back to the broadcasts** first passed its test by luck. A plenary of 180 filled the air through the tree, and 135 phones took office at once. Turns at standing gave 2 hubs, and then 37, since nobody could hear them. With the room also taken off the tree before any hub is heard, there is one.
 - **The cost** is five connections a phone instead of two or three. In `real-phones`, where all talk is broadcast anyway, the p90 was 1.3 s and the airtime 2.59. Before the pull and the tree they were 1.2 and 2.58. Idle air exceeded the fuzzer's limit until the link sent a beat at once only to those who depend on it.
 
 ## Dialling
@@ -55,7 +56,7 @@ Most late pairs are pockets, or messages of walkers: a break takes 4 s to notice
 
 - `overnight` misses its 25 s for the newest talk, with 28 to 33. `congress-wing` has a Bluetooth p90 of 0.8 s, but one room is 88% in time, and the last latecomer takes 111 s.
 - Stands are not signed. In a crowd with quick connections, a false root can stop the broadcasts, and a busy room must then fit into the tree. That is unmeasured.
-- No scenario has a busy room beside small ones for long, so that plan is tested mostly by `AiringTest`.
+- No scenario has a busy room beside small ones for long, so that plan is tested only by `AiringTest` and two cases of `BusyVenueTest`.
 
 | What could go next | Lines | What must be true first |
 | --- | --- | --- |

@@ -139,6 +139,11 @@ final class Ports implements Attachments {
   }
 
   @Override
+  public boolean awaitsItsTurn() {
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.awaitsItsTurn());
+  }
+
+  @Override
   public boolean hearsBroadcasts() {
     Station air = broadcastOn(Link.Medium.BLUETOOTH);
     return air != null && air.lane.hasListeners();

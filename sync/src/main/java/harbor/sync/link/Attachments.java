@@ -33,6 +33,11 @@ public interface Attachments {
   /** Whether this node takes events from a Bluetooth connection instead of the broadcasts. */
   boolean ignoresBroadcasts();
 
+  /** Whether its crowd is returning to the broadcasts, and others may take office first. */
+  default boolean awaitsItsTurn() {
+    return false;
+  }
+
   /** Whether anyone has lately been heard on the Bluetooth broadcasts. */
   default boolean hearsBroadcasts() {
     return false;
