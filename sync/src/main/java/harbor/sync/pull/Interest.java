@@ -345,6 +345,7 @@ final class Interest {
   }
 
   private boolean leadsToServer() {
-    return routes.roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY);
+    return routes.roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY)
+        || routes.isInServersTree();
   }
 }
