@@ -66,6 +66,7 @@ Each has a test that fails without its fix. Seeds 5, 19 and 195 of the third day
 | A gap closed with 240 of 300 messages missing, much as on seed 195 | A keeper's count lapsed after two minutes, and eight failed searches made any cache good enough | Counts and missing citations keep it open. `GapClosingTest` |
 | A window lacked 6 messages (seed 33) | The newest page of a holder that was behind ended before the window, and widened it all the same | The page must name the window's first event. `GapClosingTest` |
 | A window lacked 48 for under a second (`summit`) | The home server gave a page in the 1.5 s in which 1,800 events of an outage reached it | The page waits. `GapClosingTest`; the scenario itself was not run again with this change |
+| A window lacked 14 for 3 ms (`newcomers`) | It was told of in the commit that opened it, while 2,000 waiting events took one more to place | Until then it is said to start at the last placed event. `BackfillTest` |
 | No "catching up" (seed 19) | Listings on an ignored link were not noted | It was already mended, and now has `UnheededTest` |
 | No "catching up" (seed 27) | A partial phone let a listing go by, and a digest in the same frame ended its being partial | It remembers the listing for 30 s. `UnheededTest` |
 | One forgery hid a message for the whole five minutes of a run, in three of four set-ups | A relay served its copy by hint, and each request renewed it | The copy is dropped when its receiver asks anew. `RelayCacheTest` |

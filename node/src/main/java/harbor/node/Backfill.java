@@ -71,6 +71,12 @@ public final class Backfill implements Paging, Duty {
   private final List<Runnable> reports = new ArrayList<>();
 
   private final Map<EventId, Closing> closings = new LinkedHashMap<>();
+
+  /**
+   * Where users are told that a new window starts, while talk that waited for it is being placed.
+   */
+  private final Map<EventId, OrderKey> provisionalStarts = new LinkedHashMap<>();
+
   private final Set<EventId> behind = new HashSet<>();
   private final Map<EventId, Progress> progress = new HashMap<>();
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
@@ -88,7 +94,8 @@ public final class Backfill implements Paging, Duty {
     OrderKey start = startOf(room);
     if (start == null || start.time() == 0) return null;
     Progress known = progress.getOrDefault(room, UNKNOWN);
-    return new Gap(start, known.missing(), known.missingAtFirst());
+    return new Gap(
+        provisionalStarts.getOrDefault(room, start), known.missing(), known.missingAtFirst());
   }
 
   /** A user has the room on the screen. */
@@ -180,8 +187,10 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public @Nullable PageQuery next(EventId room, int messages) {
-    Gap gap = gap(room);
-    return gap == null ? null : new PageQuery.Before(room, gap.end().id(), messages);
+    OrderKey start = startOf(room);
+    return start == null || start.time() == 0
+        ? null
+        : new PageQuery.Before(room, start.id(), messages);
   }
 
   private @Nullable OrderKey startOf(EventId room) {
@@ -227,7 +236,15 @@ public final class Backfill implements Paging, Duty {
     } else if (query instanceof PageQuery.Newest && skipped(room, start, end) >= SKIPPED_MIN) {
       blindCuts.forget(room);
       move(room, end.start());
+      noteProvisionalStart(room, end.start());
     }
+  }
+
+  private void noteProvisionalStart(EventId room, OrderKey start) {
+    provisionalStarts.remove(room);
+    if (!archive.history().hasBacklog()) return;
+    for (Placed last : archive.store.events().pageBefore(room, null, 1))
+      if (last.key().compareTo(start) > 0) provisionalStarts.put(room, last.key());
   }
 
   /** No honest holder could go on from a made-up place. */
@@ -290,6 +307,10 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public void write(boolean maySign) {
+    if (!provisionalStarts.isEmpty() && !archive.history().hasBacklog()) {
+      archive.group().gaps.addAll(provisionalStarts.keySet());
+      provisionalStarts.clear();
+    }
     if (reports.isEmpty() && notes.isEmpty()) return;
     for (Placed placed : archive.group().placed) {
       OrderKey start = startOf(placed.room());

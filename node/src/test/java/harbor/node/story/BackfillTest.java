@@ -64,6 +64,27 @@ class BackfillTest {
   }
 
   @Test
+  void aWindowIsNotToldOfBeforeItsWaitingTalkIsPlaced() {
+    talk(ben, 100);
+    PageQuery query = PageQuery.newest(room, 50);
+    Page page = requireNonNull(ben.replica().backfill().page(query));
+    List<Event> all = talk(ben, 2_500);
+    page.events().forEach(phone::publish);
+    all.subList(100, all.size()).forEach(phone::publish);
+    backfill().fetched(query, page.end());
+    phone.replica().advance();
+
+    assertThat(phone.replica().history().hasBacklog()).isTrue();
+    List<Event> shown = phone.timeline();
+    assertThat(requireNonNull(backfill().gap(room)).end().id())
+        .isEqualTo(shown.get(shown.size() - 1).id());
+
+    phone.tell(replica -> {});
+    conference.pass(1_000);
+    assertThat(requireNonNull(backfill().gap(room)).end()).isEqualTo(page.end().start());
+  }
+
+  @Test
   void aShortGapIsLeftToFillInOrder() {
     talk(ben, 29);
     fetch(PageQuery.newest(room, 10));
