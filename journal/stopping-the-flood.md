@@ -77,9 +77,11 @@ The debt kept coming back by side doors. Counting each fetched event by the line
 - **A part of other rooms' talk.** A ration that lets a tenth of it through costs its air, and makes nobody a carrier.
 - **A small appetite for everyone.** When the talk in `small-rooms` ended, 300 phones read the sketches that were broadcast for others, asked for 58,000 events, and named those to each other: 14 MB in a minute.
   Bounding each of these paths still left 88,000 requests in `overnight`. Small differences between pairs add up to the union of all stores. So in a crowd, a phone that has gone without other rooms has no appetite at all.
+- **A hub's own queue.** A gateway whose phones had all gone off queued minutes of other rooms' talk, and was still broadcasting it when they came back: 1.38 MB in two minutes. It now drops that once it has heard nobody for four minutes, and they store just their own 720 events.
 
 ## What is left
 
+- **A hub that is sending a backlog gives few digests.** A phone that starts meanwhile does not yet know that it is partial, and follows up what it overhears.
 - **No list of wanted rooms leaves a group that is cut off.** So in a busy venue a stranger brings its talk out, but not the answers in.
 - **Word of delivery is not signed,** except in a home receipt. That is tolerable only while nothing is evicted.
 - **A receipt still covers the author's earlier talk,** so a stranger who gives one must fetch that.

@@ -42,6 +42,8 @@ final class Exchanges {
       timeExchange.overheardQuery(from.lane);
     } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
       timeExchange.overheard(answer, from.lane);
+    } else if (item instanceof Item.Vote && timeExchange != null) {
+      timeExchange.overheardVote();
     }
   }
 }
