@@ -18,6 +18,8 @@ In `small-rooms`, 300 phones talk in 300 rooms of two to eight, and each message
 
 In a steady 20 s, 60 messages then cost about 1,100 copies, or 19 each. The whole `small-rooms`, with cargo, held every promise: a p90 of 2.9 s with the gateway and 2.7 without, the newest talk in 27 s, and caught up in 26.
 
+**On eight fresh seeds,** 11 to 18, the finished work holds every promise of `small-rooms`. The p90 is 2.6 to 6.6 s with the gateway and 2.4 to 9.4 without, and the p99 up to 21 s. The newest talk takes 16 to 24 s, and catching up 1 to 16. `guest-wifi` takes 37 MB instead of 184.
+
 ## Loops: a path, and a beat
 
 - **Sequence numbers alone,** as in Babel, were not built. A node whose only feasible parent has walked away waits for the root's next number, and here a parent is lost every second.
@@ -40,7 +42,7 @@ The first wait for a shortcut was too long: 26 phones that gathered stood nine d
 
 All used to dial the listeners, which gave up one child to take the next. In a spanning tree nobody advertises as one, and the random graph of degree five is 5.4 deep on that floor. Preferring phones near a server was not measured by itself.
 
-On one base, a pocket that dials more peers after losing its parent, and also broadcasts its own message, took `changeover` from a p90 of 5.7 s and a p99 of 22.5 to 4.4 and 16.3. **The limit of 12 s is missed.** Basins gave 19.6 and 14.8 on two other bases, so the gain in the p99 may be chance.
+On one base, a pocket that dials more peers after losing its parent, and also broadcasts its own message, took `changeover` from a p90 of 5.7 s and a p99 of 22.5 to 4.4 and 16.3. **The limit of 12 s is missed.** Basins gave 19.6 and 14.8 on two other bases, and the finished work gives 5.3 and 22.9. So no gain in the p99 is shown.
 Most late pairs are pockets, or messages of walkers: a break takes 4 s to notice, and the new parent's names and the request for them take five flights of a second.
 
 ## What the tree showed in the pull
