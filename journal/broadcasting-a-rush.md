@@ -1,7 +1,5 @@
 # Broadcasting a rush once
 
-**The sync that this entry describes [is not in the product yet](holding-back-the-pull.md).**
-
 Figures are simulated. A pair such as "58.6 s, 3.94×" is the catch-up and the airtime of one seed. The steps were measured on the seeds named, while the design moved.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** the outside review that made the list of bugs
-- **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime`
+- **Test:** `NeighbourhoodTest.aCrowdThatIsOneGroupHardlyChangesItsPeers`; expected to fail: `HarshLinksTest.aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime`, which once passed on three seeds by its draw, and so runs six
 - **Cost:** protocol: an announcement's padding now holds numbers; two groups that heard each other's announcements but could not connect may take some minutes to join
 - **Known issue:** with no multicast and no gateway, 100 phones on a channel of 1 Mbit/s have not been shown to get 90% of two messages a second within 1 s: two runs on a busy machine gave 82 and 87%, and the simulator misses it once texts are 100 bytes long. Put a gateway in the hall.
 

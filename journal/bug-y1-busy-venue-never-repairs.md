@@ -9,6 +9,6 @@
 
 **Cause.** Flooded nodes sent no digests, and no room had a digest of its own.
 
-**Fix.** Nodes [compare single rooms](../docs/sync.md#room-by-room), over the whole store, whatever the load. Repairs go through the paced queue. A phone that is no member names what it has carried to its feeder. `RoomReconcilerTest` and `StrangerTest` attack the new items. Both reproductions passed on four seeds each, and the first caught up in 6 to 13 s.
+**Fix.** Nodes [compare single rooms](../docs/sync.md#the-pull), over the whole store, whatever the load. Repairs go through the paced queue. A phone that is no member names what it has carried to its feeder. `RoomReconcilerTest` and `StrangerTest` attack the new items. Both reproductions passed on four seeds each, and the first caught up in 6 to 13 s.
 
 **Review.** Both reproductions hold on a fresh seed, and the test fails without the rounds. Hostile sketches and requests on the smallest frames crash nothing, and their answers are rationed (`HostileItemsTest`). One gap was found, and is closed: [Y41](bug-y41-venue-events-compared-with-feeder-only.md).

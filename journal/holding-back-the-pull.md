@@ -6,7 +6,7 @@ All five were built, and together they end the collapse of `late-arrival`, `over
 ## Why they could not land one by one
 
 - Without the pull, a phone that no longer compares everything cannot get its own rooms. Without the tree, a phone that only listens to broadcasts has no way to a keeper. So those three are one step.
-- The rush stood alone, and passed the whole suite's simulations but for one of the 16 seeds of `StrainedConnectionsTest.pocketedPhones…`, in which a phone was still short at the limit of 600 s. Nine attempts at a cause gained nothing, since total bytes set that time. The old sync misses a seed too, once talk is three bytes shorter.
+- The rush stood alone, and passed the whole suite's simulations but for one of the 16 seeds of `StrainedConnectionsTest.pocketedPhones…`, at 606 s against 600. Nine attempts at a cause gained nothing, since total bytes set that time. The old sync misses a seed too, once talk is three bytes shorter.
 - **It was a mistake to put that shorter envelope under the rush,** so that seeded runs would be redrawn only once. It tied a harmless change to a large one, and both now wait.
 
 ## The options

@@ -69,8 +69,6 @@ A start must read 150 MB of summaries, twice since sync lists the ids again, whi
 
 ## A new gateway
 
-This part [waits for the pull](holding-back-the-pull.md).
-
 With the new store it still took only 2,200 events a second (1,500 before), and was mostly idle.
 
 | Change, each added to the last | Events a second, with two million at the home server |

@@ -1,7 +1,5 @@
 # One shared tree
 
-**The sync that this entry describes [is not in the product yet](holding-back-the-pull.md).**
-
 In `small-rooms`, 300 phones talk in 300 rooms of two to eight, and each message went out about 380 times for three readers. Hubs broadcast everything, every listener was a well, and the crossings between their basins carried everything again.
 [An earlier attempt](stopping-the-flood.md) at one tree had failed on loops, on lists of 55 rooms, and on the backlog when the talk ended. [The manual](../docs/sync.md#the-shared-tree) has the design that replaced the basins.
 

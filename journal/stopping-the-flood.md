@@ -1,9 +1,7 @@
 # Stopping the flood
 
-**The sync that this entry describes [is not in the product yet](holding-back-the-pull.md).**
-
 Halls collapsed when phones came late, or when hundreds of small rooms were busy. Every node compared its whole store with its neighbours, and owed itself the difference.
-Now **a phone mends a difference only if spare air carries all of it,** pulls its own rooms, and offers what no server has until one does. The manual has the rules.
+Now **a phone mends a difference only if spare air carries all of it,** pulls its own rooms, and offers what no server has until one does. [The manual](../docs/carrying.md) has the rules.
 
 All figures are simulated, on seed 1 unless others are named, and draws move such figures by a factor of two.
 So trust the counts of events and the large steps, and not the small differences.

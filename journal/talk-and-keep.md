@@ -57,7 +57,6 @@ For retention it means all of them, since the lowest could change after a node h
 
 The new envelope averaged up to 131 bytes, against a limit of 128. Parents are only hints from which sync learns of a gap, and in a busy room most events had two. With one, seed 1 of `crowd`, `hall`, `crowd-links`, `forty` and `keynote-narrow` went from 130, 128, 127, 122 and 118 bytes to three fewer each.
 The fear was that a concurrent message which nobody names would be found later. Over those five and `gateways`, on three seeds each, the geometric means were 0.95 of the old p90, 0.93 of the p99, 0.93 of the catch-up and 1.01 of the airtime, which is all within the draws.
-It is not in the product yet: it redraws every seeded run, one seed of `StrainedConnectionsTest` then misses, and so it [waits for the pull](holding-back-the-pull.md).
 
 ## Which levels talk names
 

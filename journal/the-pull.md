@@ -1,7 +1,5 @@
 # One pull for single rooms
 
-**The sync that this entry describes [is not in the product yet](holding-back-the-pull.md).**
-
 Every phone wanted every event, so latecomers filled a hall's air for good ([stopping the flood](stopping-the-flood.md)). Once a phone may lack other people's rooms, its neighbour is usually a stranger to its own.
 It needs a way to get one room from whoever keeps it, newest first, without making the phones between them keep it too. [The manual](../docs/sync.md#the-pull) says what was built.
 

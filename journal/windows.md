@@ -1,7 +1,5 @@
 # A room opens at its newest talk
 
-**The sync that this entry describes [is not in the product yet](holding-back-the-pull.md).**
-
 ## The problem
 
 [Taking talk out of the chain](talk-and-keep.md) was not enough. Talk still waited for its link, so a newcomer's newest 199 messages needed 11,105 of 40,000 events, and took 175 to 195 s.

@@ -3,7 +3,6 @@ package harbor.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harbor.room.Action;
-import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -44,6 +43,16 @@ public final class Backfill implements Paging, Duty {
   /** Listeners hear of progress in this many steps. */
   private static final int PROGRESS_STEPS = 50;
 
+  /** How long a gap that is said to be filled stays open for links that are still missing. */
+  private static final long DOUBT_MILLIS = 60_000;
+
+  /** The same, if whoever said so holds a few events more, which a jam may be holding up. */
+  private static final long LONG_DOUBT_MILLIS = 600_000;
+
+  private static final long RETRY_MILLIS = 10_000;
+
+  private record Closing(long since, long triedAt, long dueAt) {}
+
   private record Progress(int missing, int missingAtFirst) {
     long step() {
       return (long) PROGRESS_STEPS * missing / Math.max(1, missingAtFirst);
@@ -61,6 +70,14 @@ public final class Backfill implements Paging, Duty {
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
 
+  private final Map<EventId, Closing> closings = new LinkedHashMap<>();
+
+  /**
+   * Where users are told that a new window starts, while talk that waited for it is being placed.
+   */
+  private final Map<EventId, OrderKey> provisionalStarts = new LinkedHashMap<>();
+
+  private final Set<EventId> behind = new HashSet<>();
   private final Map<EventId, Progress> progress = new HashMap<>();
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
   private final Map<EventId, Long> openAt = new HashMap<>();
@@ -77,7 +94,8 @@ public final class Backfill implements Paging, Duty {
     OrderKey start = startOf(room);
     if (start == null || start.time() == 0) return null;
     Progress known = progress.getOrDefault(room, UNKNOWN);
-    return new Gap(start, known.missing(), known.missingAtFirst());
+    return new Gap(
+        provisionalStarts.getOrDefault(room, start), known.missing(), known.missingAtFirst());
   }
 
   /** A user has the room on the screen. */
@@ -117,7 +135,7 @@ public final class Backfill implements Paging, Duty {
   /** A join may be held for a while, and its room need not wait for that. */
   void anticipate(Request request) {
     if (archive.isHost) return;
-    if (request.action() instanceof Action.Join && archive.history().placed(request.room()) == null)
+    if (request.action() instanceof Action.Join)
       want(PageQuery.newest(request.room(), SCROLL_MESSAGES));
   }
 
@@ -134,7 +152,8 @@ public final class Backfill implements Paging, Duty {
   }
 
   private boolean isOfUse(PageQuery query) {
-    if (query instanceof PageQuery.Newest || query instanceof PageQuery.Named) return true;
+    if (query instanceof PageQuery.Newest) return !hasGap(query.room());
+    if (query instanceof PageQuery.Named) return true;
     return query instanceof PageQuery.LastOf
         ? hasGap(query.room())
         : query.equals(next(query.room(), SCROLL_MESSAGES));
@@ -168,8 +187,10 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public @Nullable PageQuery next(EventId room, int messages) {
-    Gap gap = gap(room);
-    return gap == null ? null : new PageQuery.Before(room, gap.end().id(), messages);
+    OrderKey start = startOf(room);
+    return start == null || start.time() == 0
+        ? null
+        : new PageQuery.Before(room, start.id(), messages);
   }
 
   private @Nullable OrderKey startOf(EventId room) {
@@ -184,10 +205,10 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public void lacks(EventId room, int events) {
-    if (events == 0 && !hasGap(room)) {
-      progress.remove(room);
-      return;
-    }
+    behind.remove(room);
+    if (events == 0 || !hasGap(room)) return;
+    behind.add(room);
+    if (events >= SKIPPED_MIN) closings.remove(room);
     Progress before = progress.getOrDefault(room, UNKNOWN);
     Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));
     progress.put(room, now);
@@ -197,7 +218,7 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public void whole(EventId room) {
-    if (hasGap(room) || !reports.isEmpty()) reports.add(() -> close(room));
+    if (hasGap(room) || !reports.isEmpty()) reports.add(() -> beginClosing(room));
   }
 
   private void take(PageQuery query, PageEnd end) {
@@ -208,13 +229,22 @@ public final class Backfill implements Paging, Duty {
     }
     OrderKey start = startOf(room);
     if (!isInRoom(end.start(), room)) return;
+    if (query instanceof PageQuery.Newest) archive.history().doubtLinksOf(room, end.waiting());
     if (start != null && end.start().compareTo(start) < 0) {
       if (!(query instanceof PageQuery.Before before) || before.event().equals(start.id()))
         move(room, end.start());
     } else if (query instanceof PageQuery.Newest && skipped(room, start, end) >= SKIPPED_MIN) {
       blindCuts.forget(room);
       move(room, end.start());
+      noteProvisionalStart(room, end.start());
     }
+  }
+
+  private void noteProvisionalStart(EventId room, OrderKey start) {
+    provisionalStarts.remove(room);
+    if (!archive.history().hasBacklog()) return;
+    for (Placed last : archive.store.events().pageBefore(room, null, 1))
+      if (last.key().compareTo(start) > 0) provisionalStarts.put(room, last.key());
   }
 
   /** No honest holder could go on from a made-up place. */
@@ -241,39 +271,64 @@ public final class Backfill implements Paging, Duty {
           if (!(event instanceof RoomEvent talk) || talk.roomHint() != room.hint()) return;
           EventId link = talk.link();
           if (link == null || !events.heldWithHint(link.hint()).isEmpty()) return;
-          boolean isBefore =
-              talk.clock() + talk.advance() - talk.linkAgeMillis() < end.start().time();
+          boolean isBefore = talk.linkTimeBound() <= end.start().time();
           if (isBefore && authors.add(talk.sender())) hints.add(link.hint());
         });
     return hints.size();
   }
 
   private void move(EventId room, OrderKey start) {
+    closings.remove(room);
     archive.history().moveWindow(room, start);
     archive.group().gaps.add(room);
   }
 
-  private void close(EventId room) {
+  /** Missing links speak against a peer's word, so they are given time to come from another. */
+  private void beginClosing(EventId room) {
     if (!hasGap(room)) return;
-    archive.history().closeGap(room);
+    long now = clock.steadyMillis();
+    Closing before = closings.get(room);
+    if (before != null && now - before.triedAt() < RETRY_MILLIS) return;
+    long since = before == null ? now : before.since();
+    long doubt = behind.contains(room) ? LONG_DOUBT_MILLIS : DOUBT_MILLIS;
+    closings.put(room, new Closing(since, now, since + doubt));
+    archive.history().closeGapIfLinked(room);
+  }
+
+  /** Returns whether the gap is closed. */
+  private boolean finishClosing(EventId room, Closing closing) {
+    if (hasGap(room) && clock.steadyMillis() < closing.dueAt()) return false;
+    if (hasGap(room)) archive.history().closeGap(room);
     progress.remove(room);
     blindCuts.forget(room);
     archive.group().gaps.add(room);
+    return true;
   }
 
   @Override
   public void write(boolean maySign) {
-    History history = archive.history();
-    if (reports.isEmpty() && (notes.isEmpty() || archive.group().placed.isEmpty())) return;
+    if (!provisionalStarts.isEmpty() && !archive.history().hasBacklog()) {
+      archive.group().gaps.addAll(provisionalStarts.keySet());
+      provisionalStarts.clear();
+    }
+    if (reports.isEmpty() && notes.isEmpty()) return;
+    for (Placed placed : archive.group().placed) {
+      OrderKey start = startOf(placed.room());
+      if (start != null && placed.key().compareTo(start) < 0) closings.remove(placed.room());
+    }
     List<Runnable> due = List.copyOf(reports);
     reports.clear();
     due.forEach(Runnable::run);
-    notes.save(history);
+    closings.entrySet().removeIf(each -> finishClosing(each.getKey(), each.getValue()));
+    if (!archive.group().gaps.isEmpty() || !archive.group().placed.isEmpty())
+      notes.save(archive.history());
   }
 
   @Override
   public long dueAt() {
-    return reports.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+    long dueAt = reports.isEmpty() ? Timers.NEVER : clock.steadyMillis();
+    for (Closing closing : closings.values()) dueAt = Math.min(dueAt, closing.dueAt());
+    return dueAt;
   }
 
   @Override

@@ -57,6 +57,7 @@ public final class Replica {
   private final Imports imports;
   private final Recovery recovery;
   private final HomeCount homeCount;
+  private final CargoNote cargoNote;
   private final Readiness readiness;
   private final Contact contact;
   private final ClockInquiry inquiry;
@@ -81,7 +82,8 @@ public final class Replica {
     this.device = device;
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
-    Holdings holdings = new StoredHoldings(store.events(), archive::history, archive.linkGaps);
+    Holdings holdings =
+        new StoredHoldings(store.events(), archive::history, archive.linkGaps, archive.backfill);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
@@ -91,6 +93,7 @@ public final class Replica {
     contact = new Contact(sync, clock);
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
+    cargoNote = new CargoNote(store, sync);
     inquiry = new ClockInquiry(archive, device, clock, recovery.isRestored(), sync);
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
@@ -368,6 +371,7 @@ public final class Replica {
     if (canStore()) for (Duty duty : duties) duty.write(!readiness.isHolding());
     if (canStore()) recovery.write(archive, device.id());
     if (canStore()) homeCount.write(archive);
+    if (canStore()) cargoNote.write(archive);
     deliveries.takeEarlyReceipts();
   }
 
@@ -430,10 +434,16 @@ public final class Replica {
     return Math.min(disk.dueAt(), Math.max(signingDueAt, sync.holdsSendsUntil()));
   }
 
+  /** Whether this is a phone that lacks events of other people's rooms on purpose. */
+  public boolean isPartial() {
+    return !archive.isHost && sync.isPartial();
+  }
+
   private void track(OwnEvent own) {
     deliveries.note(own);
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) sync.seekCustody(own.id());
     else sync.hasLeft(own.id());
+    sync.setAwaitsHome(own.id(), own.delivery() != Delivery.REACHED_HOME);
   }
 
   private Sync sync() {

@@ -200,15 +200,14 @@ final class PageContents {
     if (entry.redaction() != null) add(entry.redaction());
   }
 
-  /** Talk waits for a link inside the window, though that be rejected or have a false age. */
+  /** Talk waits for a link that its age does not rule out of the window, even a rejected one. */
   private void addLinkOf(Placed placed, OrderKey start) {
     RoomEvent event = placed.roomEvent();
     if (event.link() == null || events.containsKey(placed.previous())) return;
     reads++;
     Placed before = Links.follow(store, event, placed.time(), room.id()::equals);
     if (before == null) addKeepsOf(placed);
-    else if (Math.max(before.time(), placed.time() - event.linkAgeMillis()) >= start.time())
-      add(before);
+    else if (before.time() >= start.time() || event.linkTimeBound() > start.time()) add(before);
   }
 
   /** A cut keeps talk by way of the later talk that links to it, whatever its verdict. */

@@ -3,6 +3,7 @@ package harbor.room;
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
@@ -14,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +69,23 @@ final class Pager {
       beyond.add(each.id().hint());
       beyondTime = each.time();
     }
-    return contents.toPage(new PageEnd(start, beyond, beyondTime), scanned);
+    PageEnd end = new PageEnd(start, beyond, beyondTime, waitingTalk());
+    return contents.toPage(end, scanned);
+  }
+
+  /** The oldest, whose links are the least likely to be on their way. */
+  private List<Integer> waitingTalk() {
+    TreeSet<OrderKey> oldest = new TreeSet<>();
+    store.forEachWaiting(
+        event -> {
+          scanned++;
+          if (event instanceof RoomEvent talk
+              && talk.link() != null
+              && talk.roomHint() == room.id().hint())
+            oldest.add(new OrderKey(talk.clock() + talk.advance(), talk.id()));
+          if (oldest.size() > PageEnd.WAITING_MAX) oldest.pollLast();
+        });
+    return oldest.stream().map(key -> key.id().hint()).collect(Collectors.toList());
   }
 
   private @Nullable Page before(EventId id, int messages) {

@@ -7,7 +7,6 @@ import harbor.room.graph.Placed;
 import harbor.room.state.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Timeline {
   private static final int RUN_MIN = 16;
   private static final int STEP_EVENTS = 64;
-  private static final int TAIL_EVENTS = 2;
 
   /** More than one badge can sign, and under a second of a node's time. */
   private static final int REJECTED_READ_MAX = 50_000;
@@ -72,10 +70,10 @@ final class Timeline {
     return page;
   }
 
-  /** The last two accepted events, the latest first. Null if the search must go on another time. */
+  /** The last accepted event, if there is one. Null if the search must go on another time. */
   @Nullable List<Placed> tail() {
     if (tail == null) {
-      List<Placed> page = page(true, null, TAIL_EVENTS);
+      List<Placed> page = page(true, null, 1);
       if (page.stream().allMatch(each -> verdicts.apply(each).isAccepted())) tail = page;
     }
     return tail;
@@ -86,10 +84,8 @@ final class Timeline {
     Placed placed = change.placed();
     if (change.shows()) {
       splitRunAt(placed.key());
-      if (tail == null || tail.contains(placed)) return;
-      tail.add(placed);
-      tail.sort(Comparator.comparing(Placed::key).reversed());
-      if (tail.size() > TAIL_EVENTS) tail.remove(TAIL_EVENTS);
+      if (tail != null && (tail.isEmpty() || tail.get(0).key().compareTo(placed.key()) < 0))
+        tail = List.of(placed);
     } else if (tail != null && tail.contains(placed)) {
       tail = null;
     } else if (change.before() == null && ++rejectedArrivals % STEP_EVENTS == 0) {

@@ -219,7 +219,9 @@ final class BadgeCheck {
     peer.askedAt = local.timers.now();
     peer.mayAnswer = true;
     // A newcomer cannot seal anything for a device that it does not know yet.
-    if (peer.tries > 2) lane.sendEvent(Priority.CONTROL, local.device.enrolment(), true, false, 0);
+    Neighbour other = lane.crowd.lastHeard();
+    if (peer.tries > 2 && (other == null || !other.standing().hasMatched))
+      lane.sendEvent(Priority.CONTROL, local.device.enrolment(), true, false, 0);
     lane.send(Priority.CONTROL, new Item.VoteQuery(null, peer.nonce));
   }
 

@@ -9,7 +9,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
-import harbor.sync.reconcile.Aftermath;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.relay.Cell;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** This node on a link where everyone in range may hear a frame. */
 final class BroadcastStation extends Station implements Cell.Freight {
   final Cell cell;
-  private final Aftermath aftermath;
   private final SleeperDigests sleepers;
 
   BroadcastStation(
-      Lane lane, Local local, Fetcher fetcher, Custodian custodian, Attachments attachments) {
-    super(lane, local, fetcher, custodian);
-    aftermath = new Aftermath(lane, describer, local.timers);
+      Lane lane,
+      Local local,
+      Fetcher fetcher,
+      Custodian custodian,
+      Appetites appetites,
+      Attachments attachments) {
+    super(lane, local, fetcher, custodian, appetites);
     sleepers = new SleeperDigests(lane, local, attachments, describer);
     cell =
         new Cell(
@@ -31,14 +34,18 @@ final class BroadcastStation extends Station implements Cell.Freight {
             local,
             attachments,
             listener,
-            unsettled -> local.canStore() ? summary(unsettled) : Optional.empty(),
+            unsettled -> local.canStore() && mayBeHeard() ? summary(unsettled) : Optional.empty(),
             this);
   }
 
   @Override
   public void send(Arrival arrival, boolean regardless) {
     server.volunteer(arrival, regardless);
-    aftermath.expect();
+  }
+
+  @Override
+  public void passOnRush(Arrival arrival) {
+    server.passOnRush(arrival);
   }
 
   @Override
@@ -55,15 +62,6 @@ final class BroadcastStation extends Station implements Cell.Freight {
   void observe(Item item, Neighbour from) {
     cell.heard(item, from);
     if (item instanceof Item.Summary summary) sleepers.heard(summary, from, cell.isHub());
-    if (item instanceof Item.Share
-        || (item instanceof Item.Want want && want.bulk() && lane.isGivingCatchUp()))
-      aftermath.expect();
-  }
-
-  /** It is only named, so that one answer serves all who lack it. */
-  @Override
-  void repair(Event event, boolean many, boolean carried) {
-    lane.mentionWithin(0, Item.Tone.LIVE, event.id().hint());
   }
 
   @Override
@@ -109,5 +107,10 @@ final class BroadcastStation extends Station implements Cell.Freight {
   @Override
   @Nullable Neighbour hub() {
     return cell.hub();
+  }
+
+  /** Where Wi-Fi swallows multicast, every phone is a hub for nobody, and still takes the air. */
+  private boolean mayBeHeard() {
+    return !lane.isHurried() || lane.crowd.lastHeard() != null;
   }
 }

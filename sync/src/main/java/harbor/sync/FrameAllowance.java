@@ -2,7 +2,6 @@ package harbor.sync;
 
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
-import java.util.function.LongSupplier;
 
 /**
  * Bounds the work that one frame may cause. An item of five bytes can call for hundreds of reads,
@@ -13,7 +12,6 @@ import java.util.function.LongSupplier;
  */
 final class FrameAllowance {
   private static final long READ = 1_000;
-  private static final long SOLVER_STEP = 3;
 
   /** It goes through its stream's whole window. */
   private static final long SPAN = 25 * READ;
@@ -33,13 +31,11 @@ final class FrameAllowance {
   private static final long PER_EVENT_HELD = 40;
 
   private final Local local;
-  private final LongSupplier solverSteps;
   private long forItems;
   private long spentMax;
 
-  FrameAllowance(Local local, LongSupplier solverSteps) {
+  FrameAllowance(Local local) {
     this.local = local;
-    this.solverSteps = solverSteps;
   }
 
   void open(int frameBytes) {
@@ -56,9 +52,6 @@ final class FrameAllowance {
   }
 
   private long spent() {
-    return forItems
-        + READ * local.readCount()
-        + local.held.stepCount()
-        + SOLVER_STEP * solverSteps.getAsLong();
+    return forItems + READ * local.readCount() + local.held.stepCount();
   }
 }

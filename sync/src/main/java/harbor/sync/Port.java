@@ -9,6 +9,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import harbor.sync.mesh.Mesh;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -36,12 +37,10 @@ final class Port {
   final Mesh mesh;
   final SharedChannel channel;
 
-  /** Null unless the link has connections on a radio. */
-  final @Nullable RoomRounds rounds;
-
   private final Local local;
   private final Fetcher fetcher;
   private final Custodian custodian;
+  private final Appetites appetites;
 
   private final Budgets budgets;
   private final QueueLimit queueLimit;
@@ -52,6 +51,7 @@ final class Port {
       Local local,
       Fetcher fetcher,
       Custodian custodian,
+      Appetites appetites,
       Ports attachments,
       QueueLimit queueLimit) {
     this.queueLimit = queueLimit;
@@ -59,16 +59,16 @@ final class Port {
     this.local = local;
     this.fetcher = fetcher;
     this.custodian = custodian;
+    this.appetites = appetites;
     this.channel = new SharedChannel(link.medium(), local.timers);
     this.mesh = new Mesh(link, local, attachments, channel);
-    boolean isMesh = link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
-    this.rounds = isMesh ? new RoomRounds(local, this, attachments) : null;
     this.budgets = new Budgets(local, link.mode());
     this.watch = local.timers.alarm(this::watchStreams);
     if (link.mode() == Link.Mode.BROADCAST) {
       Lane lane = new Lane(link, Link.EVERYONE, local, budgets.take());
       stations.put(
-          Link.EVERYONE, new BroadcastStation(lane, local, fetcher, custodian, attachments));
+          Link.EVERYONE,
+          new BroadcastStation(lane, local, fetcher, custodian, appetites, attachments));
     }
     if (link.medium() == Link.Medium.INTERNET) watch.after(0);
   }
@@ -76,6 +76,11 @@ final class Port {
   /** Null unless the link broadcasts. */
   @Nullable Cell cell() {
     return stations.get(Link.EVERYONE) instanceof BroadcastStation station ? station.cell : null;
+  }
+
+  /** Whether the link is a radio's connections. */
+  boolean hasConnections() {
+    return link.mode() == Link.Mode.UNICAST && link.medium() != Link.Medium.INTERNET;
   }
 
   boolean hasPeers() {
@@ -98,7 +103,12 @@ final class Port {
     peerLeft(peer);
     UnicastStation station =
         new UnicastStation(
-            new Lane(link, peer, local, budgets.take(), channel), local, fetcher, custodian, mesh);
+            new Lane(link, peer, local, budgets.take(), channel),
+            local,
+            fetcher,
+            custodian,
+            appetites,
+            mesh);
     stations.put(peer, station);
   }
 
@@ -114,7 +124,6 @@ final class Port {
 
   void spread(Arrival arrival) {
     mesh.spread(arrival);
-    if (rounds != null) rounds.stir();
     for (Station station : stations.values()) {
       if (station instanceof BroadcastStation broadcast) broadcast.cell.spread(arrival);
       else if (station instanceof UnicastStation unicast) unicast.stir();

@@ -1,9 +1,13 @@
 package harbor.sync;
 
 import harbor.room.event.Event;
+import harbor.sync.custody.Porter;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
-import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Attachments;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import harbor.sync.relay.Cell;
 import harbor.sync.relay.Landmarks;
@@ -22,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** This node's links, and what each needs to know of the others. */
 final class Ports implements Attachments {
   private final Map<Link, Port> ports = new LinkedHashMap<>();
-  private final Local local;
+
   private final BooleanSupplier level;
 
-  Ports(Local local, BooleanSupplier level) {
-    this.local = local;
+  Ports(BooleanSupplier level) {
+
     this.level = level;
   }
 
@@ -44,7 +48,7 @@ final class Ports implements Attachments {
 
   /** The port of a medium's connections, if it has one. */
   @Nullable Port connectionsOn(Link.Medium medium) {
-    for (Port port : all()) if (port.link.medium() == medium && port.rounds != null) return port;
+    for (Port port : all()) if (port.link.medium() == medium && port.hasConnections()) return port;
     return null;
   }
 
@@ -53,6 +57,28 @@ final class Ports implements Attachments {
       if (port.link.medium() == medium && port.cell() != null)
         return port.stations.get(Link.EVERYONE);
     return null;
+  }
+
+  /** Whom cargo can be offered to. */
+  List<Porter.Way> ways() {
+    List<Porter.Way> ways = new ArrayList<>();
+    for (Port port : all()) {
+      for (Station station : port.stations.values()) {
+        Lane lane = station.lane;
+        if (station.isIgnored() || lane.crowd.lastHeard() == null) continue;
+        if (lane.isBroadcast()
+            && lane.isSlow()
+            && any(lane.link.medium(), each -> each.mesh.upstream() != null)) continue;
+        Neighbour to = station.hub() != null ? station.hub() : lane.crowd.lastHeard();
+        if (lane.isBroadcast())
+          ways.add(new Porter.Way(lane, station.isResponsible() ? null : to, true));
+        else
+          ways.add(
+              new Porter.Way(
+                  lane, to, station.isFeeder() || station.isCrossing() || lane.isStream()));
+      }
+    }
+    return ways;
   }
 
   Set<Link> links() {
@@ -98,21 +124,35 @@ final class Ports implements Attachments {
 
   @Override
   public boolean ignoresBroadcasts() {
-    // A connection that leads to no listener is no substitute.
-    if (!local.power().listens())
-      return any(Link.Medium.BLUETOOTH, port -> port.mesh.basinName().isPresent());
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.prefersFeed());
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.replacesBroadcasts());
+  }
+
+  @Override
+  public boolean keepsOffTheAir(Event event) {
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.keepsOffTheAir(event));
+  }
+
+  @Override
+  public AirPlan wifiPlan() {
+    Port wifi = connectionsOn(Link.Medium.WIFI);
+    return wifi == null ? AirPlan.LISTENERS_FEED : wifi.mesh.plan();
+  }
+
+  @Override
+  public boolean awaitsItsTurn() {
+    return any(Link.Medium.BLUETOOTH, port -> port.mesh.awaitsItsTurn());
+  }
+
+  @Override
+  public boolean hearsBroadcasts() {
+    Station air = broadcastOn(Link.Medium.BLUETOOTH);
+    return air != null && air.lane.hasListeners();
   }
 
   @Override
   public boolean broadcastsSlowly() {
     Station air = broadcastOn(Link.Medium.BLUETOOTH);
     return air != null && air.lane.isSlow();
-  }
-
-  @Override
-  public boolean isWithheld(Event event) {
-    return any(Link.Medium.BLUETOOTH, port -> port.mesh.isWithheld(event));
   }
 
   @Override
@@ -131,14 +171,19 @@ final class Ports implements Attachments {
   }
 
   @Override
-  public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-    if (medium != Link.Medium.WIFI) return false;
-    boolean wantsAll = any(Link.Medium.BLUETOOTH, Ports::isHub);
+  public boolean hasNeighbours() {
+    Predicate<Port> hasAny = port -> port.hasPeers() || Census.countOn(port.stations.values()) > 0;
+    return any(Link.Medium.BLUETOOTH, hasAny) || any(Link.Medium.WIFI, hasAny);
+  }
+
+  @Override
+  public Demand wantedBelow(Link.Medium medium) {
+    Demand wanted = new Demand();
+    if (medium != Link.Medium.WIFI) return wanted;
     Port connections = connectionsOn(Link.Medium.BLUETOOTH);
-    if (connections == null) return wantsAll;
-    // Even a node that wants everything names these, since it compares them first.
-    if (!wantsAll || connections.mesh.isFlooded()) rooms.addAll(connections.mesh.wantedRooms());
-    return wantsAll || connections.mesh.addChildrensRooms(rooms);
+    wanted.setAll(any(Link.Medium.BLUETOOTH, Ports::isHub));
+    if (connections != null) wanted.add(connections.mesh.wanted());
+    return wanted;
   }
 
   private OptionalInt wifiNetwork() {

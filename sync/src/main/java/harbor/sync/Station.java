@@ -10,8 +10,8 @@ import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.Describer;
-import harbor.sync.reconcile.RoomReconciler;
 import harbor.sync.time.Timers;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +25,16 @@ abstract class Station {
   final Lane lane;
   final Server server;
   final Describer describer;
-  final RoomReconciler rooms;
   final Listener listener;
   private final Custodian custodian;
   private final Fetcher fetcher;
   private final Timers timers;
   private long summarisedAt;
 
-  Station(Lane lane, Local local, Fetcher fetcher, Custodian custodian) {
+  Station(Lane lane, Local local, Fetcher fetcher, Custodian custodian, Appetites appetites) {
     this.lane = lane;
     this.server = new Server(lane, local);
-    this.describer = new Describer(lane, local);
-    this.rooms = new RoomReconciler(lane, local, this::repair);
+    this.describer = new Describer(lane, local, appetites);
     this.listener = fetcher.listenTo(lane);
     this.custodian = custodian;
     this.fetcher = fetcher;
@@ -55,14 +53,6 @@ abstract class Station {
 
   abstract @Nullable Neighbour hub();
 
-  /** Has an event sent that a comparison of its room has shown the other end to lack. */
-  abstract void repair(Event event, boolean many, boolean carried);
-
-  /** Whether so much of a room has yet to be sent that a comparison would only find it again. */
-  boolean isSending(int room, boolean carried) {
-    return false;
-  }
-
   /** Whether the other end is working through a backlog for this node, unasked. */
   boolean isBringingBacklog() {
     return false;
@@ -72,7 +62,7 @@ abstract class Station {
     server.take(want, asker);
   }
 
-  /** Whether the lane is the way between this node's basin and another. */
+  /** Whether the lane is the way between this node's tree and another network's. */
   boolean isCrossing() {
     return false;
   }

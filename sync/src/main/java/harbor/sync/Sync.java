@@ -5,16 +5,12 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
-import harbor.room.identity.DeviceId;
-import harbor.room.wire.Malformed;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
+import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
+import harbor.sync.custody.ReceiptFinder;
 import harbor.sync.custody.Receipted;
-import harbor.sync.custody.Reminder;
-import harbor.sync.fetch.Listener;
-import harbor.sync.frame.Frame;
-import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
@@ -23,16 +19,14 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.sync.pull.Pull;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.reconcile.HomeLag;
-import harbor.sync.reconcile.Reconciler;
 import harbor.sync.reconcile.Tally;
 import harbor.sync.relay.Cell;
 import harbor.sync.time.Timers;
-import harbor.sync.tour.Guide;
-import harbor.sync.tour.Visitor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -45,64 +39,63 @@ import org.jspecify.annotations.Nullable;
  * in a digest or acknowledged. Frames leave only during {@link #advance}.
  */
 public final class Sync {
-  private static final int BACKLOG_FROM = 8;
-
   private final Local local;
   private final Ports ports;
   private final Gatherer gatherer;
   private final Custodian custodian;
+  private final Appetites appetites;
+  private final Porter porter;
+  private final ReceiptFinder receiptFinder;
   private final Claimant claimant;
   private final Recall recall;
-  private final Reminder reminder;
-  private final Guide guide;
-  private final Visitor visitor;
-
-  private final Diversion diversion;
+  private final Pull pull;
   private final Census census;
   private final Outlook outlook;
-  private final FrameAllowance allowance;
   private final QueueLimit queueLimit = new QueueLimit();
-  private @Nullable TimeExchange timeExchange;
-  private @Nullable RoomTimeExchange roomTimeExchange;
-  private @Nullable RoomTimePoll roomTimePoll;
-  private @Nullable BadgeCheck badgeCheck;
+  private final Exchanges exchanges = new Exchanges();
+  private final Reception reception;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
-    gatherer = new Gatherer(local, notary, this::stationOf, new Scope());
-    ports = new Ports(local, gatherer.reconciler::isLevel);
-    custodian = new Custodian(local);
+    ports = new Ports(this::isLevel);
+    SpareAir air = new SpareAir(ports);
+    appetites = new Appetites(local, air);
+    Bearings bearings = new Bearings(local, ports);
+    gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
+    pull = gatherer.pull;
+    gatherer.reconciler.homeLag().relyOn(pull);
+    porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways, pull::isBehind);
+    receiptFinder = new ReceiptFinder(local, appetites::isPartial, ports::ways);
+    custodian = new Custodian(local, gatherer.fetcher, appetites, air);
     claimant = new Claimant(local, this::custodians);
     recall = new Recall(local, this::lanes, ports.links());
-    reminder = new Reminder(local);
 
-    diversion = new Diversion(local, ports, gatherer.reconciler);
-    gatherer.onFarAhead = diversion::suspect;
     gatherer.isLeftToNetwork = this::isLeftToNetwork;
-    guide = new Guide(local);
-    visitor = new Visitor(local, gatherer.fetcher);
     census = new Census(local.timers, this::lanes);
-    allowance = new FrameAllowance(local, gatherer::solverSteps);
     outlook = new Outlook(local, this::lanes);
+    var custody = new Reception.Custody(claimant, custodian, porter, receiptFinder, recall);
+    reception =
+        new Reception(
+            local, gatherer, appetites, air, bearings, custody, exchanges, census, outlook);
   }
 
   /** From now on it compares this time with its neighbours'. */
   public void share(TimeExchange.Source time) {
     local.ages.keepTimeBy(millis -> time.isConfirmed() && time.nowMillis() > millis);
-    timeExchange = new TimeExchange(local, outlook, time);
-    badgeCheck = new BadgeCheck(local, ports, claimant, timeExchange.poll);
+    exchanges.timeExchange = new TimeExchange(local, outlook, time);
+    exchanges.badgeCheck = new BadgeCheck(local, ports, claimant, exchanges.timeExchange.poll);
   }
 
   /** A host then keeps its rooms' order clocks level with those of other hosts. */
   public void shareRoomTimes(RoomTimeExchange.Source times) {
     if (RoomTimeExchange.isHost(local.device.enrolment()))
-      roomTimeExchange = new RoomTimeExchange(local, times);
+      exchanges.roomTimeExchange = new RoomTimeExchange(local, times);
   }
 
   /** From now on it answers questions about its rooms' order clocks. Returns how to ask them. */
   public RoomTimePoll pollRoomTimes(RoomTimePoll.Source times) {
-    roomTimePoll = new RoomTimePoll(local, this::lanes, times);
-    return roomTimePoll;
+    exchanges.roomTimePoll = new RoomTimePoll(local, this::lanes, times);
+    return exchanges.roomTimePoll;
   }
 
   /** Sets the time for the calls that follow. */
@@ -113,13 +106,14 @@ public final class Sync {
 
   /** Does what is due, and returns when it must next be called. */
   public long advance() {
-    if (badgeCheck != null) badgeCheck.reviewIfDue();
+    if (exchanges.badgeCheck != null) exchanges.badgeCheck.reviewIfDue();
+    pull.look();
     long next = local.timers.ring();
     return gatherer.intake.isEmpty() ? next : local.timers.now();
   }
 
   public void attach(Link link) {
-    ports.add(new Port(link, local, gatherer.fetcher, custodian, ports, queueLimit));
+    ports.add(new Port(link, local, gatherer.fetcher, custodian, appetites, ports, queueLimit));
     recall.laneOpened();
   }
 
@@ -149,148 +143,8 @@ public final class Sync {
     Station station =
         port(link).stations.get(link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer);
     if (station == null) return;
-    heard(station, delivered);
+    reception.heard(station, delivered);
     queueLimit.enforce(station);
-  }
-
-  private void heard(Station station, byte[] delivered) {
-    byte[] bytes = station.lane.fragments.reassemble(delivered);
-    if (bytes == null) return;
-    Frame frame;
-    try {
-      frame = Frame.decode(bytes);
-    } catch (Malformed e) {
-      DeviceId outdated = Frame.outdatedSender(bytes, local.venueTag);
-      if (outdated != null) outlook.noteOutdated(outdated);
-      return;
-    }
-    if (frame.sender().equals(Frame.AS_BEFORE)) {
-      Neighbour known = station.lane.isBroadcast() ? null : station.lane.crowd.lastHeard();
-      if (known == null) return;
-      frame = new Frame(local.venueTag, known.device, frame.backlogged(), frame.items());
-    }
-    if (frame.venueTag() != local.venueTag || frame.sender().equals(local.self())) return;
-    boolean wasAlone =
-        station.lane.silentMillis() > 30_000 || station.lane.crowd.lastHeard() == null;
-    Neighbour from = station.lane.heard(frame, bytes.length);
-    census.heard(from.device);
-    if (station.isIgnored()) {
-      for (Item item : frame.items()) {
-        if (compares(item) && isByRoom(from.lane)) leaveToRooms(item, from);
-        else gatherer.reconciler.noteGaps(item, from);
-      }
-      return;
-    }
-    if (wasAlone) claimant.restart();
-    if (timeExchange != null) timeExchange.heard(from);
-    if (roomTimeExchange != null) roomTimeExchange.heard(from);
-    if (roomTimePoll != null) roomTimePoll.heardFrame();
-    if (station.lane.isBroadcast() && station.isResponsible())
-      gatherer.reconciler.compareOnce(from);
-    boolean fromHub = from.isSpeaker() && from == station.hub();
-    if (fromHub) gatherer.reconciler.suspectTrickle(from);
-    gatherer.reconciler.heard(
-        from, (station.isResponsible() || fromHub) && !station.isCatchingUp());
-    allowance.open(bytes.length);
-    for (Item item : frame.items()) {
-      if (!allowance.admits(item)) break;
-      if (item instanceof Item.Extension) {
-        outlook.noteUnknownItem();
-        continue;
-      }
-      station.lane.budget.open(item);
-      if (item instanceof Item.Presence presence && station.isOfAnotherPartition(presence))
-        gatherer.reconciler.heardHub(from);
-      station.observe(item, from);
-      if (!(item instanceof Item.Addressed addressed)) take(item, from, station);
-      else if (addressed.to() != null && !local.self().equals(addressed.to()))
-        overhear(addressed, from, station);
-      else if (from.isAsleep()) from.lane.repeatForSleepers(() -> answer(addressed, from, station));
-      else answer(addressed, from, station);
-    }
-    // A tour's answers come in parcels, of which a sleeper would hear too little.
-    if ((station.isResponsible() || fromHub) && !station.lane.isAsleep()) visitor.met(from);
-    RoomRounds rounds = port(station.lane.link).rounds;
-    if (rounds != null) rounds.stir();
-  }
-
-  private void take(Item item, Neighbour from, Station station) {
-    if (compares(item) && isByRoom(from.lane)) {
-      leaveToRooms(item, from);
-      return;
-    }
-    if (item instanceof Item.Summary summary && station.leavesCatchUpToConnections())
-      diversion.heard(summary, from.lane, from == station.hub());
-    if (isLeftToOthers(item, from, station)) {
-      gatherer.reconciler.noteGaps(item, from);
-      return;
-    }
-    if (item instanceof Item.Summary summary) visitor.heard(summary, from);
-
-    // It would find that the others lack what it has yet to send, and have them all ask for it.
-    if (compares(item) && (from.lane.ownTalk.isWaiting() || from.lane.floor.isLeftToTour())) {
-      gatherer.reconciler.noteGaps(item, from);
-      return;
-    }
-    if (item instanceof Item.Slice slice) {
-      gatherer.heard(slice, from, station);
-    } else if (item instanceof Item.Bead bead) {
-      gatherer.heard(bead, from, station);
-    } else if (item instanceof Item.Repair repair) {
-      gatherer.heard(repair, from, station);
-    } else if (item instanceof Item.Share share) {
-      gatherer.unpacker.heard(share, from);
-    } else if (item instanceof Item.Sketch sketch) {
-      gatherer.reconciler.heard(sketch, from);
-    } else if (item instanceof Item.Span span) {
-      gatherer.heard(span, from, station);
-    } else if (item instanceof Item.Have have) {
-      boolean bulk = have.tone() == Item.Tone.BULK;
-      if (bulk && from.lane.isBroadcast() && isByRoom(from.lane)) return;
-      if (bulk) gatherer.reconciler.offered(have.hints(), from);
-      if (bulk && have.hints().size() >= BACKLOG_FROM && from.lane.floor.isLeftToTour()) return;
-      // A speaker names an event only when no repair of it is coming, and a peer when no push is.
-      boolean prompt = bulk || from.isSpeaker() || !from.lane.isBroadcast() || recall.isHolding();
-      long patience = prompt ? from.lane.roundTripMillis() / 8 : station.patienceMillis();
-      if (bulk && have.hints().size() >= BACKLOG_FROM) patience += from.lane.floor.patienceMillis();
-      for (int hint : have.hints()) gatherer.heardOf(hint, from, bulk, patience);
-    } else if (item instanceof Item.Receipt receipt) {
-      claimant.heard(receipt, from);
-      // For one who missed an event, another's receipt is often the first news of it.
-      gatherer.heardOf(receipt.hint(), from, false, station.patienceMillis());
-    } else if (item instanceof Item.Summary summary) {
-      // What a mix in the same frame has just yielded is not counted yet. The next digest will do.
-      if (from.lane.isBroadcast() ? gatherer.intake.isEmpty() : station.heeds(summary))
-        gatherer.reconciler.heard(summary, from);
-    } else if (item instanceof Item.Listing listing) {
-      if (gatherer.reconciler.heard(listing, from))
-        station.describer.listInReturn(listing.range(), from);
-    } else if (item instanceof Item.Recall question) {
-      reminder.heard(question, from, station.isResponsible());
-    }
-  }
-
-  /** A leaf compares with its parent alone, and nobody turns to a hub that it hardly hears. */
-  private boolean isLeftToOthers(Item item, Neighbour from, Station station) {
-    if (item instanceof Item.Slice || item instanceof Item.Receipt) return false;
-    if (from.isAsleep() || from.lane.isAsleep()) return false;
-    // It would only ask again. In a crowd, where all would act on one answer, that costs less.
-    if (from.lane.crowd.size() < Listener.SMALL_CROWD && gatherer.reconciler.isInquiringOf(from))
-      return false;
-    boolean offers = item instanceof Item.Have have && have.tone() == Item.Tone.BULK;
-    return station.isFaint(from) || ((compares(item) || offers) && station.isOthersHub(from));
-  }
-
-  /**
-   * In a flood, a comparison of everything would fetch all that the feeds have left out, at no set
-   * pace. A node that has just started must still prove that it has lost nothing.
-   */
-  private boolean isByRoom(Lane lane) {
-    Port connections = ports.connectionsOn(lane.link.medium());
-    if (connections == null || !connections.mesh.isFlooded()) return false;
-    boolean hasOtherWay = connections.hasPeers() || connections.mesh.isDense();
-    if (lane.isBroadcast() && !(lane.isSlow() && hasOtherWay)) return false;
-    return !isTakingStock() && !(local.startedEmpty && !isLevel());
   }
 
   /**
@@ -304,116 +158,15 @@ public final class Sync {
   }
 
   /** To follow such an event's references would fetch its whole room, a step at a time. */
-  private boolean lacksPastOnPurpose(Event event, Lane lane) {
-    if (!lane.isBroadcast() || !isByRoom(lane)) return false;
-    Port connections = Objects.requireNonNull(ports.connectionsOn(lane.link.medium()));
+  private boolean lacksPastOnPurpose(Event event) {
+    return appetites.isPartial() && !pull.keepsUpWith(HeldRooms.roomOf(event));
+  }
+
+  private boolean wants(Event event) {
     int room = HeldRooms.roomOf(event);
-    return room != HeldRooms.VENUE && !connections.mesh.wantedRooms().contains(room);
-  }
-
-  private void leaveToRooms(Item item, Neighbour from) {
-    // What it lacks on purpose is no reason to tell its user that it is catching up. But what a
-    // listing names may be of its own rooms.
-    if (!isLevel() || item instanceof Item.Listing) gatherer.reconciler.noteGaps(item, from);
-    Port connections = ports.connectionsOn(from.lane.link.medium());
-    if (connections == null || !(item instanceof Item.Summary summary)) return;
-    long more = 0;
-    for (Item.Digest digest : summary.digests())
-      more += (long) digest.count() - local.held.count(digest.range());
-    connections.mesh.heardCount(from.lane, more);
-  }
-
-  private void compareRoom(Item.RoomSketch sketch, Neighbour from, Station station) {
-    Port connections = ports.connectionsOn(from.lane.link.medium());
-    RoomRounds rounds = connections == null ? null : connections.rounds;
-    if (rounds == null || !rounds.accepts(sketch, station)) return;
-    List<Integer> lacking = station.rooms.heard(sketch, from);
-    if (!sketch.carried() && lacking.size() >= BACKLOG_FROM)
-      gatherer.reconciler.offered(lacking, from);
-  }
-
-  private static boolean compares(Item item) {
-    return item instanceof Item.Summary
-        || item instanceof Item.Sketch
-        || item instanceof Item.Listing;
-  }
-
-  private void answer(Item.Addressed item, Neighbour from, Station station) {
-    if (item.to() == null && !station.isResponsible()) return;
-    if (item instanceof Item.Want want) {
-      station.answer(want, from);
-    } else if (item instanceof Item.RoomSketch sketch) {
-      compareRoom(sketch, from, station);
-    } else if (item instanceof Item.RoomWant want) {
-      station.rooms.heard(want);
-    } else if (item instanceof Item.Shortage shortage) {
-      station.server.take(shortage);
-    } else if (item instanceof Item.WhoIs question) {
-      station.server.take(question);
-    } else if (item instanceof Item.Tour question) {
-      guide.answer(question, from, station.server);
-    } else if (item instanceof Item.Stops page) {
-      visitor.heard(page, from);
-    } else if (item instanceof Item.Claim claim) {
-      custodian.claimed(claim.hint(), from);
-      gatherer.heardOf(claim.hint(), from, false, 0);
-    } else if (item instanceof Item.Ask ask) {
-      // A listing of what is still coming in would only be answered with offers of it.
-      boolean futile =
-          from.lane.isBroadcast()
-              && station.isCatchingUp()
-              && local.held.count(ask.range()) <= ask.count()
-              && !from.isSpeaker();
-
-      boolean underWay = from.lane.ownTalk.isWaiting() || station.server.isVolunteering();
-      if (!futile && !underWay) station.describer.answer(ask, from);
-    } else if (item instanceof Item.Ping ping) {
-      from.lane.answerPing(from, ping.serial());
-    } else if (item instanceof Item.Pong pong) {
-      from.lane.pong(pong.serial(), from);
-    } else if (item instanceof Item.TimeQuery query && timeExchange != null) {
-      timeExchange.heard(query, from);
-    } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
-      timeExchange.heard(answer, from);
-    } else if (item instanceof Item.VoteQuery query && timeExchange != null) {
-      timeExchange.poll.heard(query, from);
-    } else if (item instanceof Item.Vote vote && timeExchange != null) {
-      timeExchange.heard(vote);
-      if (badgeCheck != null) badgeCheck.heard(vote, from);
-    } else if (item instanceof Item.RoomTime time && roomTimeExchange != null) {
-      roomTimeExchange.heard(time, from);
-    } else if (item instanceof Item.RoomTimeQuery query && roomTimePoll != null) {
-      roomTimePoll.heard(query, from);
-    } else if (item instanceof Item.RoomTimeAnswer answer && roomTimePoll != null) {
-      roomTimePoll.heard(answer, from);
-    } else if (item instanceof Item.Recalled answer) {
-      recall.heard(answer, from);
-      for (int hint : answer.hints()) gatherer.heardOf(hint, from, false, 0);
-    }
-  }
-
-  private void overhear(Item.Addressed item, Neighbour from, Station station) {
-    if (item instanceof Item.Want want) {
-      gatherer.fetcher.overheard(want, from.lane.crowd.named(Objects.requireNonNull(want.to())));
-      want.hints().forEach(from.lane.offers::withdraw);
-      if (want.bulk() && want.manner() == Item.Manner.PLAIN && station.describer.hasDelegated())
-        station.server.standBy(want, from);
-    } else if (item instanceof Item.Shortage shortage) {
-      gatherer.unpacker.overheard(shortage, from.lane);
-    } else if (item instanceof Item.Ask ask) {
-      gatherer.reconciler.overheard(ask, from);
-
-    } else if (item instanceof Item.More request) {
-      station.listener.overheard(request);
-    } else if (item instanceof Item.TimeQuery && timeExchange != null) {
-      timeExchange.overheardQuery(from.lane);
-    } else if (item instanceof Item.TimeAnswer answer && timeExchange != null) {
-      timeExchange.overheard(answer, from.lane);
-    } else if (item instanceof Item.Recalled answer) {
-      reminder.overheard(answer);
-    } else if (item instanceof Item.WhoIs question && from.lane.doubt.isGrave()) {
-      gatherer.intake.orphans.leaveToAnother(question.devices());
-    }
+    return local.isServer
+        || room == HeldRooms.VENUE
+        || ports.all().stream().anyMatch(port -> port.mesh.wantedRooms().contains(room));
   }
 
   /** The events that have come since the last call. Their signatures are unchecked. */
@@ -428,7 +181,7 @@ public final class Sync {
 
   public List<Receipted> takeReceipts() {
     List<Receipted> receipts = claimant.takeReceipts();
-    if (badgeCheck != null && !receipts.isEmpty()) badgeCheck.noteContact();
+    if (exchanges.badgeCheck != null && !receipts.isEmpty()) exchanges.badgeCheck.noteContact();
     return receipts;
   }
 
@@ -446,25 +199,30 @@ public final class Sync {
       else local.held.add(arrival.event(), !arrival.bulk());
       local.rooms.add(arrival.event());
       gatherer.fetcher.got(arrival.event().id().hint());
+      receiptFinder.stored(arrival.event());
       if (arrival.event() instanceof Enrolment enrolment)
         gatherer.intake.enrolled(enrolment.device());
     }
     for (Arrival arrival : arrivals) {
-      for (Port port : ports.all()) port.spread(arrival);
+      pull.stored(arrival);
+      if (!arrival.bulk()) appetites.noteTalk();
+      boolean wasPulled = pull.wasPulled(arrival.event());
+      if (!wasPulled) porter.stored(arrival);
+      if (!wasPulled && arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();
+      // The mesh learns this node's rooms from its user's own acts.
+      boolean isOwnAct =
+          arrival.event().kind().isState() && local.self().user().equals(arrival.event().author());
+      if (!wasPulled || isOwnAct) for (Port port : ports.all()) port.spread(arrival);
       Neighbour from = arrival.from();
       Station station = from == null ? null : stationOf(from.lane);
       if (station != null) {
         station.lane.gained(arrival);
-        if (badgeCheck != null) badgeCheck.gained(station.lane);
+        if (exchanges.badgeCheck != null) exchanges.badgeCheck.gained(station.lane);
         if (arrival.bulk()) gatherer.fetcher.gainedCatchUp(arrival);
-        if (arrival.bulk() && !station.lane.isBroadcast()) diversion.noteProgress(arrival);
         station.noteClaim(arrival);
-        // A tour names all needs, and parents would lead away from it. Talk cannot wait for it.
-        boolean leadsAway =
-            (arrival.bulk() && !gatherer.isNeededByTalk(arrival.event()))
-                || station.leavesCatchUpToConnections();
-        if ((!leadsAway || !station.lane.floor.isLeftToTour())
-            && !lacksPastOnPurpose(arrival.event(), station.lane))
+        custodian.stored(arrival.event());
+        // The pull names all needs, and parents would lead away from its order.
+        if (!wasPulled && !lacksPastOnPurpose(arrival.event()))
           gatherer.followReferences(arrival, station);
       }
     }
@@ -513,11 +271,32 @@ public final class Sync {
     local.proofs.reload();
     local.rooms.clear();
     local.proofs.markers().forEach(gatherer.fetcher::got);
+    local.proofs.markers().forEach(pull::proved);
+  }
+
+  /** The clock of the oldest event that this node has yet to see to a server. */
+  public long oldestCargoClock() {
+    return local.held.oldestCargoClock();
+  }
+
+  /** Whether it will be, once it is stored. */
+  public boolean isCargo(Arrival arrival) {
+    return !pull.wasPulled(arrival.event()) && porter.isCargo(arrival);
+  }
+
+  /** For a start: all that is held from this clock on may be at no server. */
+  public void carryFrom(long clock) {
+    if (!local.isServer) local.held.carryFrom(clock);
   }
 
   /** Presses for a receipt for an own event, until {@link #hasLeft}. */
   public void seekCustody(EventId id) {
     claimant.add(id);
+  }
+
+  /** Whether an own event has yet to be named by a receipt of the home server. */
+  public void setAwaitsHome(EventId id, boolean awaits) {
+    receiptFinder.setAwaited(id.hint(), awaits);
   }
 
   public void hasLeft(EventId id) {
@@ -541,7 +320,8 @@ public final class Sync {
 
   /** Until when own sends must wait after the start. It may move nearer. */
   public long holdsSendsUntil() {
-    long forTime = timeExchange == null ? Timers.LONG_AGO : timeExchange.holdsUntil();
+    long forTime =
+        exchanges.timeExchange == null ? Timers.LONG_AGO : exchanges.timeExchange.holdsUntil();
     return Math.max(recall.holdsUntil(), forTime);
   }
 
@@ -576,17 +356,37 @@ public final class Sync {
 
   /** Whether others are known to hold older events that this node lacks. */
   public boolean isBehind() {
-    return gatherer.fetcher.bulkCount() > 0 || gatherer.reconciler.isBehind() || visitor.isLed();
+    return gatherer.fetcher.bulkCount() > 0 || gatherer.reconciler.isBehind() || pull.isBehind();
+  }
+
+  /** Whether it {@link #isBehind} by something more than a count that the pull remembers. */
+  public boolean isFetching() {
+    return gatherer.fetcher.bulkCount() > 0
+        || gatherer.reconciler.isBehind()
+        || (pull.isBehind() && pull.hasOrders());
   }
 
   /** Whether others have lately spoken of events that it lacks, even if it cannot get them now. */
   public boolean knowsOfGaps() {
-    return gatherer.reconciler.knowsOfGaps();
+    return gatherer.reconciler.knowsOfGaps() || pull.isBehind() || unheededAt().isPresent();
   }
 
   /** When they last did, if it {@link #knowsOfGaps}. */
   public OptionalLong gapsSpokenOfAt() {
-    return gatherer.reconciler.gapsSpokenOfAt();
+    return later(pull.gapsSpokenOfAt(), later(gatherer.reconciler.gapsSpokenOfAt(), unheededAt()));
+  }
+
+  private OptionalLong unheededAt() {
+    return appetites.isPartial() ? OptionalLong.empty() : gatherer.unheeded.spokenOfAt();
+  }
+
+  private static OptionalLong later(OptionalLong one, OptionalLong other) {
+    return one.orElse(Long.MIN_VALUE) >= other.orElse(Long.MIN_VALUE) ? one : other;
+  }
+
+  /** See {@link Appetites#isPartial}. */
+  public boolean isPartial() {
+    return appetites.isPartial();
   }
 
   public boolean hasCompared() {
@@ -605,7 +405,7 @@ public final class Sync {
 
   /** Whether it has been proved, since the start, to hold all that its neighbours do. */
   public boolean isLevel() {
-    return gatherer.reconciler.isLevel();
+    return gatherer.reconciler.isLevel() && !isPullUnproved();
   }
 
   public HomeLag homeLag() {
@@ -614,7 +414,11 @@ public final class Sync {
 
   /** Whether it has met someone, and that proof is still being gathered. */
   public boolean isTakingStock() {
-    return gatherer.reconciler.isTakingStock();
+    return gatherer.reconciler.isTakingStock() || (isPullUnproved() && hasNeighbours());
+  }
+
+  private boolean isPullUnproved() {
+    return pull.isUnproved() && appetites.isPartial();
   }
 
   /** When any neighbour's frame last came, on a lane that is still open. */
@@ -645,7 +449,8 @@ public final class Sync {
 
   /** How many older events others are known to hold and this node lacks. There may be more. */
   public int missingCount() {
-    return Math.max(gatherer.fetcher.credibleBulkCount(), gatherer.reconciler.missingCount());
+    int named = Math.max(gatherer.fetcher.credibleBulkCount(), pull.missingCount());
+    return Math.max(named, gatherer.reconciler.missingCount());
   }
 
   /** Whether it has company, and room for what that could give it. */
@@ -712,17 +517,5 @@ public final class Sync {
 
   private Port port(Link link) {
     return ports.of(link);
-  }
-
-  private final class Scope implements Reconciler.Scope {
-    @Override
-    public boolean isFed(Lane lane) {
-      return port(lane.link).mesh.isFed();
-    }
-
-    @Override
-    public boolean isByRoom(Lane lane) {
-      return Sync.this.isByRoom(lane);
-    }
   }
 }

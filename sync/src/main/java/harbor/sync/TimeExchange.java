@@ -83,6 +83,7 @@ public final class TimeExchange {
   private static final int STAMP_MASK = (1 << 8 * Item.TimeQuery.STAMP_BYTES) - 1;
   private static final int ANSWER_BYTES = 20;
   private static final int QUICK_TRIES = 3;
+  private static final int HOPEFUL_TRIES = 8;
   private static final long GAP_MILLIS_MIN = 1_000;
   private static final long GAP_MILLIS_MAX = 600_000;
   private static final long REFINING_GAP_MILLIS = 15_000;
@@ -109,6 +110,8 @@ public final class TimeExchange {
   private @Nullable Neighbour toAsk;
   private long askedAt = Timers.LONG_AGO;
   private int tries;
+  private boolean sawVote;
+  private boolean wasAnswered;
   private boolean prefersGateway;
 
   TimeExchange(Local local, Outlook outlook, Source source) {
@@ -211,7 +214,13 @@ public final class TimeExchange {
     askedAt = local.timers.now();
   }
 
+  /** Somebody near can now tell the time, so a question that has no answer was most likely lost. */
+  void overheardVote() {
+    sawVote = true;
+  }
+
   void overheard(Item.TimeAnswer answer, Lane lane) {
+    wasAnswered = true;
     // An answer to a sleeper is repeated for seconds, and only its asker knows how old it is.
     if (answer.to() != null && lane.crowd.named(answer.to()).isAsleep()) return;
     if (takesNeighboursWord()) source.told(answer.millis(), lane.roundTripMillis(), false);
@@ -224,6 +233,7 @@ public final class TimeExchange {
   private long gapMillis(Lane lane) {
     if (holdsUntil() != Timers.LONG_AGO) return GAP_MILLIS_MIN;
     long gap = Math.max(GAP_MILLIS_MIN, 2L * lane.roundTripMillis());
+    if (sawVote && !wasAnswered && tries < HOPEFUL_TRIES) return gap;
     for (int i = QUICK_TRIES; i <= tries && gap < GAP_MILLIS_MAX; i++) gap *= 8;
     return Math.min(gap, GAP_MILLIS_MAX);
   }
@@ -274,6 +284,7 @@ public final class TimeExchange {
   void heard(Item.TimeAnswer answer, Neighbour from) {
     int roundTrip = (stamp() - answer.stamp()) & STAMP_MASK;
     if (roundTrip > ROUND_TRIP_MILLIS_MAX || local.timers.since(askedAt) > roundTrip) return;
+    wasAnswered = true;
     boolean byHome = from.lane.isStream();
     if (byHome || takesNeighboursWord()) source.told(answer.millis(), roundTrip, byHome);
   }

@@ -10,6 +10,7 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.mesh.Mesh;
 import harbor.sync.mesh.Partner;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.time.Timers;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +29,23 @@ final class UnicastStation extends Station {
   final PeerHealth health;
   private final Local local;
   private final Mesh mesh;
+
   private final Timers.Alarm summarise;
   private long gapMillis;
   private int quietSummaries;
 
-  /** Whether the peer has counted as many events as this node holds, since the last one came. */
+  /** Whether the peer has shown that nothing is left to mend, since the last event came. */
   private boolean level;
 
-  UnicastStation(Lane lane, Local local, Fetcher fetcher, Custodian custodian, Mesh mesh) {
-    super(lane, local, fetcher, custodian);
+  UnicastStation(
+      Lane lane,
+      Local local,
+      Fetcher fetcher,
+      Custodian custodian,
+      Appetites appetites,
+      Mesh mesh) {
+    super(lane, local, fetcher, custodian, appetites);
+
     this.local = local;
     this.mesh = mesh;
     this.partner = mesh.add(lane);
@@ -58,7 +67,10 @@ final class UnicastStation extends Station {
     partner.heard(item, from);
     health.heard(item);
     if (item instanceof Item.Summary summary) {
-      level = summary.digests().stream().mapToLong(Item.Digest::count).sum() == local.held.size();
+      level =
+          from.isApart()
+              || summary.digests().stream().mapToLong(Item.Digest::count).sum()
+                  == local.held.size();
       if (level && !lane.isStream() && gapMillis < busyGapMillis()) startBusyPace();
     }
   }
@@ -77,23 +89,14 @@ final class UnicastStation extends Station {
   }
 
   @Override
-  void repair(Event event, boolean many, boolean carried) {
-    partner.repair(event, many, carried);
-  }
-
-  @Override
-  boolean isSending(int room, boolean carried) {
-    return partner.isOwedBacklog(room, carried);
-  }
-
-  @Override
   boolean isBringingBacklog() {
     return partner.isSendingBacklog();
   }
 
   @Override
   void answer(Item.Want want, Neighbour asker) {
-    if (!partner.takesOn(want)) super.answer(want, asker);
+    partner.withdraw(want);
+    super.answer(want, asker);
   }
 
   @Override

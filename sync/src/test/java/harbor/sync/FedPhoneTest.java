@@ -6,6 +6,7 @@ import harbor.room.event.Body;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
@@ -25,7 +26,7 @@ class FedPhoneTest {
     Rig rig = new Rig(Samples.ANA, List.of());
     Tap wifi = rig.attach(Link.Medium.WIFI, Link.Mode.UNICAST, 1_400);
     Item level = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 0, 0)));
-    rig.hear(wifi, Samples.BEN, level, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
+    rig.hear(wifi, Samples.BEN, level, Stands.well(1, AirPlan.LISTENERS_FEED));
     for (int i = 0; i < 300; i++) {
       if (i == 100) {
         wifi.sent().clear();
@@ -44,11 +45,10 @@ class FedPhoneTest {
     Tap feeder = rig.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true));
     Item level = new Item.Summary(1, List.of(new Item.Digest(Range.ALL, 0, 0)));
     for (int i = 0; i < 30; i++) {
-      rig.hear(
-          feeder, Samples.BEN, level, new Item.Stand(1, 0, Item.Role.NONE, false, List.of(), true));
+      rig.hear(feeder, Samples.BEN, level, Stands.well(1, AirPlan.SILENT));
       rig.pass(1_000);
     }
-    assertThat(rig.sync.isLevel()).isTrue();
+    assertThat(rig.sync.hasCompared()).isTrue();
     assertThat(rig.sync.knowsOfGaps()).isFalse();
 
     List<Integer> hints = IntStream.range(1, 30).boxed().toList();
@@ -69,9 +69,10 @@ class FedPhoneTest {
     rig.sync.peerCame(radio, child);
     for (Item item :
         List.of(
-            new Item.Stand(1, 2, Item.Role.FEEDER, false, rooms),
+            Stands.CHILD,
+            Stands.rooms(rooms),
             new Item.Slice(null, said.bytes(), false, false, 0))) {
-      rig.hear(radio, Samples.BEN, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
+      rig.hear(radio, Samples.BEN, Stands.well(1, AirPlan.LISTENERS_FEED));
       Frame frame =
           new Frame(Frame.tagOf(Samples.CY.venue()), Samples.CY.id(), false, List.of(item));
       rig.sync.heard(radio, child, frame.encode());
@@ -84,13 +85,12 @@ class FedPhoneTest {
     radio.sent().clear();
     rig.sync.peerCame(radio, Rig.PEER);
     for (int i = 1; i <= 30; i++) {
-      rig.hear(
-          radio, Samples.GATEWAY, new Item.Stand(2, 0, Item.Role.NONE, false, List.of(), true));
+      rig.hear(radio, Samples.GATEWAY, Stands.well(2, AirPlan.SILENT));
       rig.hear(radio, Samples.GATEWAY, new Item.Slice(null, elsewhere(i).bytes(), false, false, 0));
       rig.pass(1_000);
     }
-    assertThat(radio.sent(Item.Have.class))
-        .anyMatch(have -> have.hints().contains(said.id().hint()));
+    assertThat(radio.sent(Item.Offer.class))
+        .anyMatch(offer -> offer.hints().contains(said.id().hint()));
   }
 
   @Test

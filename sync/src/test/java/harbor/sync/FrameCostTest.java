@@ -51,12 +51,12 @@ class FrameCostTest {
   }
 
   @Test
-  void repairsThatKeepTheSolverBusyAreSoonCutShort() {
+  void mixesThatKeepTheSolverBusyAreSoonCutShort() {
     rig.pass(6_000);
-    // Each has an unknown of its own and shares 80, so that an equation in those changes them all.
-    for (int own = 1_000; own < 1_700; own++) hear(List.of(repairOf(own, 1, 2_000, 40, 2_001, 40)));
+    rig.hear(tap, Samples.BEN, Samples.hubsBeacon());
     List<Item> items = new ArrayList<>();
-    for (int i = 0; i < 60; i++) items.add(repairOf(2_000, 40, 2_001, 40));
+    // Each spans as many unknown rows as a listener will work on.
+    for (int i = 0; i < 60; i++) items.add(new Item.Mix(0, 48 * 8, i, new byte[0]));
     items.add(new Item.Ping(Samples.ANA.id(), 1));
     hear(items);
     rig.pass(5_000);
@@ -65,11 +65,16 @@ class FrameCostTest {
   }
 
   @Test
-  void repairsOfALongHeldEventAreSoonCutShort() {
+  void piecesOfALongHeldEventAreSoonCutShort() {
     Event event = Samples.message(1, "x".repeat(8_000));
     rig = new Rig(Samples.ANA, List.of(event));
     tap = rig.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
-    hear(fill(() -> repairOf(event.id().hint(), Piece.allOf(event).size(), random.nextInt(), 1)));
+    List<Piece> pieces = Piece.allOf(event);
+    hear(
+        fill(
+            () ->
+                new Item.Slice(
+                    pieces.get(random.nextInt(pieces.size())), new byte[1], false, false, 0)));
   }
 
   @Test
@@ -110,14 +115,6 @@ class FrameCostTest {
       rig.pass(random.nextInt(300));
       tap.sent().clear();
     }
-  }
-
-  /** Of whole events, given as a hint and a count of pieces each. */
-  private Item repairOf(int... hintsAndCounts) {
-    List<Piece> pieces = new ArrayList<>();
-    for (int i = 0; i < hintsAndCounts.length; i += 2)
-      pieces.addAll(Piece.allOf(hintsAndCounts[i], hintsAndCounts[i + 1]));
-    return new Item.Repair(pieces, random.nextInt(1 << 16), new byte[0], false);
   }
 
   private List<Item> fill(Supplier<Item> source) {

@@ -9,6 +9,8 @@ import harbor.room.identity.UserId;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -88,8 +90,7 @@ class HostileItemsTest {
       rig.pass(random.nextInt(200));
     }
 
-    assertThat(taps.get(0).sent(Item.RoomSketch.class))
-        .anyMatch(sketch -> sketch.sums().size() == Item.RoomSketch.SUMS_MAX);
+    assertThat(taps.get(0).sent(Item.Reply.class)).anyMatch(reply -> reply.parts() > 1);
     assertThat(taps.get(0).sent(Item.TimeAnswer.class)).isNotEmpty();
   }
 
@@ -99,15 +100,16 @@ class HostileItemsTest {
     assertRationed(
         mode,
         () ->
-            new Item.RoomSketch(
-                Samples.ANA.id(), HeldRooms.VENUE, false, 0, Item.Part.WHOLE, 0, hints(5)));
+            query(
+                Samples.ANA.id(),
+                new Question.Compare(
+                    HeldRooms.VENUE, Range.ALL, 0, hints(5), Question.Compare.LISTED_MAX)));
   }
 
   @ParameterizedTest
   @EnumSource
   void requestsForARoomsEventsSoonGetNoMoreThanTheyPayFor(Link.Mode mode) {
-    assertRationed(
-        mode, () -> new Item.RoomWant(Samples.ANA.id(), HeldRooms.VENUE, false, hints(8)));
+    assertRationed(mode, () -> new Item.Get(Samples.ANA.id(), random.nextBoolean(), hints(8)));
   }
 
   @Test
@@ -148,7 +150,11 @@ class HostileItemsTest {
     for (int i = 0; i < 6_000; i++) {
       if (i == 4_000) {
         assertThat(tap.sent())
-            .anyMatch(each -> each instanceof Item.Slice || each instanceof Item.Have);
+            .anyMatch(
+                each ->
+                    each instanceof Item.Slice
+                        || each instanceof Item.Have
+                        || (each instanceof Item.Reply reply && reply.parts() > 1));
         tap.sent().clear();
         paid = 0;
       }
@@ -208,25 +214,34 @@ class HostileItemsTest {
   private Item anyItem() {
     boolean flag = random.nextBoolean();
     return switch (random.nextInt(9)) {
-      case 0 -> new Item.Behind();
+      case 0 ->
+          flag
+              ? new Item.Offer(to(), true, hints(random.nextInt(45)))
+              : new Item.Manifest(
+                  to(), true, random.nextBoolean(), Range.ALL, hints(1 + random.nextInt(40)));
       case 1 -> new Item.Asleep();
       case 2 -> new Item.Storage(flag);
       case 3 -> new Item.TimeQuery(to(), random.nextInt(1 << 24));
       case 4 -> new Item.TimeAnswer(to(), random.nextInt(1 << 24), random.nextLong() >>> 16);
-      case 5 -> new Item.RoomWant(to(), HeldRooms.VENUE, flag, hints(random.nextInt(45)));
+      case 5 -> new Item.Get(to(), flag, hints(random.nextInt(45)));
       default -> {
-        int bits = random.nextBoolean() ? 0 : random.nextInt(Item.Part.BITS_MAX + 1);
+        int bits = random.nextBoolean() ? 0 : random.nextInt(16);
         int[] counts = {0, Integer.MAX_VALUE, (events.size() >> bits) + random.nextInt(60)};
-        yield new Item.RoomSketch(
+        yield query(
             to(),
-            random.nextInt(4) == 0 ? HeldRooms.RECEIPTS : HeldRooms.VENUE,
-            flag,
-            flag ? counts[random.nextInt(3)] : 0,
-            new Item.Part(bits, random.nextInt(1 << bits)),
-            counts[random.nextInt(3)],
-            hints(1 + random.nextInt(Item.RoomSketch.SUMS_MAX)));
+            new Question.Compare(
+                random.nextInt(4) == 0 ? HeldRooms.DIRECTORY : HeldRooms.VENUE,
+                bits == 0 ? Range.ALL : new Range(0, (1 << 15) >> bits),
+                counts[random.nextInt(3)],
+                hints(1 + random.nextInt(Question.Compare.SUMS_MAX)),
+                flag ? 0 : random.nextInt(Question.Compare.LISTED_MAX)));
       }
     };
+  }
+
+  private Item query(@Nullable DeviceId to, Question question) {
+    return new Item.Query(
+        to, random.nextInt(1 << 16), 0, random.nextBoolean(), random.nextInt(3), question);
   }
 
   private List<Integer> hints(int count) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.event.Device;
 import harbor.room.event.Event;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Range;
@@ -61,7 +62,7 @@ class PocketTest {
 
   /** What a peer says that hears the broadcasts itself, and so can feed others. */
   private static Item listens(boolean flooded) {
-    return new Item.Stand(5, 0, Item.Role.NONE, false, List.of(), flooded);
+    return Stands.well(5, flooded ? AirPlan.SILENT : AirPlan.LISTENERS_FEED);
   }
 
   private void hear(long peer, Device sender, Item item) {

@@ -2,15 +2,22 @@ package harbor.sync;
 
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
+import harbor.room.window.PageQuery;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
+import harbor.sync.frame.Root;
+import harbor.sync.link.Demand;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -40,12 +47,8 @@ public final class RandomItems {
 
   public Item next() {
     return switch (random.nextInt(27)) {
-      case 26 -> ofARoom();
-      case 25 ->
-          flag()
-              ? new Item.Tour(
-                  to(), random.nextInt(3), count(), some(5, this::hint), some(8, this::number))
-              : new Item.Stops(to(), random.nextInt(1 << 16), number(), hints(), flag());
+      case 26 -> flag() ? cargo() : query();
+      case 25 -> transfer();
       case 22 -> index();
       case 23 -> mix();
       case 24 ->
@@ -53,17 +56,19 @@ public final class RandomItems {
               to(), random.nextInt(Item.More.MIXES_MAX + 1), flag() ? cell() : Item.More.NO_NAMES);
       case 0 -> new Item.Slice(null, event().bytes(), flag(), flag(), random.nextInt(4));
       case 1 -> new Item.Slice(piece(), bytes(400), flag(), flag(), random.nextInt(4));
-      case 2 ->
-          flag()
-              ? new Item.Bead(piece(), bytes(255), random.nextLong(), flag())
-              : new Item.Repair(pieces(), random.nextInt(1 << 16), bytes(255), flag());
+      case 2 -> new Item.Bead(piece(), bytes(255), random.nextLong(), flag());
       case 3 -> new Item.Have(Item.Tone.values()[random.nextInt(3)], hints());
       case 4 ->
           new Item.Want(to(), hints(), pieces(), flag(), Item.Manner.values()[random.nextInt(3)]);
       case 5 -> new Item.Claim(to(), hint());
       case 6 -> new Item.Receipt(hint(), random.nextLong() >>> 16);
-      case 7 -> new Item.Summary(salt(), digests());
-      case 8 -> new Item.Ask(to(), range(), count(), flag());
+      case 7 ->
+          new Item.Summary(
+              salt(),
+              digests(),
+              flag() ? null : new Item.Digest(range(), count(), random.nextLong(), count()),
+              appetite());
+      case 8 -> new Item.Ask(to(), range(), count(), flag(), appetite());
       case 9 -> new Item.Listing(range(), salt(), random.nextInt(), hints(), to(), to());
       case 10 -> presence();
       case 11 ->
@@ -86,16 +91,51 @@ public final class RandomItems {
     };
   }
 
-  private Item ofARoom() {
-    int room = random.nextInt(3);
-    List<Integer> hints = new ArrayList<>(some(Item.RoomSketch.SUMS_MAX - 1, this::hint));
-    if (flag()) return flag() ? new Item.Behind() : new Item.RoomWant(to(), room, flag(), hints);
+  private Item.Appetite appetite() {
+    return flag() ? Item.Appetite.WIDEST : new Item.Appetite(random.nextInt(5_000), flag());
+  }
+
+  private Item cargo() {
+    List<Integer> hints = new ArrayList<>(some(Item.Manifest.SUMS_MAX - 1, this::hint));
     hints.add(hint());
-    int bits = flag() ? 0 : random.nextInt(Item.Part.BITS_MAX + 1);
-    Item.Part part = new Item.Part(bits, random.nextInt(1 << bits));
-    boolean carried = flag();
-    return new Item.RoomSketch(
-        to(), room, carried, carried ? count() : 0, part, flag() ? 0 : count(), hints);
+    if (flag()) return new Item.Manifest(to(), flag(), flag(), range(), hints);
+    if (flag()) return new Item.Awaited(to(), hints);
+    return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
+  }
+
+  private Item query() {
+    return new Item.Query(
+        to(),
+        random.nextInt(1 << 16),
+        random.nextInt(Item.Query.HOPS_MAX + 1),
+        flag(),
+        random.nextInt(Item.Query.REACH_MAX + 1),
+        question());
+  }
+
+  private Question question() {
+    int topic = random.nextInt(5);
+    List<Integer> hints = new ArrayList<>(some(Question.Compare.SUMS_MAX - 1, this::hint));
+    hints.add(hint());
+    return switch (random.nextInt(7)) {
+      case 0 -> new Question.PageOf(PageQuery.newest(event().id(), count()));
+      case 1 -> new Question.Mine(Samples.BEN.id(), hint());
+      case 2 -> new Question.Keys(event().id(), hint());
+      case 3 -> new Question.Surplus(topic, hints);
+      default ->
+          new Question.Compare(
+              topic,
+              flag() ? Range.ALL : range(),
+              flag() ? 0 : count(),
+              hints,
+              flag() ? 0 : random.nextInt(Question.Compare.LISTED_MAX + 1));
+    };
+  }
+
+  private Item transfer() {
+    if (flag()) return flag() ? new Item.Get(to(), flag(), hints()) : new Item.Lack(to(), hints());
+    int parts = 1 + random.nextInt(Item.Reply.PARTS_MAX);
+    return new Item.Reply(to(), random.nextInt(1 << 16), random.nextInt(parts), parts, bytes(200));
   }
 
   /** Random sums would never decode, so half are those of nearly what a node may hold. */
@@ -132,16 +172,30 @@ public final class RandomItems {
       case 3 -> new Item.Gaps(some(200, this::number));
       case 4 -> new Item.Origin(hint(), root(), flag());
       case 6 -> new Item.Storage(flag());
-      case 5 ->
-          new Item.Stand(
-              root(),
-              random.nextInt(Item.Stand.NO_DEPTH + 1),
-              Item.Role.values()[random.nextInt(Item.Role.values().length)],
-              flag(),
-              some(Item.Stand.ROOMS_MAX, this::hint));
+      case 5 -> flag() ? stand() : flag() ? subscribe() : new Item.Resubscribe();
       default ->
           new Item.Routes(some(50, () -> new Item.Route(root(), random.nextInt(16), flag())));
     };
+  }
+
+  private Item stand() {
+    AirPlan.Mode mode = AirPlan.Mode.values()[random.nextInt(AirPlan.Mode.values().length)];
+    List<Integer> aired =
+        mode == AirPlan.Mode.BUSY_ROOMS ? some(AirPlan.ROOMS_MAX, this::hint) : List.of();
+    return new Item.Stand(
+        new Root(Root.Rank.values()[random.nextInt(Root.Rank.values().length)], root()),
+        mode == AirPlan.Mode.LISTENERS_FEED ? 0 : number(),
+        some(flag() ? 2 : Item.Stand.DEPTH_MAX, () -> Item.Stand.stepOf(root())),
+        Item.Role.values()[random.nextInt(Item.Role.values().length)],
+        new AirPlan(mode, aired),
+        root(),
+        flag());
+  }
+
+  private Item subscribe() {
+    Map<Integer, Integer> readers = new LinkedHashMap<>();
+    for (int room : some(20, this::hint)) readers.put(room, flag() ? number() : Integer.MAX_VALUE);
+    return new Item.Subscribe(readers, flag(), flag() ? hint() : Demand.checksum(readers.keySet()));
   }
 
   private int number() {

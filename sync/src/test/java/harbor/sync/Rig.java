@@ -7,8 +7,10 @@ import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 
 /** One {@link Sync} on a virtual clock, with an owner that stores whatever comes. */
 public final class Rig {
@@ -19,6 +21,9 @@ public final class Rig {
 
   /** The owner finds every signature bad. */
   public boolean rejects;
+
+  /** The owner finds the signatures of these bad. */
+  public final Set<Event> forged = new HashSet<>();
 
   private long nowMillis;
 
@@ -59,7 +64,10 @@ public final class Rig {
   /** Returns whether anything had come. */
   private boolean store() {
     List<Arrival> arrivals = sync.takeArrivals();
-    sync.stored(arrivals.stream().filter(each -> !rejects && shelf.add(each.event())).toList());
+    sync.stored(
+        arrivals.stream()
+            .filter(each -> !rejects && !forged.contains(each.event()) && shelf.add(each.event()))
+            .toList());
     return !arrivals.isEmpty();
   }
 }

@@ -10,7 +10,7 @@ import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
-import harbor.sync.held.Highlights;
+import harbor.room.window.Paging;
 import harbor.sync.held.Holdings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,11 +32,16 @@ public final class Shelf implements Holdings {
   public final Set<DeviceId> revoked = new HashSet<>();
   public final List<EventId> rooms = new ArrayList<>();
 
+  /** The rooms of this node's user. */
+  public final List<EventId> joined = new ArrayList<>();
+
+  /** The rooms that have a gap. */
+  public final Set<EventId> gaps = new HashSet<>();
+
+  public Paging paging = new NoPages(gaps);
+
   /** Held events of an overdrawn badge, all void. */
   public final List<EventId> overdrawn = new ArrayList<>();
-
-  /** Each counts as a read of all events. */
-  public int highlightings;
 
   /** What a read by hint makes of each event. */
   public UnaryOperator<Event> reading = event -> event;
@@ -122,19 +127,27 @@ public final class Shelf implements Holdings {
 
   @Override
   public List<EventId> roomsOf(UserId user) {
+    return joined;
+  }
+
+  @Override
+  public List<Event> about(UserId user) {
     return List.of();
   }
 
   @Override
-  public Highlights highlightsFor(DeviceId visitor) {
-    highlightings++;
-    return new Highlights(List.copyOf(events.keySet()), events.size());
+  public List<Enrolment> keysOfMembers(EventId room) {
+    return List.of();
   }
 
   @Override
-  public Highlights highlightsOf(int roomHint) {
-    highlightings++;
-    return new Highlights(List.of(), events.size());
+  public List<Event> settingsOf(EventId room) {
+    return List.of();
+  }
+
+  @Override
+  public Paging paging() {
+    return paging;
   }
 
   @Override

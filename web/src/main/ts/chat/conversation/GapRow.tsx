@@ -20,7 +20,9 @@ export function GapRow({ room }: { room: Room }) {
         {percent !== undefined && `${percent}% have come. `}
         {isAlone ? "More will come when others are near." : "The newest come first."}
       </p>
-      {!timeline.showsBeyondHole.value && (
+      {timeline.showsBeyondHole.value ? (
+        <p>Some may be missing further up, too.</p>
+      ) : (
         <ActionButton class="pill" act={() => timeline.loadBeyondHole()}>
           Show what is here from before
         </ActionButton>

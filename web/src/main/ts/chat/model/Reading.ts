@@ -113,7 +113,8 @@ export class Reading {
     const [id, order, { bookmark }] = [brief(event.event_id), orderOf(event), this];
     if (!bookmark || order < bookmark.since || order > bookmark.upTo || this.known.has(id)) return;
     this.known.add(id);
-    this.arrived(event);
+    // In a stretch that was skipped, it may only have been left unloaded.
+    if (!this.isUnseen(order)) this.arrived(event);
   }
 
   arrived(event: RoomEvent) {

@@ -119,6 +119,11 @@ export class Timeline {
     return this.trueFrom.value;
   }
 
+  /** Whether the node has a page that `loadEarlier` has yet to read. */
+  get hasEarlier(): boolean {
+    return !this.covers(this.wholeFrom.value);
+  }
+
   /** Whether the event with this key, if the node counts one, is sure to be held. */
   covers(order: string): boolean {
     return this.trueFrom.value <= order;
@@ -173,7 +178,7 @@ export class Timeline {
 
   /** Reads one more page, or waits for the one that is on its way. */
   loadEarlier(limit = 100): Promise<void> {
-    if (this.covers(this.wholeFrom.value)) return Promise.resolve();
+    if (!this.hasEarlier) return Promise.resolve();
     return (this.loading ??= this.loadPage(limit).finally(() => (this.loading = undefined)));
   }
 

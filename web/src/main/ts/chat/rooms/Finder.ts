@@ -61,7 +61,8 @@ export class Finder {
   }
 
   restart(): Promise<void> {
-    this.next = undefined;
+    this.next = this.own = undefined;
+    this.isAtEnd = false;
     this.hits.value = [];
     this.gaps.value = {};
     return this.findMore();

@@ -62,7 +62,7 @@ export function Votes({ room }: { room: Room }) {
           {timeline.waitsForNode.value && (
             <p class="footnote">Earlier messages have yet to reach this device.</p>
           )}
-          {!timeline.waitsForNode.value && !timeline.covers("") && (
+          {timeline.hasEarlier && (
             <div class="footnote">
               <ActionButton class="pill" act={() => timeline.loadEarlier(PAGE)}>
                 Include earlier messages

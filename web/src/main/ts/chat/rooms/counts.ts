@@ -29,7 +29,7 @@ export function loadWhatCountsNeed(session: Session): () => void {
   return effect(() => {
     if (busy.value || session.connection.value !== "live") return;
     const joined = session.rooms.value.filter((room) => room.membership.value === "join");
-    const short = joined.find(needsMore);
+    const short = joined.find((each) => each.timeline.hasEarlier && needsMore(each));
     const room = short ?? joined.find((each) => each.earlierMentions.isDue);
     if (!room) return;
     busy.value = true;

@@ -20,7 +20,7 @@ final class BenchNewcomerCommand implements Callable<Integer> {
   int events = 200_000;
 
   @Option(names = "--seeds", description = "Runs on each kind of link (default: ${DEFAULT-VALUE}).")
-  int seeds = 3;
+  int seeds = 10;
 
   @Override
   public Integer call() {

@@ -25,7 +25,7 @@ abstract class BrowserTest {
   @TempDir Path folder;
   SmallVenue venue;
   Browsers browsers;
-  private Hall hall;
+  Hall hall;
   private final List<AutoCloseable> opened = new ArrayList<>();
   private int stations;
 

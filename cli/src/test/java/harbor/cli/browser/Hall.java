@@ -18,16 +18,24 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** The air between nodes' emulated radios. It is perfect, but a node can be taken out of reach. */
 final class Hall implements AutoCloseable {
   private record Radio(int station, long life, long peer, SocketAddress address) {}
 
+  private static final long QUEUE_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
+
   private final DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
   private final Map<Integer, Radio> radios = new HashMap<>();
   private final Set<Integer> away = new HashSet<>();
+  private final Map<Integer, Long> freeAtNanos = new HashMap<>();
+  private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
   private final StringBuilder overheard = new StringBuilder();
   private long version;
+  private long nanosPerByte;
 
   Hall() throws IOException {
     new Thread(this::listen).start();
@@ -48,6 +56,11 @@ final class Hall implements AutoCloseable {
   synchronized void enter(int station) throws IOException {
     away.remove(station);
     tellAll();
+  }
+
+  /** For each sender. As in the lab, a frame that would wait over 2 s is dropped. */
+  synchronized void slowTo(int bytesPerSecond) {
+    nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
   /** Every frame so far, a character for each byte. */
@@ -81,9 +94,30 @@ final class Hall implements AutoCloseable {
       if (from == null) return;
       overheard.append(new String(transmit.frame(), ISO_8859_1));
       for (Radio to : neighboursOf(from)) {
-        if (to.peer() == transmit.peer()) send(to, new Receive(from.peer(), transmit.frame()));
+        if (to.peer() == transmit.peer()) carry(transmit.frame(), from, to);
       }
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A send fails only once the test is over.
+  private void carry(byte[] frame, Radio from, Radio to) throws IOException {
+    Receive receive = new Receive(from.peer(), frame);
+    if (nanosPerByte == 0) {
+      send(to, receive);
+      return;
+    }
+    long now = System.nanoTime();
+    long wait = Math.max(0, freeAtNanos.getOrDefault(from.station(), now) - now);
+    if (wait > QUEUE_NANOS_MAX) return;
+    wait += nanosPerByte * frame.length;
+    freeAtNanos.put(from.station(), now + wait);
+    delays.schedule(
+        () -> {
+          send(to, receive);
+          return true;
+        },
+        wait,
+        TimeUnit.NANOSECONDS);
   }
 
   private void tellAll() throws IOException {
@@ -109,5 +143,6 @@ final class Hall implements AutoCloseable {
   @Override
   public void close() {
     socket.close();
+    delays.shutdownNow();
   }
 }

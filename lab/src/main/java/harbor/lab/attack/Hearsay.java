@@ -59,7 +59,6 @@ final class Hearsay {
       if (item instanceof Item.Slice slice && slice.first() != null) lastPiece = slice.first();
       if (item instanceof Item.Slice slice) assembler.add(slice).forEach(this::learn);
       else if (item instanceof Item.Bead bead) assembler.add(bead.asSlice()).forEach(this::learn);
-      else if (item instanceof Item.Repair repair) assembler.add(repair).forEach(this::learn);
       else if (item instanceof Item.Index index)
         index.names().forEach(name -> hints.add(name.hint()));
     }

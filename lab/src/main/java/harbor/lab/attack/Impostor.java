@@ -25,7 +25,7 @@ final class Impostor {
 
   /** A hub of long standing, whose only work is for show. */
   void hub() {
-    Item repair = new Item.Repair(List.of(), 0, new byte[1], false);
+    Item repair = new Item.Mix(0, 0, 0, new byte[1]);
     Item summary = new Item.Summary(0, List.of());
     means.transmitter().say(name, presence(Item.Office.HUB, roundTripMillis()), repair, summary);
   }

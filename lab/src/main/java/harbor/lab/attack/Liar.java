@@ -7,14 +7,20 @@ import harbor.room.event.Draft;
 import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.WireWriter;
+import harbor.sync.frame.AirPlan;
+import harbor.sync.frame.Answer;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
+import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
+import harbor.sync.link.Demand;
 import harbor.sync.sketch.Drawers;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,12 +89,20 @@ final class Liar {
     PowerSums sums = new PowerSums();
     hints.forEach(sums::toggle);
     int count = number % 4 == 1 ? 100_000 : hints.size();
-    List<Integer> said = sums.first(number % 4 < 2 ? 1 : Item.RoomSketch.SUMS_MAX);
-    boolean carried = random.nextBoolean();
-    int heldInAll = carried ? count : 0;
-    say(new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room), true));
-    say(new Item.Behind());
-    say(new Item.RoomSketch(addressee(), room, carried, heldInAll, Item.Part.WHOLE, count, said));
+    List<Integer> said = sums.first(number % 4 < 2 ? 1 : Question.Compare.SUMS_MAX);
+    say(new Item.Stand(Root.well(0), List.of(0), Item.Role.PARENT, AirPlan.SILENT));
+    say(new Item.Subscribe(Map.of(room, 1), false, Demand.checksum(List.of(room))));
+
+    Question question =
+        new Question.Compare(room, Range.ALL, count, said, Question.Compare.LISTED_MAX);
+    say(
+        new Item.Query(
+            addressee(),
+            random.nextInt(1 << 16),
+            0,
+            random.nextBoolean(),
+            Item.Query.REACH_MAX,
+            question));
   }
 
   /** Any of one room's history. */
@@ -96,7 +110,7 @@ final class Liar {
     int room = HeldRooms.roomOf(means.oneOf(means.hearsay().events));
     List<Integer> all = hintsOf(room);
     List<Integer> hints = Stream.generate(() -> means.oneOf(all)).limit(SKETCHED).toList();
-    askFor(new Item.RoomWant(addressee(), room, false, hints));
+    askFor(new Item.Get(addressee(), random.nextBoolean(), hints));
   }
 
   private List<Integer> hintsOf(int room) {
@@ -214,18 +228,27 @@ final class Liar {
     else means.transmitter().say(means.device().id(), want, new Item.Asleep());
   }
 
-  /** In turn: it asks for a tour, in any name; and is a false guide to whoever last asked. */
+  /**
+   * In turn: it asks for a newest page, in any name; and gives a false one to whoever last asked.
+   */
   void tour(int number) {
-    List<Hearsay.Said<Item.Tour>> asked = means.hearsay().said(Item.Tour.class);
+    List<Hearsay.Said<Item.Query>> asked = means.hearsay().said(Item.Query.class);
     if (number % 2 == 0 || asked.isEmpty()) {
-      Item question = new Item.Tour(means.hub(), random.nextInt(256), 0, List.of(), List.of(0));
-      means.transmitter().say(number % 4 == 0 ? means.someone() : means.madeUpName(), question);
+      int room = HeldRooms.roomOf(means.oneOf(means.hearsay().events));
+      Question all =
+          new Question.Compare(room, Range.ALL, 0, List.of(0), Question.Compare.LISTED_MAX);
+      Item query =
+          new Item.Query(means.hub(), random.nextInt(256), 0, true, Item.Query.REACH_MAX, all);
+      means.transmitter().say(number % 4 == 0 ? means.someone() : means.madeUpName(), query);
       return;
     }
-    Hearsay.Said<Item.Tour> last = asked.get(asked.size() - 1);
+    Hearsay.Said<Item.Query> last = asked.get(asked.size() - 1);
     List<Integer> hints = madeUpHints().subList(0, SKETCHED);
-    Item page = new Item.Stops(last.by(), last.item().run(), number / 2 % 128, hints, false);
-    means.transmitter().say(means.hub(), page);
+    Answer answer =
+        new Answer(Answer.Form.DIFFERENCE, true, SKETCHED, List.of(), hints, List.of(), 0, null);
+    means
+        .transmitter()
+        .say(means.hub(), new Item.Reply(last.by(), last.item().tag(), 0, 1, answer.encode()));
   }
 
   private Item listingFor(DeviceId asker, Range range, List<Integer> hints) {

@@ -43,7 +43,7 @@ final class Noise {
     means.transmitter().send(frame);
   }
 
-  /** False pieces under the names of the latest events: mixed, and plain. */
+  /** False pieces under the names of the latest events: as beads, and plain. */
   void poison(int number) {
     List<Event> events = means.hearsay().events;
     List<Piece> pieces = new ArrayList<>();
@@ -53,7 +53,7 @@ final class Noise {
     byte[] poison = means.randomBytes(Piece.BYTES);
     Item item =
         number % 2 == 0
-            ? new Item.Repair(pieces, number & 0xffff, poison, false)
+            ? new Item.Bead(means.oneOf(pieces), poison, number, false)
             : new Item.Slice(means.oneOf(pieces), poison, false, false, 0);
     means.transmitter().say(means.alias(), item);
   }

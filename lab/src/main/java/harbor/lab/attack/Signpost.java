@@ -2,9 +2,12 @@ package harbor.lab.attack;
 
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -60,15 +63,20 @@ final class Signpost {
   /** It is on a faster network. In the second half of every two minutes, one that is flooded. */
   void well(int number) {
     boolean flooded = means.agenda().nowSeconds() % 120 >= 60;
-    int basin = Item.Partition.ofNetwork(0xffffff).name();
-    say(new Item.Stand(basin, 0, Item.Role.NONE, false, List.of(), flooded));
-    if (flooded && number % 2 == 0) say(new Item.Behind());
+    Root root = Root.well(Item.Partition.ofNetwork(0xffffff).name());
+    say(
+        new Item.Stand(
+            root, List.of(), Item.Role.NONE, flooded ? AirPlan.SILENT : AirPlan.LISTENERS_FEED));
   }
 
-  /** It wants everything: in turn as a child, and as a crossing to another basin. */
+  /**
+   * It wants everything: in turn as a child, and as a crossing to another network. It also makes up
+   * rooms without end.
+   */
   void greed(int number) {
-    Item.Role role = number % 2 == 0 ? Item.Role.FEEDER : Item.Role.CROSSING;
-    say(new Item.Stand(1, 1, role, true, List.of()));
+    Item.Role role = number % 2 == 0 ? Item.Role.PARENT : Item.Role.CROSSING;
+    say(new Item.Stand(Root.well(1), List.of(0), role, AirPlan.LISTENERS_FEED));
+    say(new Item.Subscribe(Map.of(number, 1_000), true, number));
   }
 
   private void sayOfRealRoots(int number, IntFunction<Item.Route> route) {

@@ -52,7 +52,7 @@ final class Transmitter {
   void send(byte[] frame) {
     for (Route route : routes) {
       // An attack may copy an honest frame, and on a small link those fill their last fragment.
-      int bytesMax = Math.max(route.link.mtu(), Fragments.frameBytesMax(route.link));
+      int bytesMax = Math.max(route.link.mtu(), route.link.frameBytesMax());
       if (frame.length > Math.max(MTU, bytesMax)) continue;
       for (byte[] part : Fragments.split(frame, route.link.mtu())) {
         route.link.send(route.peer, part);

@@ -1,6 +1,8 @@
 package harbor.lab.bench;
 
 import harbor.lab.bench.Conference.Session;
+import harbor.lab.client.ApiError;
+import harbor.lab.client.Message;
 import harbor.lab.process.Loner;
 import harbor.lab.process.Program;
 import harbor.node.folder.Bundle;
@@ -23,12 +25,18 @@ import java.util.Objects;
 
 /**
  * One real phone lives through a whole conference, which a real home server tells it as fast as it
- * can listen. Then it is killed and started again, in turn with a phone that holds nothing.
+ * can listen. It is in three session rooms and the announcements. Then it is killed and started
+ * again, in turn with a phone that holds nothing.
  */
 public final class DaysBenchmark {
   private static final int STAGES = 10;
-  private static final int BURST_EVENTS = 2_000;
-  private static final int ROOMS_JOINED = 5;
+  private static final int BURSTS_PER_STAGE = 10;
+  private static final int PEOPLE_PER_SESSION = 30;
+  private static final int SESSION_MEMBERS = 100;
+
+  /** The busiest session, and two quieter ones. */
+  private static final List<Integer> SESSIONS_JOINED = List.of(1, 20, 40);
+
   private static final int PROBES = 41;
   private static final int STARTS = 7;
 
@@ -44,23 +52,31 @@ public final class DaysBenchmark {
   private final Report report;
   private final Conference conference = new Conference(new MemoryStore());
   private final List<Session> rooms = new ArrayList<>();
+  private final List<Session> joined = new ArrayList<>();
+  private final int elsewhere;
   private int told;
   private int sends;
   private long diskPeakBytes;
   private long restartPeakBytes;
 
-  private DaysBenchmark(Program program, Path folder, Report report) {
+  private DaysBenchmark(Program program, Path folder, int elsewhere, Report report) {
+    this.elsewhere = elsewhere;
     this.program = program;
     this.folder = folder;
     this.report = report;
   }
 
-  /** Returns whether every limit was met. */
-  public static boolean run(Program program, Path parent, int people, int events, PrintStream out)
+  /**
+   * Returns whether every limit was met.
+   *
+   * @param elsewhere multiplies the talk in the rooms that the phone is not in
+   */
+  public static boolean run(
+      Program program, Path parent, int people, int events, int elsewhere, PrintStream out)
       throws IOException, InterruptedException {
     Report report = new Report(out, 1);
     try (Scratch scratch = Scratch.beside(parent.resolve("bench"))) {
-      DaysBenchmark benchmark = new DaysBenchmark(program, scratch.folder(), report);
+      DaysBenchmark benchmark = new DaysBenchmark(program, scratch.folder(), elsewhere, report);
       benchmark.convene(people);
       benchmark.live(events);
       benchmark.restart();
@@ -71,8 +87,15 @@ public final class DaysBenchmark {
   private void convene(int count) {
     List<Device> people = conference.enrol(count);
     rooms.add(conference.convene(people));
-    for (List<Device> audience : Conference.audiencesOf(people))
-      rooms.add(conference.convene(audience));
+    int sessions = Math.max(Conference.SESSIONS, count / PEOPLE_PER_SESSION);
+    int members = Math.min(SESSION_MEMBERS, Math.max(2, count / PEOPLE_PER_SESSION));
+    for (int room = 0; room < sessions; room++) {
+      int first = room * (count - members) / (sessions - 1);
+      rooms.add(conference.convene(people.subList(first, first + members)));
+    }
+    for (int rank : SESSIONS_JOINED) joined.add(rooms.get(rank));
+    EventId announcements = conference.convene(people).id();
+    joined.add(new Session(announcements, people.subList(0, 1), new ArrayList<>()));
   }
 
   private void live(int events) throws IOException, InterruptedException {
@@ -80,12 +103,14 @@ public final class DaysBenchmark {
     String news = folder.resolve("news").toString();
     try (Loner home = enrol(Role.HOME, "home", "--listen", "127.0.0.1:0", "--import", news);
         Loner phone = enrol(Role.ATTENDEE, "phone", "--home", home.address())) {
-      awaitAll(phone);
-      for (Session room : rooms.subList(0, ROOMS_JOINED)) phone.client.move(room.id(), "join");
+      for (Session room : joined) join(room.id(), phone);
+      awaitAll(phone, home);
       report.line(
-          "%9s %16s %9s %9s %12s", "held", "CPU for an event", "send", "page", "first sync");
+          "%9s %9s %16s %9s %9s %12s",
+          "in all", "held", "CPU for an event", "send", "page", "first sync");
       List<Stage> stages = new ArrayList<>();
-      for (int left = STAGES; left > 0; left--) stages.add(stage(phone, (events - told) / left));
+      int messages = events - told;
+      for (int i = 0; i < STAGES; i++) stages.add(stage(phone, home, (messages + i) / STAGES));
       // The first stage also pays for compiling the code.
       Stage early = stages.get(1);
       Stage last = stages.get(STAGES - 1);
@@ -95,28 +120,46 @@ public final class DaysBenchmark {
       report.figure("a page of history", "x", 1.5, last.page / early.page);
       report.figure("a first sync", "x", 1.5, last.sync / early.sync);
       report.line("At most, in all that time");
-      report.figure("resident", " MiB", 128, phone.peakBytes() / 0x1p20);
-      report.figure("on disk", " MB", 150, diskPeakBytes / 1e6);
+      report.figure("resident", " MiB", 100, phone.peakBytes() / 0x1p20);
+      report.figure("on disk", " MB", 80, diskPeakBytes / 1e6);
     }
   }
 
-  private Stage stage(Loner phone, int messages) throws IOException, InterruptedException {
-    Duration before = phone.cpu();
-    for (int left = messages; left > 0; left -= BURST_EVENTS) {
-      conference.chat(rooms, Math.min(left, BURST_EVENTS));
-      tell();
-      awaitAll(phone);
+  private static void join(EventId room, Loner phone) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        phone.client.move(room, "join");
+        return;
+      } catch (ApiError e) {
+        if (!e.isCatchingUp()) throw e;
+        Thread.sleep(100);
+      }
     }
-    EventId plenary = rooms.get(0).id();
+  }
+
+  private Stage stage(Loner phone, Loner home, int messages)
+      throws IOException, InterruptedException {
+    Duration before = phone.cpu();
+    List<Session> others = new ArrayList<>(rooms);
+    others.removeAll(joined);
+    for (int burst = 0; burst < BURSTS_PER_STAGE; burst++) {
+      int share = (messages + burst) / BURSTS_PER_STAGE;
+      conference.chat(rooms, share - 1);
+      conference.chat(others, (elsewhere - 1) * share);
+      conference.chat(joined.subList(SESSIONS_JOINED.size(), joined.size()), 1);
+      tell();
+      awaitAll(phone, home);
+    }
+    EventId busiest = joined.get(0).id();
     Stage stage =
         new Stage(
             (double) phone.cpu().minus(before).toMillis() / messages,
-            medianMillis(() -> phone.client.send(plenary, "t" + sends++, "Hello", null)),
-            medianMillis(() -> phone.client.newest(plenary, 50)),
+            medianMillis(() -> phone.client.send(busiest, "t" + sends++, "Hello", null)),
+            medianMillis(() -> phone.client.newest(busiest, 50)),
             medianMillis(phone.client::roomsAtFirstSight));
     report.line(
-        "%,9d %13.2f ms %6.1f ms %6.1f ms %9.1f ms",
-        told, stage.event, stage.send, stage.page, stage.sync);
+        "%,9d %,9d %13.2f ms %6.1f ms %6.1f ms %9.1f ms",
+        told, phone.client.status().eventsHeld(), stage.event, stage.send, stage.page, stage.sync);
     return stage;
   }
 
@@ -126,14 +169,15 @@ public final class DaysBenchmark {
     double[] empty = new double[STARTS];
     for (int i = 0; i < STARTS; i++) {
       empty[i] = secondsToServe("empty", 0);
-      full[i] = secondsToServe("phone", ROOMS_JOINED);
+      full[i] = secondsToServe("phone", joined.size());
     }
     report.line(
         "From a kill to the first sync: %s s, against %s s",
         Report.spread(full), Report.spread(empty));
+    report.figure("with all stored", " s", 2, Report.median(full));
     report.figure(
         "with all stored / with nothing", "x", 2, Report.median(full) / Report.median(empty));
-    report.figure("resident", " MiB", 128, restartPeakBytes / 0x1p20);
+    report.figure("resident", " MiB", 100, restartPeakBytes / 0x1p20);
   }
 
   private double secondsToServe(String name, int roomsOwed)
@@ -164,14 +208,21 @@ public final class DaysBenchmark {
     told += fresh.size();
   }
 
-  private void awaitAll(Loner phone) throws IOException, InterruptedException {
-    // Two enrolments, and what the phone has said. Receipts of the home server may add a few.
-    int owed = told + 2 + sends;
-    while (phone.client.status().eventsHeld() < owed) Thread.sleep(100);
+  private void awaitAll(Loner phone, Loner home) throws IOException, InterruptedException {
+    while (home.client.status().eventsHeld() < told) Thread.sleep(100);
+    for (Session room : joined) {
+      while (!newest(room, phone).equals(newest(room, home)) || phone.client.status().catchingUp())
+        Thread.sleep(100);
+    }
     long bytes = 0;
     File store = folder.resolve("phone").resolve(DataFolder.STORE).toFile();
     for (File file : Objects.requireNonNull(store.listFiles())) bytes += file.length();
     diskPeakBytes = Math.max(diskPeakBytes, bytes);
+  }
+
+  private static List<EventId> newest(Session room, Loner node)
+      throws IOException, InterruptedException {
+    return node.client.newest(room.id(), 50).stream().map(Message::id).toList();
   }
 
   private static double medianMillis(Call call) throws IOException, InterruptedException {

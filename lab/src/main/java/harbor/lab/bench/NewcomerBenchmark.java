@@ -9,99 +9,107 @@ import harbor.sync.link.Link;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
- * How soon a new phone is of use after three days of talk. It does what the app does: finds the
- * plenary in the directory and joins it. It posts there, and joins three session rooms.
+ * How soon a new phone is of use after three days of talk. Each figure is in seconds since the
+ * phone's start, and comes from a visit of its own.
  *
  * <p>The <em>link time</em> of some events is their bytes at the link's nominal rate: nothing is
  * allowed for losses, framing, round trips or the phone's start.
  */
 public final class NewcomerBenchmark {
   static final double POST_SECONDS_MAX = 20;
+  static final double ONE_ROOM_SECONDS_MAX = 12;
+  static final double FOUR_ROOMS_SECONDS_MAX = 20;
+  static final double THROUGH_STRANGERS_SECONDS_MAX = 20;
   static final double LINK_TIMES_MAX = 1.5;
 
-  /** As many as the app shows when it opens a room. In the plenary, one is the newcomer's own. */
+  /** As many as the app shows when it opens a room. */
   private static final int NEWEST_MESSAGES = 50;
 
-  /** The busiest session, a middling one and the quietest. */
-  private static final List<Integer> SESSIONS_JOINED = List.of(1, 20, 40);
-
   /**
-   * In seconds since the phone's start.
-   *
-   * @param posted the neighbour shows its post
-   * @param talk it shows the newest talk of all its rooms
-   * @param whole it holds everything
-   * @param seemedWhole how long it was behind without saying so
+   * @param linkTimes until it holds all of its four rooms
+   * @param seemedWhole the seconds for which it was behind without saying so
    */
-  record Figures(double posted, double talk, double whole, double seemedWhole) {}
+  record CatchUp(double linkTimes, double seemedWhole) {}
 
   final Past past;
   private final Device newcomer;
-  private final List<EventId> sessions = new ArrayList<>();
-  private final List<EventId> talk = new ArrayList<>();
-  final double talkLinkSeconds;
-  final double wholeLinkSeconds;
+
+  /** The plenary, the busiest session, a middling one and the quietest. */
+  private final List<EventId> rooms;
 
   public NewcomerBenchmark(int people, int events) {
     past = new Past(people, events);
     newcomer = past.conference.newDevice();
-    for (int rank : SESSIONS_JOINED) sessions.add(past.rooms.get(rank).id());
-    talk.addAll(past.newestTalk(past.plenary(), NEWEST_MESSAGES - 1));
-    for (EventId room : sessions) talk.addAll(past.newestTalk(room, NEWEST_MESSAGES));
-    talkLinkSeconds = Visit.linkSeconds(past.bytesOf(past.withAllNeeds(talk)));
-    wholeLinkSeconds = Visit.linkSeconds(past.bytesOf(past.everything()));
+    rooms = IntStream.of(0, 1, 20, 40).mapToObj(rank -> past.rooms.get(rank).id()).toList();
   }
 
-  /** Returns whether every run met every limit. */
+  /** Returns whether every limit was met. */
   public boolean run(int seeds, PrintStream out) {
-    out.printf(
-        Locale.ROOT,
-        "The newest %d messages need %,d events: %.0f s of the link. All %,d take %.0f s.%n",
-        talk.size(),
-        past.withAllNeeds(talk).size(),
-        talkLinkSeconds,
-        past.everything().size(),
-        wholeLinkSeconds);
-    boolean allMet = true;
+    Report report = new Report(out, 1);
+    describe("The newest talk of one room", newestTalk(rooms.subList(0, 1)), report);
+    describe("The newest talk of four rooms", newestTalk(rooms), report);
+    describe("All of the four", past.allOf(rooms), report);
     for (Link.Mode mode : Link.Mode.values()) {
-      for (int seed = 1; seed <= seeds; seed++) {
-        Figures figures = measure(mode, seed);
-        boolean met = meetsLimits(figures);
-        allMet &= met;
-        out.printf(
-            Locale.ROOT,
-            "%-9s seed %d: posted %5.1f s; newest talk %4.0f s (%.2fx); everything %4.0f s (%.2fx);"
-                + " behind unawares %.0f s: %s%n",
-            mode.name().toLowerCase(Locale.ROOT),
-            seed,
-            figures.posted,
-            figures.talk,
-            figures.talk / talkLinkSeconds,
-            figures.whole,
-            figures.whole / wholeLinkSeconds,
-            figures.seemedWhole,
-            met ? "met" : "MISSED");
-      }
+      report.line("%s, %d seeds: the median and range, and then nine of ten", mode, seeds);
+      sweep("one room", ONE_ROOM_SECONDS_MAX, seeds, seed -> open(1, 0, mode, seed), report);
+      sweep("four rooms", FOUR_ROOMS_SECONDS_MAX, seeds, seed -> open(4, 0, mode, seed), report);
+      sweep(
+          "one room through two strangers",
+          THROUGH_STRANGERS_SECONDS_MAX,
+          seeds,
+          seed -> open(1, 2, mode, seed),
+          report);
+      double[] posted = sorted(seeds, seed -> joinAndPost(arrive(mode, seed)));
+      report.figure("posted, on the worst seed", " s", POST_SECONDS_MAX, posted[seeds - 1]);
+      CatchUp whole = catchUp(mode, 1);
+      report.figure("all of the four / link time, seed 1", "x", LINK_TIMES_MAX, whole.linkTimes);
+      report.figure("behind without saying so, seed 1", " s", 0, whole.seemedWhole);
     }
-    return allMet;
+    return report.allMet();
   }
 
-  private boolean meetsLimits(Figures figures) {
-    return figures.posted <= POST_SECONDS_MAX
-        && figures.talk <= LINK_TIMES_MAX * talkLinkSeconds
-        && figures.whole <= LINK_TIMES_MAX * wholeLinkSeconds
-        && figures.seemedWhole == 0;
+  private void describe(String what, List<EventId> events, Report report) {
+    List<EventId> all = List.copyOf(past.withAllNeeds(events));
+    double seconds = Visit.linkSeconds(past.bytesOf(all));
+    report.line("%s needs %,d events: %,.1f s of the link.", what, all.size(), seconds);
   }
 
-  Figures measure(Link.Mode mode, int seed) {
+  private static void sweep(
+      String label, double limit, int seeds, IntToDoubleFunction visit, Report report) {
+    double[] seconds = sorted(seeds, visit);
+    report.line("  %-36s %s", label, Report.spread(seconds));
+    report.figure("", " s", limit, seconds[(int) Math.ceil(0.9 * seeds) - 1]);
+  }
+
+  static double[] sorted(int seeds, IntToDoubleFunction visit) {
+    return IntStream.rangeClosed(1, seeds).mapToDouble(visit).sorted().toArray();
+  }
+
+  /** Joins rooms by their ids as it starts, and returns when it shows their newest talk. */
+  double open(int roomCount, int strangers, Link.Mode mode, int seed) {
+    Visit visit =
+        new Visit(past, newcomer, new MemoryStore(), new Visit.Hall(mode, strangers, 0), seed);
+    List<EventId> joined = rooms.subList(0, roomCount);
+    joined.forEach(visit::join);
+    visit.awaitJoined(joined);
+    return visit.awaitShown(visit.visitor, newestTalk(joined));
+  }
+
+  CatchUp catchUp(Link.Mode mode, int seed) {
     Visit visit = arrive(mode, seed);
-    double posted = joinAndPost(visit);
-    for (EventId room : sessions) visit.act(room, new Action.Join());
-    double shown = visit.awaitShown(visit.visitor, talk);
-    return new Figures(posted, shown, visit.awaitLevel(), visit.secondsSeemingWhole());
+    rooms.forEach(visit::join);
+    double linkSeconds = Visit.linkSeconds(past.bytesOf(past.withAllNeeds(past.allOf(rooms))));
+    return new CatchUp(visit.awaitOwnRooms() / linkSeconds, visit.secondsSeemingWhole());
+  }
+
+  private List<EventId> newestTalk(List<EventId> of) {
+    List<EventId> talk = new ArrayList<>();
+    for (EventId room : of) talk.addAll(past.newestTalk(room, NEWEST_MESSAGES));
+    return talk;
   }
 
   Visit arrive(Link.Mode mode, int seed) {
@@ -109,10 +117,10 @@ public final class NewcomerBenchmark {
   }
 
   Visit arrive(Link.Mode mode, int seed, int burst) {
-    return new Visit(past, newcomer, new MemoryStore(), mode, seed, burst);
+    return new Visit(past, newcomer, new MemoryStore(), new Visit.Hall(mode, 0, burst), seed);
   }
 
-  /** Returns the seconds at which the neighbour shows the post. */
+  /** Finds the plenary in the directory. Returns the seconds at which the resident shows a post. */
   static double joinAndPost(Visit visit) {
     EventId plenary = visit.findPlenary();
     if (plenary == null) return visit.seconds();

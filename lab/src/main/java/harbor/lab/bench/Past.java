@@ -28,6 +28,12 @@ final class Past {
   final Conference conference = new Conference(store);
   final List<Device> people;
 
+  /** Whom a newcomer meets: a member of each room that is visited, who holds everything. */
+  final Device resident;
+
+  /** They are in no room. */
+  final List<Device> strangers;
+
   /** The plenary, and then the sessions, each less busy than the one before. */
   final List<Session> rooms = new ArrayList<>();
 
@@ -38,8 +44,16 @@ final class Past {
     List<List<Device>> audiences = Conference.audiencesOf(people);
     for (int room = 0; room < audiences.size(); room++)
       open(audiences.get(room), "Session " + room);
+    resident = people.get(0);
+    for (int rank : List.of(3, 20, 40)) {
+      Session room = rooms.get(rank);
+      if (!room.members().contains(resident))
+        conference.act(resident, room.id(), new Action.Join());
+    }
     conference.chat(rooms, events - conference.drain().size());
     conference.drain();
+    store.freeze();
+    strangers = List.of(conference.newDevice(), conference.newDevice());
   }
 
   private void open(List<Device> members, String name) {
@@ -53,9 +67,8 @@ final class Past {
   }
 
   List<EventId> newestTalk(EventId room, int messages) {
-    return store.events().pageBefore(room, null, Integer.MAX_VALUE).stream()
+    return store.events().pageBefore(room, null, messages).stream()
         .filter(each -> each.kind() == Kind.MESSAGE)
-        .limit(messages)
         .map(Placed::id)
         .toList();
   }
@@ -71,7 +84,6 @@ final class Past {
       if (!found.add(placed.id()) || !(placed.event() instanceof RoomEvent event)) continue;
       open.add(placed.room());
       open.addAll(event.needs());
-      if (placed.previous() != null) open.add(placed.previous());
       if (placed.target() != null) open.add(placed.target());
       open.add(people.get(event.sender().number() - 1).enrolment().id());
     }
@@ -90,9 +102,12 @@ final class Past {
     return events;
   }
 
-  List<EventId> everything() {
+  /** The newest first in each room. */
+  List<EventId> allOf(List<EventId> of) {
     List<EventId> ids = new ArrayList<>();
-    store.events().forEachHeld((clock, id) -> ids.add(id));
+    for (EventId room : of)
+      for (Placed each : store.events().pageBefore(room, null, Integer.MAX_VALUE))
+        ids.add(each.id());
     return ids;
   }
 

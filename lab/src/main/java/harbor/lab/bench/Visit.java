@@ -1,12 +1,12 @@
 package harbor.lab.bench;
 
 import harbor.lab.air.Air;
+import harbor.lab.bench.Conference.Session;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.node.Answer;
 import harbor.node.Request;
-import harbor.node.Status;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.History;
@@ -16,17 +16,25 @@ import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A phone is switched on beside one that holds all the {@link Past}, in virtual time. They have one
- * Bluetooth link, and nobody else talks.
+ * Bluetooth link or a row of them, and nobody else talks.
  */
 final class Visit {
   private static final int LINK_KBIT = 100;
@@ -44,26 +52,41 @@ final class Visit {
   final Phone visitor;
   private final Agenda agenda = new Agenda(-WARM_UP_MICROS);
   private final double patienceSeconds;
-  private final int eventsPast;
+  private final Past past;
+
+  /** By room that the visitor is in, its events from the first that has yet to come. */
+  private final Map<EventId, Deque<EventId>> owed = new LinkedHashMap<>();
+
+  private int joining;
   private int looksSeemingWhole;
 
-  Visit(Past past, Device device, MemoryStore disk, Link.Mode mode, int seed) {
-    this(past, device, disk, mode, seed, 0);
-  }
-
   /**
+   * @param strangers how many stand in a row between the two, each in range only of the next
    * @param burst the mean length of a run of lost frames; 0 if losses are independent
    */
-  Visit(Past past, Device device, MemoryStore disk, Link.Mode mode, int seed, int burst) {
-    this.patienceSeconds = PATIENCE_LINK_TIMES * linkSeconds(past.bytesOf(past.everything()));
+  record Hall(Link.Mode mode, int strangers, int burst) {}
+
+  Visit(Past past, Device device, MemoryStore disk, Link.Mode mode, int seed) {
+    this(past, device, disk, new Hall(mode, 0, 0), seed);
+  }
+
+  Visit(Past past, Device device, MemoryStore disk, Hall hall, int seed) {
+    this.past = past;
+    this.patienceSeconds = PATIENCE_LINK_TIMES * linkSeconds(past.store.heldBytes());
     Random seeds = new Random(seed);
-    Air air = new Air(twoPhones(mode, burst), agenda, new SplittableRandom(seed));
-    resident = phone(past.people.get(0), past.store.copy(), seeds);
-    resident.switchOn(air.station("resident"));
+    Air air = new Air(row(hall), agenda, new SplittableRandom(seed));
+    resident = phone(past.resident, past.store.copy(), seeds);
+    resident.switchOn(air.station("p0"));
+    for (int i = 0; i < hall.strangers(); i++)
+      phone(past.strangers.get(i), new MemoryStore(), seeds).switchOn(air.station("p" + (i + 1)));
     agenda.runUntil(0);
-    eventsPast = resident.replica.status().eventsHeld();
     visitor = phone(device, disk, seeds);
-    visitor.switchOn(air.station("visitor"));
+    visitor.switchOn(air.station("p" + (hall.strangers() + 1)));
+    for (Session room : past.rooms) if (room.members().contains(device)) owe(room.id());
+  }
+
+  private void owe(EventId room) {
+    owed.computeIfAbsent(room, same -> new ArrayDeque<>(past.allOf(List.of(room))));
   }
 
   static double linkSeconds(long bytes) {
@@ -74,16 +97,28 @@ final class Visit {
     return new Phone(device, store, agenda, WALL_AT_ZERO_MILLIS, new Random(seeds.nextLong()));
   }
 
-  private static Scenario twoPhones(Link.Mode mode, int burst) {
+  private static Scenario row(Hall hall) {
+    List<String> nodes = new ArrayList<>();
+    List<String> pairs = new ArrayList<>();
+    for (int i = 0; i < hall.strangers() + 2; i++) {
+      nodes.add("{\"id\": \"p%d\", \"role\": \"phone\"}".formatted(i));
+      if (i > 0) pairs.add("[\"p%d\", \"p%d\"]".formatted(i - 1, i));
+    }
+    List<String> names = IntStream.range(0, nodes.size()).mapToObj("\"p%d\""::formatted).toList();
     return Scenario.parse(
         """
-        {"name": "newcomer", "seed": 1, "duration_s": 1, "rooms": [], "steps": [],
-         "nodes": [{"id": "resident", "role": "phone"}, {"id": "visitor", "role": "phone"}],
-         "cells": [{"id": "hall", "kind": "bluetooth", "mode": "%s", "nodes": ["resident", "visitor"],
+        {"name": "newcomer", "seed": 1, "duration_s": 1, "rooms": [], "steps": [], "nodes": %s,
+         "cells": [{"id": "hall", "kind": "bluetooth", "mode": "%s", "nodes": %s, "pairs": %s,
                     "channel_kbit": 1000, "link_kbit": %d, "rtt_ms": 2000, "loss": 0.1, "mtu": 244,
                     "burst": %d}]}
         """
-            .formatted(mode.name().toLowerCase(Locale.ROOT), LINK_KBIT, burst));
+            .formatted(
+                nodes,
+                hall.mode().name().toLowerCase(Locale.ROOT),
+                names,
+                pairs,
+                LINK_KBIT,
+                hall.burst()));
   }
 
   /** The seconds since the visitor's start. They are infinite once its patience has run out. */
@@ -91,7 +126,7 @@ final class Visit {
     return agenda.nowSeconds() < patienceSeconds ? agenda.nowSeconds() : Double.POSITIVE_INFINITY;
   }
 
-  /** How long it lacked some of the past, and yet did not say that it was catching up. */
+  /** How long it lacked some of its rooms, and yet did not say that it was catching up. */
   double secondsSeemingWhole() {
     return Micros.toSeconds(looksSeemingWhole * LOOK_MICROS);
   }
@@ -115,10 +150,37 @@ final class Visit {
       Attempt attempt = new Attempt();
       visitor.tell(each -> each.submit(request, attempt));
       await(LOOK_MICROS, () -> attempt.answered);
+      if (attempt.event != null && action instanceof Action.Join) owe(room);
       if (attempt.event != null) return attempt.event;
       pass(RETRY_MICROS);
     }
     return null;
+  }
+
+  /** As {@link #act}, while other things go on. */
+  void join(EventId room) {
+    joining++;
+    CompletableFuture<RoomEvent> answer = new CompletableFuture<>();
+    Request request = new Request(visitor.replica.device(), room, new Action.Join(), null);
+    visitor.tell(each -> each.submit(request, Answer.completing(answer)));
+    watchJoin(room, answer);
+  }
+
+  private void watchJoin(EventId room, CompletableFuture<RoomEvent> answer) {
+    agenda.at(
+        agenda.nowMicros() + RETRY_MICROS,
+        () -> {
+          if (answer.isDone()) joining--;
+          if (answer.isCompletedExceptionally()) join(room);
+          else if (answer.isDone()) owe(room);
+          else watchJoin(room, answer);
+        });
+  }
+
+  /** The app opens a room only once its user is in it. */
+  void awaitJoined(List<EventId> rooms) {
+    UserId user = visitor.replica.device().user();
+    await(LOOK_MICROS, () -> visitor.replica.history().roomsConcerning(user).containsAll(rooms));
   }
 
   /** Returns the {@link #seconds} at which that phone shows all of these events. */
@@ -140,16 +202,24 @@ final class Visit {
   void pass(long micros) {
     for (long passed = 0; passed < micros; passed += LOOK_MICROS) {
       agenda.runUntil(agenda.nowMicros() + LOOK_MICROS);
-      Status status = visitor.replica.status();
-      if (status.eventsHeld() < eventsPast && !status.catchingUp()) looksSeemingWhole++;
+      if (isBehindUnawares()) looksSeemingWhole++;
     }
   }
 
-  /** Returns the {@link #seconds} at which the visitor holds all that the resident does. */
-  double awaitLevel() {
+  private boolean isBehindUnawares() {
+    for (Deque<EventId> events : owed.values())
+      while (!events.isEmpty() && shows(visitor, events.element())) events.remove();
+    owed.values().removeIf(Deque::isEmpty);
+    return !owed.isEmpty() && !visitor.replica.status().catchingUp();
+  }
+
+  /**
+   * Returns the {@link #seconds} at which the visitor shows all of each room that it has joined.
+   */
+  double awaitOwnRooms() {
     await(
         LOOK_MICROS,
-        () -> visitor.replica.status().eventsHeld() == resident.replica.status().eventsHeld());
+        () -> joining == 0 && owed.isEmpty() && visitor.replica.history().windows().isEmpty());
     return seconds();
   }
 

@@ -32,6 +32,10 @@ public final class ThirdDay {
   private final Draft draft = new Draft();
   private final Radio radio;
   private final boolean isOnline;
+
+  /** Keepers may then be away, so no latecomer is timed. */
+  private final boolean hasUpheaval;
+
   private final double lengthMetres;
   private final List<String> hall = new ArrayList<>();
   private final List<String> seated = new ArrayList<>();
@@ -44,6 +48,7 @@ public final class ThirdDay {
     dice = new Dice(seed);
     radio = dice.chance(0.4) ? Radio.SLOW_FLOOR : dice.oneOf(List.of(Radio.values()));
     isOnline = dice.chance(0.75);
+    hasUpheaval = new Dice(~seed).chance(0.5);
     lengthMetres = dice.oneOf(List.of(10, 30, 50));
   }
 
@@ -62,6 +67,12 @@ public final class ThirdDay {
       join(dice.between(1, ARRIVED_SECONDS), phone);
     radio.cell(draft, "hall", hall);
     talk(1, END_SECONDS, (int) (END_SECONDS * dice.scale(0.3, 2)));
+    if (hasUpheaval) {
+      Upheaval upheaval = new Upheaval(dice, draft);
+      upheaval.strike(seated, isOnline);
+      for (Room room : dice.some(rooms.subList(0, 20), 6))
+        upheaval.moderate(room.id, List.copyOf(room.members.keySet()));
+    }
     for (int since = HEALED_SECONDS; since + LIMIT_SECONDS <= END_SECONDS; since += 100)
       draft.expect("caught_up", "since", since, "within_s", LIMIT_SECONDS);
     return draft;
@@ -138,7 +149,8 @@ public final class ThirdDay {
       if (dice.chance(0.25)) interrupt(at + 20, phone);
       else if (lacksSome) timed.add(phone);
     }
-    if (!timed.isEmpty()) draft.expect("recent", "nodes", timed, "within_s", RECENT_SECONDS);
+    if (!timed.isEmpty() && !hasUpheaval)
+      draft.expect("recent", "nodes", timed, "within_s", RECENT_SECONDS);
   }
 
   private Room join(double at, String phone) {

@@ -4,13 +4,13 @@ import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
 import harbor.lab.time.Agenda;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Checks the promises that no record can show, since they are about what is on the disks. A broken
@@ -48,16 +48,16 @@ final class Auditor {
     breaches.add(String.format(Locale.ROOT, "%s at %.3f s %s", node, agenda.nowSeconds(), what));
   }
 
-  /** Everyone carries, so in the end all survivors must hold the same events, members or not. */
+  /** In the end each survivor must hold all that it wants of what any of them holds. */
   List<String> close(Scenario scenario) {
     Map<String, NodeAudit> survivors = new LinkedHashMap<>(nodes);
     survivors.values().removeIf(NodeAudit::isDestroyed);
     scenario.steps(Step.Attack.class).forEach(attack -> survivors.remove(attack.node()));
-    Set<EventId> all = new HashSet<>();
-    survivors.values().forEach(node -> all.addAll(node.placed()));
+    Map<EventId, Placed> all = new HashMap<>();
+    survivors.values().forEach(node -> all.putAll(node.placed()));
     survivors.forEach(
         (name, node) -> {
-          int lacking = all.size() - node.placed().size();
+          long lacking = node.countLacking(all.values());
           if (lacking > 0) breach(name, "still lacks " + lacking + " events that others hold");
         });
     return List.copyOf(breaches);

@@ -4,21 +4,28 @@ import harbor.node.Replica;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.Revocation;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
 import harbor.room.wire.Malformed;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds what one node says against what its disk would keep through a power cut. */
 final class NodeAudit implements Audit {
@@ -32,6 +39,7 @@ final class NodeAudit implements Audit {
 
   private final Fragments outgoing = new Fragments();
   private boolean destroyed;
+  private @Nullable Device device;
 
   NodeAudit(String node, SlowDisk disk, Auditor auditor) {
     this.node = node;
@@ -79,6 +87,7 @@ final class NodeAudit implements Audit {
   @Override
   public void advanced(Replica replica) {
     Device self = replica.device();
+    device = self;
     boolean behind =
         heard.stream()
             .filter(
@@ -92,7 +101,8 @@ final class NodeAudit implements Audit {
                         ? listing.hints().stream()
                         : Stream.empty())
             .anyMatch(hint -> !holds(hint) && auditor.isReal(hint));
-    if (behind && !replica.status().catchingUp()) {
+    // A hint does not show its room, so it tells nothing to a phone that leaves some rooms out.
+    if (behind && !replica.isPartial() && !replica.status().catchingUp()) {
       breach("has been told of events that it lacks, and does not say that it is catching up");
     }
     heard.clear();
@@ -120,11 +130,31 @@ final class NodeAudit implements Audit {
     return !disk.events().heldWithHint(hint).isEmpty();
   }
 
-  Set<EventId> placed() {
-    Set<EventId> held = new HashSet<>();
-    durable().forEachHeld((clock, id) -> held.add(id));
-    held.removeIf(id -> durable().placed(id) == null);
-    return held;
+  Map<EventId, Placed> placed() {
+    Map<EventId, Placed> all = new HashMap<>();
+    durable().forEachHeld((clock, id) -> all.computeIfAbsent(id, durable()::placed));
+    return all;
+  }
+
+  /**
+   * A server wants every event. A phone wants the venue's sanctions, and each room that concerns
+   * its user.
+   */
+  long countLacking(Collection<Placed> all) {
+    Device self = Objects.requireNonNull(device);
+    Role role = self.enrolment().badge().role();
+    Set<EventId> rooms = new HashSet<>();
+    for (Placed each : all) if (self.user().equals(each.subject())) rooms.add(each.room());
+    rooms.remove(EventId.VENUE);
+    return all.stream()
+        .filter(
+            each ->
+                role == Role.GATEWAY
+                    || role == Role.HOME
+                    || rooms.contains(each.room())
+                    || isSanction(each))
+        .filter(each -> durable().placed(each.id()) == null)
+        .count();
   }
 
   private EventStore durable() {
@@ -166,5 +196,11 @@ final class NodeAudit implements Audit {
                 each ->
                     each.event() instanceof Enrolment enrolment
                         && enrolment.device().equals(event.device()));
+  }
+
+  private static boolean isSanction(Placed placed) {
+    return placed.event() instanceof Revocation
+        || (placed.room().equals(EventId.VENUE)
+            && (placed.kind() == Kind.BAN || placed.kind() == Kind.RETIRE));
   }
 }

@@ -90,6 +90,16 @@ final class OutboxLink implements Link {
   }
 
   @Override
+  public void setInTree(long peer, boolean inTree) {
+    outbox.execute(() -> link.setInTree(peer, inTree));
+  }
+
+  @Override
+  public void setDepth(OptionalInt depth) {
+    outbox.execute(() -> link.setDepth(depth));
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     outbox.execute(() -> link.setProved(peer, proved));
   }

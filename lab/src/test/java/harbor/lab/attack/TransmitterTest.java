@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
-import harbor.sync.frame.Fragments;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ class TransmitterTest {
     Transmitter transmitter = new Transmitter(new Venue(new VerifyingKey(new byte[32])));
     transmitter.open(link, Link.EVERYONE);
 
-    transmitter.send(new byte[Fragments.frameBytesMax(link)]);
+    transmitter.send(new byte[link.frameBytesMax()]);
 
     assertThat(sent).hasSize(2);
   }

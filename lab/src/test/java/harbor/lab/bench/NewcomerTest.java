@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.lab.bench.Conference.Session;
 import harbor.lab.time.Micros;
+import harbor.node.Gap;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
 import harbor.room.event.Device;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,12 +31,55 @@ class NewcomerTest {
 
   @ParameterizedTest
   @EnumSource
-  void theNewestTalkComesFirstAndTheRestAtNearlyTheLinksRate(Link.Mode mode) {
-    NewcomerBenchmark.Figures figures = BENCHMARK.measure(mode, 1);
+  void itsRoomsComeAtNearlyTheLinksRate(Link.Mode mode) {
+    NewcomerBenchmark.CatchUp whole = BENCHMARK.catchUp(mode, 1);
 
-    assertThat(figures.talk() / BENCHMARK.talkLinkSeconds).isBetween(0.8, 1.5);
-    assertThat(figures.whole() / BENCHMARK.wholeLinkSeconds).isBetween(0.8, 1.5);
-    assertThat(figures.seemedWhole()).isZero();
+    assertThat(whole.linkTimes()).isBetween(0.8, 1.5);
+    assertThat(whole.seemedWhole()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNICAST, 1, 0, 12",
+    "UNICAST, 4, 0, 20",
+    "BROADCAST, 1, 0, 12",
+    "BROADCAST, 4, 0, 20"
+  })
+  void nineOfTenShowTheNewestTalkInSeconds(Link.Mode mode, int rooms, int strangers, double limit) {
+    double[] seconds =
+        NewcomerBenchmark.sorted(10, seed -> BENCHMARK.open(rooms, strangers, mode, seed));
+
+    assertThat(seconds[8]).isLessThanOrEqualTo(limit);
+    assertThat(seconds[9]).isLessThanOrEqualTo(3 * limit);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each relayed event that is lost twice costs its hop a round trip",
+      withExceptions = AssertionError.class)
+  void soTheyDoThroughTwoStrangers() {
+    for (Link.Mode mode : Link.Mode.values()) nineOfTenShowTheNewestTalkInSeconds(mode, 1, 2, 20);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void throughTwoStrangersNobodyWaitsAMinute(Link.Mode mode) {
+    double[] seconds = NewcomerBenchmark.sorted(10, seed -> BENCHMARK.open(1, 2, mode, seed));
+
+    assertThat(seconds[9]).isLessThanOrEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theWindowGrowsAsTheRoomIsFetchedThoughNobodyScrolls(Link.Mode mode) {
+    Visit visit = BENCHMARK.arrive(mode, 1);
+    visit.join(PAST.plenary());
+    List<EventId> talk = PAST.newestTalk(PAST.plenary(), 4_000);
+    visit.awaitShown(visit.visitor, talk);
+
+    Gap gap = requireNonNull(visit.visitor.replica.backfill().gap(PAST.plenary()));
+    assertThat(talk.subList(0, 2_500)).doesNotContain(gap.end().id());
+    assertThat(gap.missing()).isBetween(1, gap.missingAtFirst() - 3_500);
   }
 
   /** Each loss of the post costs five seconds, and any frame may be lost. */
@@ -109,7 +154,7 @@ class NewcomerTest {
   @EnumSource
   void whatIsSaidMeanwhileIsShownLongBeforeTheRestHasCome(Link.Mode mode) {
     Visit visit = BENCHMARK.arrive(mode, 1);
-    Session room = PAST.rooms.get(3);
+    Session room = PAST.rooms.get(0);
     List<EventId> talk = PAST.newestTalk(room.id(), 50);
     visit.act(room.id(), new Action.Join());
     double saidAt = visit.awaitShown(visit.visitor, talk) + 30;
@@ -161,7 +206,7 @@ class NewcomerTest {
     RoomEvent post = requireNonNull(visit.act(plenary.id(), new Action.Post("Back", null)));
 
     assertThat(post.previousHint()).hasValue(last.id().hint());
-    assertThat(visit.seconds()).isLessThan(BENCHMARK.wholeLinkSeconds / 2);
+    assertThat(visit.seconds()).isLessThan(Visit.linkSeconds(PAST.store.heldBytes()) / 2);
     assertThat(visit.secondsSeemingWhole()).isZero();
   }
 

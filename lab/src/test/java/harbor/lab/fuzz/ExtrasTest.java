@@ -51,7 +51,6 @@ class ExtrasTest {
     assertThat(findingsOnAFloorWithWalkersAndPockets()).allMatch(each -> each.contains("idle"));
   }
 
-  /** It falls quiet on two in three draws of its losses. */
   private static List<String> findingsOnAFloorWithWalkersAndPockets() {
     Set<Extra> extras = EnumSet.of(Extra.CONNECTIONS, Extra.WALKERS, Extra.POCKETS);
     Scenario floor = Scenario.parse(Generator.scenario(923_820, extras));

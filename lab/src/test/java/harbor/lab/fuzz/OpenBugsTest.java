@@ -13,15 +13,15 @@ class OpenBugsTest {
   @Test
   @ExpectedToFail(value = "Too many hubs repeat each event", withExceptions = AssertionError.class)
   void aWideHallSendsAtMostThreeTimesTheMessageBytes() throws IOException {
-    assertThat(Trial.findings(read("wide-hall"))).isEmpty();
+    Scenario hall = read("wide-hall");
+    assertThat(Trial.findings(hall)).isEmpty();
+    for (int seed = 2; seed <= 8; seed++) assertThat(Trial.findings(hall.withSeed(seed))).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(value = "They ask each other for the time", withExceptions = AssertionError.class)
   void aQuietHallOfPhonesThatHaveJustStartedSendsAtMostThreeTimesTheMessageBytes()
       throws IOException {
     Scenario hall = read("just-started");
-    // About every second draw of the losses is over the limit.
     for (int seed = 1; seed <= 12; seed++)
       assertThat(Trial.findings(hall.withSeed(seed))).isEmpty();
   }

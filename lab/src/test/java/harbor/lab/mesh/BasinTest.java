@@ -55,7 +55,7 @@ class BasinTest {
   private final List<Double> waits = new ArrayList<>();
 
   @Test
-  void membersAreServedInTimeAndEveryoneHasEverythingInTheEnd() {
+  void membersAreServedInTimeAndOtherRoomsComeWhenTheyAreJoined() {
     expectInTime(0.7);
   }
 
@@ -70,7 +70,7 @@ class BasinTest {
   }
 
   private void expectInTime(double share) {
-    // Each is then alone, and can show of its new room only what it has carried.
+    // Each joins alone, and must then find its feeder anew.
     step(240, "'do': 'exit', 'cell': 'east', 'nodes': %s".formatted(east));
     for (int i = ON_WIFI; i < PHONES - 2; i++)
       step(241, "'do': 'join', 'node': %s, 'room': 'r%d'".formatted(east.get(i), (i + 1) % ROOMS));
@@ -78,7 +78,7 @@ class BasinTest {
     expect(
         "{'check': 'latency', 'to': 70, 'share': %s}".formatted(share),
         "{'check': 'caught_up', 'since': 70, 'within_s': 20}",
-        "{'check': 'caught_up', 'since': 243, 'within_s': 1}");
+        "{'check': 'caught_up', 'since': 250, 'within_s': 30}");
   }
 
   @ParameterizedTest(name = "seed {0}")

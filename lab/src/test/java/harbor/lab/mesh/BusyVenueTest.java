@@ -15,7 +15,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A floor with a gateway at its origin, while people online say more than broadcasts can carry. */
 @Execution(CONCURRENT)
@@ -79,7 +78,7 @@ class BusyVenueTest {
   }
 
   @Test
-  void theBacklogOfOtherRoomsTakesOnlySpareAirAndComesInTheEnd() {
+  void otherRoomsTakeOnlySpareAirAndComeWhenTheyAreJoined() {
     begin(760);
     List<String> phones = plan.nodes("p", "phone", 36, 5, 10);
     plan.cell("floor", Plan.ANDROID, all(gateway, phones));
@@ -87,12 +86,12 @@ class BusyVenueTest {
     plan.otherRooms(online, 5, 55, 10);
     plan.room("session", phones);
     plan.talk("session", phones, 5, 200, 0.25);
-    // Each is then alone, and can show of its new room only what it has carried.
+    // Each joins alone, and must then find its connections anew.
     plan.step(700, "'do': 'exit', 'cell': 'floor', 'nodes': " + phones);
     for (int i = 0; i < 10; i++) plan.join(701, phones.subList(3 * i, 3 * i + 3), "other" + i);
     plan.step(705, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
     plan.expect("'check': 'latency', 'to': 200");
-    plan.expectCaughtUp(702, 1);
+    plan.expectCaughtUp(705, 30);
     plan.assertHolds();
 
     int channelBytesPerSecond = 125_000;
@@ -148,8 +147,8 @@ class BusyVenueTest {
   }
 
   @Test
-  void aSmallCrowdKeepsUpWithRoomsThatItOnlyCarries() {
-    carryOtherRooms(1, 18);
+  void aSmallCrowdSoonGetsTheBusyRoomsThatItJoins() {
+    joinOtherRooms(1, 18);
   }
 
   /**
@@ -158,7 +157,7 @@ class BusyVenueTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("manySeeds")
   void soItDoesWhateverTheSeed(int seed) {
-    carryOtherRooms(seed, 18);
+    joinOtherRooms(seed, 18);
   }
 
   static IntStream manySeeds() {
@@ -167,12 +166,11 @@ class BusyVenueTest {
 
   /** It ends at the first that misses. */
   @Test
-  @ExpectedToFail("An event that the feed has missed waits for its room's turn to be compared")
   void soDoesACrowdOfTwentySix() {
-    for (int seed = 1; seed <= 100; seed++) carryOtherRooms(seed, 26);
+    for (int seed = 1; seed <= 100; seed++) joinOtherRooms(seed, 26);
   }
 
-  private void carryOtherRooms(int seed, int count) {
+  private void joinOtherRooms(int seed, int count) {
     begin(200, seed);
     List<String> phones = plan.nodes("p", "phone", count, 5, 10);
     plan.cell("floor", Plan.ANDROID, all(gateway, phones));
@@ -181,7 +179,7 @@ class BusyVenueTest {
     plan.step(160, "'do': 'exit', 'cell': 'floor', 'nodes': " + phones);
     for (int i = 0; i < 10; i++) plan.join(161, phones.subList(i, i + 1), "other" + i);
     plan.step(165, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
-    plan.expectCaughtUp(162, 1);
+    plan.expectCaughtUp(165, 30);
     plan.assertHolds();
   }
 

@@ -9,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A hall keeps up with rooms that nobody there has joined, within the times of the fuzzer's endless
- * talk. One person online says so much in them that it all travels as catch-up.
+ * A hall gets rooms that nobody there had joined, once it joins them. One person online says so
+ * much in them that it all travels as catch-up.
  */
 @Execution(CONCURRENT)
 class CarriedRoomsTest {
@@ -30,12 +30,12 @@ class CarriedRoomsTest {
     plan.otherRooms(online, 5, TALK_SECONDS, 5);
     plan.room("session", phones);
     plan.talk("session", phones, 5, TALK_SECONDS, 1);
-    // Each is then alone, and can show of its new room only what it has carried.
+    // Each joins alone, and must then find its connections anew.
     plan.step(DUE_SECONDS, "'do': 'exit', 'cell': 'floor', 'nodes': " + phones);
     for (int i = 0; i < phones.size(); i++)
       plan.join(DUE_SECONDS + 1, phones.subList(i, i + 1), "other" + i % 10);
     plan.step(DUE_SECONDS + 5, "'do': 'enter', 'cell': 'floor', 'nodes': " + phones);
-    plan.expectCaughtUp(DUE_SECONDS + 2, 1);
+    plan.expectCaughtUp(DUE_SECONDS + 5, 80);
     plan.assertHolds();
   }
 }

@@ -29,7 +29,7 @@ class HarshLinksTest {
   @Test
   @ExpectedToFail(value = "The copies queue for the channel", withExceptions = AssertionError.class)
   void aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime() {
-    for (int seed = 1; seed <= 3; seed++) {
+    for (int seed = 1; seed <= 6; seed++) {
       Plan plan = new Plan(200, seed);
       List<String> phones = plan.nodes("p", "phone", 100);
       plan.cell("hall", THIN_WIFI, phones);

@@ -100,6 +100,16 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public void setInTree(long peer, boolean inTree) {
+    link.setInTree(peer, inTree);
+  }
+
+  @Override
+  public void setDepth(OptionalInt depth) {
+    link.setDepth(depth);
+  }
+
+  @Override
   public void setProved(long peer, boolean proved) {
     link.setProved(peer, proved);
   }

@@ -92,9 +92,7 @@ final class Air {
     // A mix does not say which events it spans.
     return carries(item, event)
         || (item instanceof Item.Share share && share.index() >= share.size())
-        || item instanceof Item.Mix
-        || (item instanceof Item.Repair repair
-            && repair.pieces().stream().anyMatch(piece -> piece.fits(event)));
+        || item instanceof Item.Mix;
   }
 
   private static boolean carries(Item item, Event event) {

@@ -64,6 +64,27 @@ class BackfillTest {
   }
 
   @Test
+  void aWindowIsNotToldOfBeforeItsWaitingTalkIsPlaced() {
+    talk(ben, 100);
+    PageQuery query = PageQuery.newest(room, 50);
+    Page page = requireNonNull(ben.replica().backfill().page(query));
+    List<Event> all = talk(ben, 2_500);
+    page.events().forEach(phone::publish);
+    all.subList(100, all.size()).forEach(phone::publish);
+    backfill().fetched(query, page.end());
+    phone.replica().advance();
+
+    assertThat(phone.replica().history().hasBacklog()).isTrue();
+    List<Event> shown = phone.timeline();
+    assertThat(requireNonNull(backfill().gap(room)).end().id())
+        .isEqualTo(shown.get(shown.size() - 1).id());
+
+    phone.tell(replica -> {});
+    conference.pass(1_000);
+    assertThat(requireNonNull(backfill().gap(room)).end()).isEqualTo(page.end().start());
+  }
+
+  @Test
   void aShortGapIsLeftToFillInOrder() {
     talk(ben, 29);
     fetch(PageQuery.newest(room, 10));
@@ -87,11 +108,28 @@ class BackfillTest {
     List<Event> all = talk(ben, 60);
     fetch(PageQuery.newest(room, 10));
     phone.tell(replica -> replica.backfill().whole(room));
+    conference.pass(59_000);
+    assertThat(phone.timeline()).as("a missing link speaks against it").hasSize(10);
+    conference.pass(2_000);
     phone.restart();
     assertThat(phone.timeline()).as("as on any node with these events and no gap").isEmpty();
 
     fetch(PageQuery.newest(room, 10));
     assertThat(backfill().hasGap(room)).isTrue();
+    assertThat(phone.timeline()).isEqualTo(all.subList(50, 60));
+  }
+
+  @Test
+  void talkThatTheHolderKeepsWaitingIsNotShownOnlyToBeStranded() {
+    Peer cy = conference.member("cy");
+    List<Event> said = talk(cy, 2);
+    for (Event event :
+        requireNonNull(cy.replica().backfill().page(PageQuery.newest(room, 2))).events())
+      if (!event.equals(said.get(0))) List.of(ben, phone).forEach(peer -> peer.publish(event));
+    List<Event> all = talk(ben, 60);
+    fetch(PageQuery.newest(room, 10));
+
+    assertThat(phone.holds(said.get(1))).isTrue();
     assertThat(phone.timeline()).isEqualTo(all.subList(50, 60));
   }
 

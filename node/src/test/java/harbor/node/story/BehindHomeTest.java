@@ -97,6 +97,27 @@ class BehindHomeTest {
     assertThat(home.timeline()).hasSize(MESSAGES);
   }
 
+  /** Its store is too far from the home server's to mend, so only the pull shows what it lacks. */
+  @Test
+  void aPhoneThatIsFarBehindSignsNoCutUntilItHasItsRoom() {
+    Peer phone = online(new Peer(venue, venue.organiser));
+    missBensTalk();
+    home.restart();
+    for (int i = 0; i < Item.Appetite.EVENTS_MAX; i++) home.publish(ben.post("word " + i));
+    loseInternet();
+    venue.pass(60_000);
+    cutOffAfter(20, phone);
+
+    venue.pass(600_000);
+    assertThat(phone.replica().isPartial()).isTrue();
+    assertThat(banBen(phone).refusal()).isEqualTo(Refused.Reason.CATCHING_UP);
+    home.restart();
+    venue.within(600_000, () -> !banBen(phone).confirmations.isEmpty());
+    venue.awaitAgreement(phone, home);
+    assertThat(home.timeline()).hasSize(MESSAGES + Item.Appetite.EVENTS_MAX);
+    venue.within(60_000, () -> !phone.replica().status().catchingUp());
+  }
+
   @Test
   void aGatewayThatWasLevelBansWithoutTheInternet() {
     Peer gateway = online(venue.gateway("gateway"));

@@ -31,6 +31,15 @@ record Link(EventId to, int count, long ageMillis) {
     out.u8(count % COUNTS).u8(code);
   }
 
+  /**
+   * The time between the two is more than this, since the age is rounded up by one step at most.
+   */
+  long exceededMillis() {
+    long below = 0;
+    for (int code = 0; ageOf(code) < ageMillis && code < AGE_CODE_MAX; code++) below = ageOf(code);
+    return below;
+  }
+
   /** A floating-point number, from a second to a century in steps of an eighth or less. */
   private static long ageOf(int code) {
     return (8L + code % 8) << (7 + code / 8);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The talk that was placed while its room had a gap, and that a node with no gap would keep
@@ -38,6 +39,7 @@ public final class StrandedTalk {
   private static final class Review {
     final long since;
     final Map<EventId, Long> found = new HashMap<>();
+    boolean isTrial;
     int pass = 1;
     OrderKey reached;
     boolean hasChangedAny;
@@ -82,6 +84,14 @@ public final class StrandedTalk {
     reviews.put(room, new Review(underway == null ? since : Math.min(since, underway.since)));
   }
 
+  /** A review that closes the room's gap, provided that this strands nothing more. */
+  public void queueTrial(EventId room) {
+    if (reviews.containsKey(room)) return;
+    Review trial = new Review(0);
+    trial.isTrial = true;
+    reviews.put(room, trial);
+  }
+
   /** After anything that may release talk in any room. */
   public void queueAll() {
     doubts().forEach(this::queueReview);
@@ -95,9 +105,9 @@ public final class StrandedTalk {
   public void placed(Placed placed) {
     if ((stranded.isEmpty() && reviews.isEmpty()) || !placed.event().isTalk()) return;
     Map<EventId, Long> ofRoom = stranded.get(placed.room());
-    if (ofRoom != null) judge(placed, ofRoom, true);
+    if (ofRoom != null) judge(placed, ofRoom, null);
     Review review = reviews.get(placed.room());
-    if (review != null) review.hasChangedAny |= judge(placed, review.found, review.pass > 1);
+    if (review != null) review.hasChangedAny |= judge(placed, review.found, review);
     if (placed.isServersKeep() || missingLinks.remove(placed.id().asLink())) queueAll();
   }
 
@@ -111,12 +121,13 @@ public final class StrandedTalk {
       events += page.size();
       for (Placed each : page) {
         review.reached = each.key();
-        if (each.event().isTalk())
-          review.hasChangedAny |= judge(each, review.found, review.pass > 1);
+        if (each.event().isTalk()) review.hasChangedAny |= judge(each, review.found, review);
       }
       if (page.size() == PAGE_EVENTS || review.beginsAnotherPass()) continue;
       reviews.remove(room);
-      if (review.found.equals(stranded.getOrDefault(room, Map.of()))) continue;
+      boolean isAsBefore = review.found.equals(stranded.getOrDefault(room, Map.of()));
+      if (review.isTrial && isAsBefore) windows.move(room, null);
+      if (review.isTrial || isAsBefore) continue;
       if (review.found.isEmpty()) stranded.remove(room);
       else stranded.put(room, review.found);
       onChange.run();
@@ -125,13 +136,13 @@ public final class StrandedTalk {
   }
 
   /** Puts the talk among the waiting, or takes it out. Returns whether that changed anything. */
-  private boolean judge(Placed talk, Map<EventId, Long> waiting, boolean heedsReleases) {
-    return wouldWait(talk, waiting.keySet(), heedsReleases)
+  private boolean judge(Placed talk, Map<EventId, Long> waiting, @Nullable Review review) {
+    return wouldWait(talk, waiting.keySet(), review)
         ? waiting.put(talk.id(), talk.time()) == null
         : waiting.remove(talk.id()) != null;
   }
 
-  private boolean wouldWait(Placed talk, Set<EventId> waiting, boolean heedsReleases) {
+  private boolean wouldWait(Placed talk, Set<EventId> waiting, @Nullable Review review) {
     RoomEvent event = talk.roomEvent();
     if (!waiting.isEmpty()) {
       for (EventId need : event.needs())
@@ -145,8 +156,10 @@ public final class StrandedTalk {
       if (before != null) previous = before.id();
     }
     if (previous != null && !waiting.contains(previous)) return false;
-    if (windows.linksIntoGap(event, talk.room())) return false;
+    boolean heedsGap = review == null || !review.isTrial;
+    if (heedsGap && windows.linksIntoGap(event, talk.room())) return false;
     if (previous == null) missingLinks.add(link);
+    boolean heedsReleases = review == null || review.pass > 1;
     return !heedsReleases || !servers.haveReleased(talk, keep -> !waiting.contains(keep));
   }
 }

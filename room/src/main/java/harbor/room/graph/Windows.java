@@ -1,10 +1,11 @@
 package harbor.room.graph;
 
-import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,8 @@ import org.jspecify.annotations.Nullable;
  * gap. No verdict in a window depends on what such a link leads to, since links go back in time.
  */
 public final class Windows {
-  private final EventStore store;
   private final Map<EventId, OrderKey> starts = new TreeMap<>();
-
-  public Windows(EventStore store) {
-    this.store = store;
-  }
+  private final Map<EventId, Set<Integer>> doubted = new TreeMap<>();
 
   /** A live view, by room. */
   public Map<EventId, OrderKey> starts() {
@@ -31,27 +28,25 @@ public final class Windows {
     else starts.put(room, start);
   }
 
+  /** A holder of the room keeps the talk with these hints waiting, so its link may be lost. */
+  public void doubt(EventId room, List<Integer> hints) {
+    doubted.put(room, Set.copyOf(hints));
+  }
+
   boolean linksIntoGap(RoomEvent talk, EventId room) {
     OrderKey start = starts.get(room);
-    EventId link = talk.link();
-    if (start == null || link == null || timeOf(talk) - talk.linkAgeMillis() > start.time())
-      return false;
-    // The age is rounded up, so a link that is held knows better.
-    for (Event each : store.heldWithHint(link.hint())) {
-      if (each.id().asLink().equals(link) && each instanceof RoomEvent before)
-        return new OrderKey(timeOf(before), before.id()).compareTo(start) < 0;
-    }
-    return true;
+    return start != null && talk.linkTimeBound() <= start.time();
+  }
+
+  boolean releases(RoomEvent talk, EventId room) {
+    return linksIntoGap(talk, room)
+        && !doubted.getOrDefault(room, Set.of()).contains(talk.id().hint());
   }
 
   /** For talk that may not be placed yet, and so gives only a hint of its room. */
-  boolean linksIntoGap(RoomEvent talk) {
+  boolean releases(RoomEvent talk) {
     for (EventId room : starts.keySet())
-      if (room.hint() == talk.roomHint() && linksIntoGap(talk, room)) return true;
+      if (room.hint() == talk.roomHint() && releases(talk, room)) return true;
     return false;
-  }
-
-  private static long timeOf(RoomEvent talk) {
-    return talk.clock() + talk.advance();
   }
 }

@@ -13,23 +13,36 @@ import java.util.List;
  * @param beyond the hints of the messages just before that, by which the asker can tell whether it
  *     has a gap. Only the newest page has any
  * @param beyondTime the time of the earliest of those
+ * @param waiting the hints of some talk that the holder cannot place. Only the newest page has any
  */
-public record PageEnd(OrderKey start, List<Integer> beyond, long beyondTime) {
+public record PageEnd(
+    OrderKey start, List<Integer> beyond, long beyondTime, List<Integer> waiting) {
   public static final int BEYOND_MAX = 30;
+  public static final int WAITING_MAX = 16;
 
   public static PageEnd at(OrderKey start) {
-    return new PageEnd(start, List.of(), 0);
+    return new PageEnd(start, List.of(), 0, List.of());
   }
 
   public static PageEnd read(WireReader in) {
     OrderKey start = new OrderKey(in.fixed(Long.BYTES) & Long.MAX_VALUE, EventId.read(in));
-    List<Integer> beyond = in.list(BEYOND_MAX, each -> (int) each.fixed(Integer.BYTES));
-    return new PageEnd(start, beyond, beyond.isEmpty() ? 0 : in.fixed(Long.BYTES));
+    List<Integer> beyond = in.list(BEYOND_MAX, PageEnd::readHint);
+    long beyondTime = beyond.isEmpty() ? 0 : in.fixed(Long.BYTES);
+    return new PageEnd(start, beyond, beyondTime, in.list(WAITING_MAX, PageEnd::readHint));
   }
 
   public void write(WireWriter out) {
     start.id().write(out.fixed(Long.BYTES, start.time()));
-    out.list(beyond, (hint, each) -> each.fixed(Integer.BYTES, Integer.toUnsignedLong(hint)));
+    out.list(beyond, PageEnd::writeHint);
     if (!beyond.isEmpty()) out.fixed(Long.BYTES, beyondTime);
+    out.list(waiting, PageEnd::writeHint);
+  }
+
+  private static int readHint(WireReader in) {
+    return (int) in.fixed(Integer.BYTES);
+  }
+
+  private static void writeHint(int hint, WireWriter out) {
+    out.fixed(Integer.BYTES, Integer.toUnsignedLong(hint));
   }
 }

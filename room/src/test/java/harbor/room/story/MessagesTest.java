@@ -105,7 +105,7 @@ class MessagesTest extends Story {
   }
 
   @Test
-  void parentsAreTheLatestThatAreNotImplied() throws Refused {
+  void theParentIsTheRoomsLastEventUnlessTheLinkNamesThat() throws Refused {
     Site garden = hall.split();
     Event left = hall.post(ben, "left");
     Event right = garden.post(cy, "right");
@@ -115,8 +115,8 @@ class MessagesTest extends Story {
     RoomEvent next = hall.post(ana, "next");
     RoomEvent again = hall.post(ana, "again");
 
-    assertThat(merging.parentHints())
-        .containsExactlyInAnyOrder(left.id().hint(), right.id().hint());
+    assertThat(right.clock()).isGreaterThan(left.clock());
+    assertThat(merging.parentHints()).containsExactly(right.id().hint());
     assertThat(next.parentHints()).containsExactly(merging.id().hint());
     assertThat(again.parentHints()).isEmpty();
   }

@@ -66,6 +66,18 @@ class WindowTest extends Story {
   }
 
   @Test
+  void talkWaitsForALinkWhoseRoundedAgeReachesJustBeyondTheWindow() throws Refused {
+    long now = conference.nowMillis();
+    hall.actAt(now, ben, new Action.Post("start", null));
+    newest(1);
+    RoomEvent first = hall.actAt(now + 100, cy, new Action.Post("first", null));
+    phone.add(hall.actAt(now + 200, cy, new Action.Post("second", null)));
+    assertThat(phone.texts()).containsExactly("start");
+    phone.add(first);
+    assertThat(phone.texts()).containsExactly("start", "first", "second");
+  }
+
+  @Test
   void aQuoteFromTheGapComesWithItsRedaction() throws Refused {
     RoomEvent rude = hall.post(cy, "rude");
     hall.act(mod, new Action.Redact(rude.id()));

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Turns slices and repairs back into events. It checks hashes, and leaves signatures to others. */
+/** Turns slices back into events. It checks hashes, and leaves signatures to others. */
 public final class Assembler {
   private static final int PIECES_MAX = 4_096;
 
@@ -22,7 +22,6 @@ public final class Assembler {
   private final IntFunction<List<Event>> known;
   private final Map<Piece, byte[]> pieces = new Latest<>(PIECES_MAX);
   private final Map<Integer, Boolean> spoiled = new Latest<>(PIECES_MAX);
-  private final Solver<Piece> solver = new Solver<>();
   private final Beads beads = new Beads();
 
   /**
@@ -40,37 +39,18 @@ public final class Assembler {
     byte[] bytes = slice.bytes();
     if (first == null) {
       Event event = decode(bytes);
-      if (event == null) return complete;
-      complete.add(event);
-      if (!solver.isEmpty()) {
-        for (Piece piece : Piece.allOf(event))
-          solver.learn(piece, Mixer.symbolOf(piece.cutFrom(event)));
-      }
+      if (event != null) complete.add(event);
     } else {
       int count = Math.min(Piece.countFor(bytes.length), first.count() - first.index());
       for (int i = 0; i < count; i++) {
         Piece piece = new Piece(first.hint(), first.count(), first.index() + i);
         int end = Math.min(bytes.length, (i + 1) * Piece.BYTES);
         byte[] part = Arrays.copyOfRange(bytes, i * Piece.BYTES, end);
-        solver.learn(piece, Mixer.symbolOf(part));
         // Comparing bytes, not hints, lets in an event whose hint collides with a held one's.
         if (!Arrays.equals(part, ofKnownEvent(piece))) keep(piece, part, complete);
       }
     }
-    return withSolved(complete);
-  }
-
-  /** Returns the events that the repair completes. */
-  public List<Event> add(Item.Repair repair) {
-    Equation<Piece> equation = new Equation<>(Arrays.copyOf(repair.mix(), Mixer.SYMBOL_BYTES));
-    for (Piece piece : repair.pieces()) {
-      equation.factors.put(piece, Mixer.factor(repair.seed(), piece));
-      byte[] bytes = ofKnownEvent(piece);
-      if (bytes == null) bytes = pieces.get(piece);
-      if (bytes != null) equation.substitute(piece, Mixer.symbolOf(bytes));
-    }
-    solver.add(equation);
-    return withSolved(new ArrayList<>());
+    return complete;
   }
 
   /** Returns the events that the bead completes, with other beads alone. */
@@ -95,11 +75,6 @@ public final class Assembler {
     return spoiled.containsKey(hint);
   }
 
-  /** A measure of the work that repairs have taken so far. */
-  public long solverSteps() {
-    return solver.stepCount();
-  }
-
   List<Event> atHand(int hint) {
     return known.apply(hint);
   }
@@ -107,24 +82,6 @@ public final class Assembler {
   /** A piece that has come, of an event that is not whole yet and that nobody has tampered with. */
   byte @Nullable [] loose(Piece piece) {
     return wasSpoiled(piece.hint()) ? null : pieces.get(piece);
-  }
-
-  /** Whether repairs at hand will yield the piece, once other missing pieces have come. */
-  public boolean willFollow(Piece piece) {
-    return solver.isPivot(piece);
-  }
-
-  private List<Event> withSolved(List<Event> complete) {
-    if (solver.isEmpty()) return complete;
-    solver
-        .takeSolved()
-        .forEach(
-            (piece, symbol) -> {
-              int length = symbol[0] & 0xff;
-              if (length > 0 && length <= Piece.BYTES)
-                keep(piece, Arrays.copyOfRange(symbol, 1, 1 + length), complete);
-            });
-    return complete;
   }
 
   private void keep(Piece piece, byte[] bytes, List<Event> complete) {
@@ -143,14 +100,8 @@ public final class Assembler {
     Event event = decode(whole.toBytes());
     if (event != null && piece.fits(event)) complete.add(event);
     else if (borrowed) return;
-    else spoil(piece.hint());
+    else spoiled.put(piece.hint(), true);
     all.forEach(pieces::remove);
-  }
-
-  /** One false repair taints every equation that it was combined with. */
-  private void spoil(int hint) {
-    solver.clear();
-    spoiled.put(hint, true);
   }
 
   private byte @Nullable [] ofKnownEvent(Piece piece) {

@@ -17,12 +17,10 @@ final class Equation<K extends Comparable<K>> {
     if (factor != null) Gf256.addMultiple(value, factor, bytes);
   }
 
-  /**
-   * Cancels {@code pivot} with another equation, in which its factor is 1. Returns the steps taken.
-   */
-  int eliminate(K pivot, Equation<K> other) {
+  /** Cancels {@code pivot} with another equation, in which its factor is 1. */
+  void eliminate(K pivot, Equation<K> other) {
     Integer multiple = factors.get(pivot);
-    if (multiple == null) return 1;
+    if (multiple == null) return;
     other.factors.forEach(
         (unknown, factor) -> {
           int sum = factors.getOrDefault(unknown, 0) ^ Gf256.times(multiple, factor);
@@ -30,7 +28,6 @@ final class Equation<K extends Comparable<K>> {
           else factors.put(unknown, sum);
         });
     Gf256.addMultiple(value, multiple, other.value);
-    return 1 + other.factors.size();
   }
 
   /** Scales the equation so that the factor of its first unknown is 1, and returns that one. */

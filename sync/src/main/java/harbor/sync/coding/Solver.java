@@ -15,16 +15,15 @@ final class Solver<K extends Comparable<K>> {
   private static final int UNKNOWNS_MAX = 128;
 
   private final Map<K, Equation<K>> byPivot = new Latest<>(EQUATIONS_MAX);
-  private long stepCount;
 
   void add(Equation<K> equation) {
     for (K unknown : new ArrayList<>(equation.factors.keySet())) {
       Equation<K> other = byPivot.get(unknown);
-      if (other != null) stepCount += equation.eliminate(unknown, other);
+      if (other != null) equation.eliminate(unknown, other);
     }
     if (equation.factors.isEmpty() || equation.factors.size() > UNKNOWNS_MAX) return;
     K pivot = equation.normalise();
-    for (Equation<K> other : byPivot.values()) stepCount += other.eliminate(pivot, equation);
+    for (Equation<K> other : byPivot.values()) other.eliminate(pivot, equation);
     byPivot.values().removeIf(other -> other.factors.size() > UNKNOWNS_MAX);
     byPivot.put(pivot, equation);
   }
@@ -33,7 +32,6 @@ final class Solver<K extends Comparable<K>> {
     if (byPivot.isEmpty()) return;
     Equation<K> own = byPivot.remove(unknown);
     if (own == null) {
-      stepCount += byPivot.size();
       for (Equation<K> equation : byPivot.values()) equation.substitute(unknown, bytes);
     } else {
       own.substitute(unknown, bytes);
@@ -63,16 +61,7 @@ final class Solver<K extends Comparable<K>> {
     byPivot.keySet().removeIf(pivot -> pivot.compareTo(least) < 0);
   }
 
-  /** How many factors have been worked on so far. */
-  long stepCount() {
-    return stepCount;
-  }
-
   boolean isEmpty() {
     return byPivot.isEmpty();
-  }
-
-  void clear() {
-    byPivot.clear();
   }
 }

@@ -79,6 +79,7 @@ public final class Claimant {
   public void heard(Item.Receipt receipt, Neighbour from) {
     EventId id = unconfirmed.get(receipt.hint());
     if (id == null) return;
+    if (local.holdings.enrolments(from.device).isEmpty()) from.askWhoItIs();
     for (Enrolment holder : local.holdings.trustedEnrolments(from.device)) {
       if (seals.isFrom(holder, id, receipt.seal())) {
         receipts.add(new Receipted(id, holder.badge().role() == Role.HOME));

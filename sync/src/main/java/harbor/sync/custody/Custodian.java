@@ -3,24 +3,49 @@ package harbor.sync.custody;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
+import harbor.sync.held.HeldSet;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.reconcile.Appetites;
 import harbor.sync.time.Latest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Gives receipts: only for an event that is durable here together with all that it needs. */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
+  private static final int STEPS_MAX = 64;
+  private static final int CROWD_FROM = 16;
+
+  /** In a crowd, the claimant has by then tried others who may have the past already. */
+  private static final long CROWD_PATIENCE_MILLIS = 20_000;
 
   private final Local local;
   private final Seals seals;
   private final Map<Integer, Integer> answers = new Latest<>(64);
   private final Map<Integer, Neighbour> pending = new Latest<>(PENDING_MAX);
 
-  public Custodian(Local local) {
+  /** What is being fetched so that a claim can be answered, and from whom. */
+  private final Map<Integer, Neighbour> sought = new Latest<>(PENDING_MAX);
+
+  private final Fetcher fetcher;
+  private final Appetites appetites;
+  private final Appetites.Air air;
+  private final Map<Integer, Long> pressedAt = new Latest<>(64);
+
+  public Custodian(Local local, Fetcher fetcher, Appetites appetites, Appetites.Air air) {
+    this.fetcher = fetcher;
+    this.appetites = appetites;
+    this.air = air;
     this.local = local;
     this.seals = new Seals(local.device);
   }
@@ -33,6 +58,46 @@ public final class Custodian {
     }
   }
 
+  /**
+   * The claimant has had to ask, so nobody who had the event's past has answered. A node that is
+   * not in its room fetches that past for no other reason.
+   */
+  public void pressed(int hint, Neighbour claimant) {
+    for (Event event : local.withHint(hint)) local.held.raise(event, HeldSet.Stage.CARGO);
+    claimed(hint, claimant);
+    if (!pending.containsKey(hint) || !appetites.isPartial()) return;
+    Lane lane = claimant.lane;
+    if (lane.isBroadcast() && !air.servesAllAtOnce(lane)) return;
+    long pressedMillis =
+        local.timers.since(pressedAt.computeIfAbsent(hint, each -> local.timers.now()));
+    if (air.copies(lane) < CROWD_FROM || pressedMillis >= CROWD_PATIENCE_MILLIS)
+      seekPast(hint, claimant);
+  }
+
+  public void stored(Event event) {
+    Neighbour claimant = sought.remove(event.id().hint());
+    if (claimant != null) seekPast(event.id().hint(), claimant);
+  }
+
+  private void seekPast(int first, Neighbour claimant) {
+    Set<Integer> seen = new HashSet<>();
+    for (Deque<Integer> open = new ArrayDeque<>(List.of(first));
+        !open.isEmpty() && seen.size() < STEPS_MAX; ) {
+      int hint = open.remove();
+      if (!seen.add(hint)) continue;
+      if (!local.held.hasHint(hint)) {
+        sought.put(hint, claimant);
+        if (hint != first) fetcher.wantIfReal(hint, claimant, true, 0);
+      }
+      for (Event event : local.withHint(hint)) {
+        if (local.holdings.holdsWithItsPast(event.id())) continue;
+        open.addAll(local.holdings.missingNeeds(event));
+        for (EventId need : event.needs()) open.add(need.hint());
+        if (event instanceof RoomEvent linked) linked.previousHint().ifPresent(open::add);
+      }
+    }
+  }
+
   public void placed(EventId id) {
     Neighbour claimant = pending.get(id.hint());
     if (claimant != null && local.holdings.holdsWithItsPast(id)) answer(claimant, id);
@@ -41,6 +106,7 @@ public final class Custodian {
   private void answer(Neighbour claimant, EventId id) {
     pending.remove(id.hint());
     if (!local.canStore()) return;
+    if (local.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
     for (Enrolment enrolment : local.trustedEnrolments(claimant.device)) {
       Item receipt = new Item.Receipt(id.hint(), seals.issue(enrolment, id));
       // A claim that is repeated has lost a receipt already, and two in one frame are lost

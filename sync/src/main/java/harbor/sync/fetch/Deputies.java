@@ -45,17 +45,33 @@ final class Deputies {
     candidates.sort(Comparator.comparingLong(each -> Scramble.of(each.device)));
     turn = (turn + 1) % (candidates.size() + 1);
     if (turn == 0) return false;
-    WantList list = new WantList(candidates.get(turn - 1), true, Item.Manner.PLAIN);
-    for (Order order : orders) list.add(order.event.id().hint());
-    list.send();
+    Neighbour deputy = candidates.get(turn - 1);
+    ask(deputy, orders, false);
+    // A venue's catch-up takes dozens of requests, and one in 100 loses both its copies.
+    local.timers.alarm(() -> ask(deputy, orders, true)).after(lane.roundTripMillis() / 8);
+    long askedAt = local.timers.now();
     local
         .timers
-        .alarm(() -> review(orders))
-        .after((long) PATIENCE_ROUND_TRIPS * lane.roundTripMillis());
+        .alarm(() -> review(orders, deputy, askedAt))
+        .after(lane.roundTripMillis() * 7L / 4);
     return true;
   }
 
-  private void review(List<Order> orders) {
+  private static void ask(Neighbour deputy, List<Order> orders, boolean isRepeat) {
+    WantList list = new WantList(deputy, true, Item.Manner.PLAIN);
+    list.repeat = isRepeat;
+    for (Order order : orders) list.add(order.event.id().hint());
+    list.send();
+  }
+
+  /** A deputy that has fallen silent has sent all that it will. */
+  private void review(List<Order> orders, Neighbour deputy, long askedAt) {
+    long roundTrip = lane.roundTripMillis();
+    if ((deputy.gaveCatchUpWithin(roundTrip / 4) || lane.isCongested() || lane.isSlow())
+        && local.timers.since(askedAt) < PATIENCE_ROUND_TRIPS * roundTrip) {
+      local.timers.alarm(() -> review(orders, deputy, askedAt)).after(roundTrip / 4);
+      return;
+    }
     for (Order order : orders)
       if (!order.wasParcelledSince(lane.ledger, local.timers)) takeBack.accept(order);
   }

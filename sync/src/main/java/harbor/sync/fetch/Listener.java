@@ -125,7 +125,7 @@ public final class Listener {
   /** Counted in signed events, which nobody can hold back or make up. */
   private long patienceMillis() {
     long least = lane.roundTripMillis() * 3L / 2;
-    if (lane.missShare() > MISS_SHARE_MAX) return least;
+    if (lane.missShare() > MISS_SHARE_MAX || lane.isBriskCrowd()) return least;
     long most = lane.isHurried() ? HURRIED_PATIENCE_MAX_MILLIS : PATIENCE_MAX_MILLIS;
     return Math.max(
         least, (long) Math.min((double) most, 1_000 * PATIENCE_EVENTS / lane.traffic.perSecond()));

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** An event that this node has heard of, and lacks. */
 final class Need {
   private static final int SOURCES_MAX = 4;
-  private static final int WAITS_MAX = 3;
   private static final int CONNECTION_PATIENCE_MILLIS = 10_000;
   private static final int AIR_WAIT_MILLIS = 2_000;
   private static final int TRIES_BEFORE_SUSPECT = 2;
@@ -27,9 +26,6 @@ final class Need {
 
   /** It is old, but live talk cannot be shown without it, so it goes ahead of the backlog. */
   boolean urgent;
-
-  /** A guide has named it, and will serve it ahead of the rest of the backlog. */
-  boolean first;
 
   /** Others probably do not lack it. */
   boolean alone;
@@ -50,7 +46,6 @@ final class Need {
   private final List<Neighbour> sources = new ArrayList<>(2);
   private int deferrals;
   private long deferredUntil = Timers.LONG_AGO;
-  private int waits;
 
   /** Requests for it, by anyone, that have had their time. */
   private int failures;
@@ -175,12 +170,6 @@ final class Need {
       if (sources.get(i).lane == source.lane && sources.get(i).device.equals(source.device))
         Collections.swap(sources, 0, i);
     }
-  }
-
-  /** It will follow from repairs at hand, if what is being asked for comes. */
-  boolean mayWaitForOthers(long retryAt) {
-    ripeAt = retryAt;
-    return waits++ < WAITS_MAX;
   }
 
   int roundTripMillis(Lane lane) {

@@ -6,15 +6,11 @@ import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Piece;
 import harbor.sync.lane.Ledger;
 import harbor.sync.time.Timers;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** One event that neighbours have asked for, and which pieces each of them lacks. */
+/** One event that neighbours have asked for, and the pieces that they lack. */
 final class Order {
-  private static final int ASKERS_MAX = 16;
 
   final Event event;
   final boolean isKeptList;
@@ -23,10 +19,9 @@ final class Order {
   final int memoryBytes;
 
   final SortedSet<Piece> pieces = new TreeSet<>();
-  final Map<DeviceId, Integer> countByAsker = new LinkedHashMap<>(4);
 
-  /** Mixing helps only those who hold the other pieces, as after a broadcast that most heard. */
-  boolean mixable;
+  /** Who asked first. */
+  final DeviceId asker;
 
   /** Two answers have failed already. */
   boolean insisted;
@@ -46,36 +41,31 @@ final class Order {
   /** It is for listeners who may not hear whoever else sends it. */
   boolean regardless;
 
+  /** It is part of a rush, all of which this hub passes on. */
+  boolean ofRush;
+
   private final long takenAt;
 
-  Order(Event event, boolean mixable, long takenAt) {
+  Order(Event event, DeviceId asker, long takenAt) {
     this.takenAt = takenAt;
     this.event = event;
     this.isKeptList = KeptLists.isList(event);
     this.memoryBytes = 600 + 3 * event.bytes().length;
-    this.mixable = mixable;
+    this.asker = asker;
   }
 
-  void add(DeviceId asker, List<Piece> wanted) {
-    pieces.addAll(wanted);
-    if (countByAsker.size() < ASKERS_MAX) countByAsker.merge(asker, wanted.size(), Math::max);
-  }
-
-  DeviceId firstAsker() {
-    return countByAsker.keySet().iterator().next();
+  static Order forAllOf(Event event, DeviceId asker, long takenAt) {
+    Order order = new Order(event, asker, takenAt);
+    order.pieces.addAll(Piece.allOf(event));
+    return order;
   }
 
   boolean isForParcel() {
-    return isWhole() && !mixable && !insisted;
+    return isWhole() && !insisted;
   }
 
   boolean isWhole() {
     return pieces.size() == pieces.first().count();
-  }
-
-  /** What naming its pieces in a repair takes. */
-  int nameBytes() {
-    return isWhole() ? 5 : 6 * pieces.size();
   }
 
   /** A plain copy would not do: a tenth of the listeners missed that. */

@@ -3,7 +3,6 @@ package harbor.sync.frame;
 import harbor.room.wire.Sha256;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
-import harbor.sync.link.Link;
 import harbor.sync.time.Latest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,11 +44,10 @@ public final class Fragments {
   private final Map<Integer, byte[][]> incompleteByHash = new Latest<>(INCOMPLETE_MAX);
 
   /** The largest frame to build for a link: its MTU, or else what fills the fewest fragments. */
-  public static int frameBytesMax(Link link) {
-    if (link.medium() == Link.Medium.INTERNET && link.mtu() > STREAM_FRAME_BYTES_MAX)
-      return STREAM_FRAME_BYTES_MAX;
-    if (link.mtu() >= FRAME_BYTES_MIN) return link.mtu();
-    int partBytes = link.mtu() - HEADER_BYTES;
+  public static int frameBytesMax(int mtu, boolean isStream) {
+    if (isStream && mtu > STREAM_FRAME_BYTES_MAX) return STREAM_FRAME_BYTES_MAX;
+    if (mtu >= FRAME_BYTES_MIN) return mtu;
+    int partBytes = mtu - HEADER_BYTES;
     return (FRAME_BYTES_MIN + partBytes - 1) / partBytes * partBytes;
   }
 

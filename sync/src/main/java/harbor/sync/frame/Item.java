@@ -7,7 +7,9 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,11 +76,15 @@ public sealed interface Item {
     }
   }
 
-  /** A random linear mix of pieces. Whoever lacks only one of them can work it out. */
-  record Repair(List<Piece> pieces, int seed, byte[] mix, boolean bulk) implements Item {}
-
   /** One share of a parcel of catch-up. Any {@code size} of them give the whole. */
-  record Share(int parcel, int size, int index, byte[] bytes) implements Item {}
+  record Share(int parcel, int size, int index, byte[] bytes) implements Item {
+    /** The bit of a parcel's number which says that a hub sends it unasked, as part of a rush. */
+    public static final int RUSH = 1 << 15;
+
+    public boolean isOfRush() {
+      return (parcel & RUSH) != 0;
+    }
+  }
 
   /** I lack so many shares of your parcel. */
   record Shortage(@Nullable DeviceId to, int parcel, int count) implements Addressed {}
@@ -155,11 +161,11 @@ public sealed interface Item {
       implements Addressed {}
 
   enum Manner {
-    /** Others heard these and I did not, so they may be mixed with what others lack. */
+    /** Others heard these and I did not. */
     LOST,
     /** These have not been on the air for me at all, or others depend on my having them soon. */
     PLAIN,
-    /** Two answers have failed, and may have been poisoned: unmixed, in beads, and twice. */
+    /** Two answers have failed, and may have been poisoned: in beads, and twice. */
     INSISTENT
   }
 
@@ -171,11 +177,44 @@ public sealed interface Item {
     public static final int SEAL_BYTES = 6;
   }
 
-  /** How many events I hold in a range, and a hash of their ids. */
-  record Digest(Range range, int count, long hash) {}
+  /**
+   * How many events I hold in a range, and a hash of their ids.
+   *
+   * @param delivered so many of the first of them are known to be at a server
+   */
+  record Digest(Range range, int count, long hash, int delivered) {
+    public Digest(Range range, int count, long hash) {
+      this(range, count, hash, 0);
+    }
+  }
 
-  /** Digests of ranges in ascending order. */
-  record Summary(int salt, List<Digest> digests) implements Item {}
+  /**
+   * How large a difference between our stores the spare air here can mend.
+   *
+   * @param events rounded down to a square, which travels as its root
+   * @param wantsAll I am a server, and take what I lack however much it is
+   */
+  record Appetite(int events, boolean wantsAll) {
+    public static final int EVENTS_MAX = 4_096;
+    public static final Appetite WIDEST = new Appetite(EVENTS_MAX, false);
+
+    public Appetite {
+      int root = (int) Math.sqrt(Math.min(events, EVENTS_MAX));
+      events = root * root;
+    }
+  }
+
+  /**
+   * Digests of ranges in ascending order.
+   *
+   * @param newest of the end of the first range, for those who let the rest of it go
+   */
+  record Summary(int salt, List<Digest> digests, @Nullable Digest newest, Appetite appetite)
+      implements Item {
+    public Summary(int salt, List<Digest> digests) {
+      this(salt, digests, null, Appetite.WIDEST);
+    }
+  }
 
   /** How many events I hold in some drawers, and the first power sums of their hints. */
   record Sketch(int from, int to, int count, List<Integer> sums) implements Item {}
@@ -185,7 +224,54 @@ public sealed interface Item {
    *
    * @param brief probably by so few that a sketch would show them
    */
-  record Ask(@Nullable DeviceId to, Range range, int count, boolean brief) implements Addressed {}
+  record Ask(@Nullable DeviceId to, Range range, int count, boolean brief, Appetite appetite)
+      implements Addressed {
+    public Ask(@Nullable DeviceId to, Range range, int count, boolean brief) {
+      this(to, range, count, brief, Appetite.WIDEST);
+    }
+  }
+
+  /** Items about events that no server is known to have. */
+  sealed interface Cargo extends Item {}
+
+  /**
+   * My cargo in a range. Its hints are sorted by their remainders, and each sort is added up.
+   *
+   * @param cutOff I have not heard of a server for a while
+   * @param reply it differs from yours, so offer me that
+   */
+  record Manifest(
+      @Nullable DeviceId to, boolean cutOff, boolean reply, Range range, List<Integer> sums)
+      implements Cargo {
+    public static final int SUMS_MAX = 40;
+
+    public Manifest {
+      Malformed.unless(!sums.isEmpty() && sums.size() <= SUMS_MAX, Flaw.OUT_OF_RANGE);
+    }
+  }
+
+  /** I hold these, and know of no server that does. Take them along, or tell me that one has. */
+  record Offer(@Nullable DeviceId to, boolean cutOff, List<Integer> hints) implements Cargo {
+    public static final int HINTS_MAX = 44;
+
+    public Offer {
+      Malformed.unless(hints.size() <= HINTS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
+  /** Name me the home server's receipts for these events. */
+  record Awaited(@Nullable DeviceId to, List<Integer> hints) implements Cargo, Addressed {
+    public Awaited {
+      Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);
+    }
+  }
+
+  /** A server has these. */
+  record Delivered(List<Integer> hints) implements Cargo {
+    public Delivered {
+      Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);
+    }
+  }
 
   /**
    * All that I hold in a range.
@@ -207,7 +293,8 @@ public sealed interface Item {
    *
    * @param brisk I am beaconing at the faster of the two paces
    * @param slow my radio broadcasts far more slowly than its connections send
-   * @param frames how many I have sent on the link, modulo 256
+   * @param frames from a hub, how many it has sent on the link, modulo 256. From a leaf, how many
+   *     of 255 it hears from its parent, or 0 if it has none
    * @param crowd how many neighbours a new hub had heard when it took office, up to 255; else 0
    * @param landmarks the hubs on this link, and the faster networks, that I reach directly
    */
@@ -420,57 +507,79 @@ public sealed interface Item {
   }
 
   /**
-   * I am far behind, with so many events, and in these rooms: name what I should fetch first.
+   * Where I stand in the tree.
    *
-   * @param run drawn anew for each tour
-   * @param pages a number that was not asked for before stands for whatever comes next
-   */
-  record Tour(@Nullable DeviceId to, int run, int held, List<Integer> rooms, List<Integer> pages)
-      implements Addressed {
-    public static final int ROOMS_MAX = 24;
-    public static final int PAGES_MAX = 8;
-  }
-
-  /**
-   * One page of a tour.
-   *
-   * @param last nothing is left to name, unless more rooms are
-   */
-  record Stops(@Nullable DeviceId to, int run, int number, List<Integer> hints, boolean last)
-      implements Addressed {}
-
-  /**
-   * Where I stand in a basin, and what I want first.
-   *
-   * @param basin three bytes that stand for the network that it hangs from
-   * @param depth how many connections lie between me and that network
+   * @param beat one byte, which the root of a tree that spans a crowd counts up
+   * @param path my ancestors, from the root to my parent, each by {@link #stepOf two bytes}
    * @param role what I have chosen you for
-   * @param rooms my own, and if you are my feeder also those of all who are behind me
-   * @param flooded so much is being said that broadcasts cannot carry it
+   * @param partition the one whose broadcasts reach me, directly or through an ancestor
+   * @param listens I hear them myself
    */
   record Stand(
-      int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms, boolean flooded)
+      Root root,
+      int beat,
+      List<Integer> path,
+      Role role,
+      AirPlan plan,
+      int partition,
+      boolean listens)
       implements Pairwise {
-    public Stand(int basin, int depth, Role role, boolean wantsAll, List<Integer> rooms) {
-      this(basin, depth, role, wantsAll, rooms, false);
+    public static final int DEPTH_MAX = 40;
+    public static final int NO_PARTITION = 0;
+    public static final Stand OUTSIDE =
+        new Stand(Root.NONE, List.of(), Role.NONE, AirPlan.LISTENERS_FEED);
+
+    public Stand(Root root, List<Integer> path, Role role, AirPlan plan) {
+      this(root, 0, path, role, plan, NO_PARTITION, false);
     }
 
-    public static final int NO_DEPTH = 7;
-    public static final int ROOMS_MAX = 64;
-    public static final Stand OUTSIDE = new Stand(0, NO_DEPTH, Role.NONE, false, List.of());
-
-    public static int roomsIn(int bytes) {
-      return (bytes - 6) / Integer.BYTES;
+    /** A node's name in paths, from its name in routes. */
+    public static int stepOf(int name) {
+      return name & 0xffff;
     }
 
     public boolean isInside() {
-      return depth != NO_DEPTH;
+      return root.rank() != Root.Rank.NONE;
+    }
+
+    public Stand withBeat(int other) {
+      return new Stand(root, other, path, role, plan, partition, listens);
+    }
+
+    public Stand withoutPlan() {
+      return new Stand(root, path, role, AirPlan.LISTENERS_FEED);
+    }
+
+    public boolean isWell() {
+      return root.isWell() && path.isEmpty();
+    }
+
+    public int depth() {
+      return path.size();
     }
   }
 
+  /**
+   * A change to the rooms that I want of you.
+   *
+   * @param readers for each room, about how many read it here and behind me. 0 ends it
+   * @param all I want every other room too
+   * @param checksum of all the rooms that I now want. If it is that of these, there are no others
+   */
+  record Subscribe(Map<Integer, Integer> readers, boolean all, int checksum) implements Pairwise {
+    public static final int ROOMS_MAX = 127;
+
+    public static int roomsIn(int bytes) {
+      return Math.min(ROOMS_MAX, (bytes - 7) / 7);
+    }
+  }
+
+  /** My list of your rooms does not fit your checksum. Tell me all of them. */
+  record Resubscribe() implements Pairwise {}
+
   enum Role {
     NONE,
-    FEEDER,
+    PARENT,
     CROSSING
   }
 
@@ -480,59 +589,64 @@ public sealed interface Item {
    */
   record Extension(int kind, byte[] body) implements Item {}
 
-  /** The hints that end in so many given bits. */
-  record Part(int bits, int suffix) {
-    public static final int BITS_MAX = 20;
-    public static final Part WHOLE = new Part(0, 0);
-
-    public Part {
-      Malformed.unless(0 <= bits && bits <= BITS_MAX && suffix >>> bits == 0, Flaw.OUT_OF_RANGE);
-    }
-
-    public boolean contains(int hint) {
-      return (hint & ((1 << bits) - 1)) == suffix;
-    }
-
-    public List<Part> split(int moreBits) {
-      List<Part> parts = new ArrayList<>();
-      for (int i = 0; i < 1 << moreBits; i++)
-        parts.add(new Part(bits + moreBits, suffix | i << bits));
-      return parts;
-    }
-  }
+  /** The items by which a node pulls single rooms. */
+  sealed interface Pulling extends Addressed {}
 
   /**
-   * How many events I hold in a part of one room, and the first power sums of their hints.
+   * Answer this, or pass it on towards someone who can.
    *
-   * @param carried whoever opened the comparison only carries the room, so its events can wait
-   * @param heldInAll how many events I hold in all rooms; 0 unless {@code carried}
+   * @param tag drawn by the first to ask, and kept by every relay, so that a loop shows
+   * @param hops how many relays have passed it on
+   * @param urgent a user is waiting
+   * @param reach if not 0, relays may pass it on by broadcast; and so many in a row that know no
+   *     way may pass it to all their peers
+   * @param partsHeld a bit for each of the first parts of the reply that has come already
    */
-  record RoomSketch(
+  record Query(
       @Nullable DeviceId to,
-      int room,
-      boolean carried,
-      int heldInAll,
-      Part part,
-      int count,
-      List<Integer> sums)
-      implements Addressed {
-    public static final int SUMS_MAX = 44;
+      int tag,
+      int hops,
+      boolean urgent,
+      int reach,
+      long partsHeld,
+      Question question)
+      implements Pulling {
+    public static final int TAG_BYTES = 2;
+    public static final int HOPS_MAX = 31;
+    public static final int REACH_MAX = 7;
+    public static final int PARTS_HELD_MAX = 56;
 
-    public RoomSketch {
-      Malformed.unless(!sums.isEmpty() && sums.size() <= SUMS_MAX, Flaw.OUT_OF_RANGE);
+    public Query(
+        @Nullable DeviceId to, int tag, int hops, boolean urgent, int reach, Question question) {
+      this(to, tag, hops, urgent, reach, 0, question);
+    }
+
+    public Query holding(Collection<Integer> parts) {
+      long bits = 0;
+      for (int part : parts) if (part < PARTS_HELD_MAX) bits |= 1L << part;
+      return new Query(to, tag, hops, urgent, reach, bits, question);
+    }
+
+    public boolean holds(int part) {
+      return part < PARTS_HELD_MAX && (partsHeld >> part & 1) != 0;
     }
   }
 
-  /** Your sketch shows that I lack these events of a room. Send them at your own pace. */
-  record RoomWant(@Nullable DeviceId to, int room, boolean carried, List<Integer> hints)
-      implements Addressed {
-    public RoomWant {
-      Malformed.unless(hints.size() <= RoomSketch.SUMS_MAX, Flaw.TOO_MANY);
+  /** One of the parts of an {@link Answer} to your query. */
+  record Reply(@Nullable DeviceId to, int tag, int index, int parts, byte[] bytes)
+      implements Pulling {
+    public static final int PARTS_MAX = 255;
+
+    public Reply {
+      Malformed.unless(index < parts, Flaw.OUT_OF_RANGE);
     }
   }
 
-  /** You lack so much that fetching it all would jam the air here. Compare single rooms. */
-  record Behind() implements Item {}
+  /** Send me these events, which you have named, or get them from whoever named them to you. */
+  record Get(@Nullable DeviceId to, boolean urgent, List<Integer> hints) implements Pulling {}
+
+  /** I cannot get you these. */
+  record Lack(@Nullable DeviceId to, List<Integer> hints) implements Pulling {}
 
   /**
    * I hear about a tenth of the broadcasts, and have no connection. Repeat what is meant for me.

@@ -4,6 +4,9 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** The {@link Item.Pairwise} items share one type, and their four bits of flags say which it is. */
 final class PairwiseCodec {
@@ -16,12 +19,14 @@ final class PairwiseCodec {
   private static final int NATIVE_ORIGIN = 6;
   private static final int STAND = 7;
   private static final int STORAGE = 8;
+  private static final int SUBSCRIBE = 9;
+  private static final int RESUBSCRIBE = 10;
 
   private static final int LIST_MAX = 255;
   private static final int ROOT_BYTES = 3;
   private static final int THROUGH_YOU = 16;
-  private static final int FLOODED = 0x80;
-  private static final int DEPTHS = Item.Stand.NO_DEPTH + 1;
+  private static final int HAS_PARTITION = 0x40;
+  private static final int LISTENS = 0x80;
 
   private PairwiseCodec() {}
 
@@ -35,6 +40,8 @@ final class PairwiseCodec {
           new Item.Origin(Fields.hint(in), (int) in.fixed(ROOT_BYTES), kind == FOREIGN_ORIGIN);
       case ROUTES -> new Item.Routes(in.list(LIST_MAX, PairwiseCodec::route));
       case STAND -> stand(in);
+      case SUBSCRIBE -> subscribe(in);
+      case RESUBSCRIBE -> new Item.Resubscribe();
       case STORAGE -> new Item.Storage(in.bool());
       default -> throw new Malformed(Flaw.UNKNOWN_KIND);
     };
@@ -59,29 +66,61 @@ final class PairwiseCodec {
       out.u8(head | ROUTES).list(routes.routes(), PairwiseCodec::route);
     } else if (item instanceof Item.Stand stand) {
       stand(stand, out.u8(head | STAND));
+    } else if (item instanceof Item.Subscribe change) {
+      subscribe(change, out.u8(head | SUBSCRIBE));
+    } else if (item instanceof Item.Resubscribe) {
+      out.u8(head | RESUBSCRIBE);
     }
   }
 
   private static Item.Stand stand(WireReader in) {
-    int basin = (int) in.fixed(ROOT_BYTES);
     int flags = in.u8();
-    int packed = flags & ~FLOODED;
-    int role = packed / 2 / DEPTHS;
-    Malformed.unless(role < Item.Role.values().length, Flaw.OUT_OF_RANGE);
+    Root root = new Root(oneOf(Root.Rank.values(), flags), (int) in.fixed(ROOT_BYTES));
+    Item.Role role = oneOf(Item.Role.values(), flags >> 2);
+    AirPlan.Mode mode = oneOf(AirPlan.Mode.values(), flags >> 4);
+    int beat = mode == AirPlan.Mode.LISTENERS_FEED ? 0 : in.u8();
+    List<Integer> path = in.list(Item.Stand.DEPTH_MAX, each -> (int) each.fixed(2));
+    List<Integer> aired =
+        mode == AirPlan.Mode.BUSY_ROOMS ? in.list(AirPlan.ROOMS_MAX, Fields::hint) : List.of();
+    boolean hasPartition = (flags & HAS_PARTITION) != 0;
+    int partition = hasPartition ? (int) in.fixed(ROOT_BYTES) : Item.Stand.NO_PARTITION;
+    Malformed.unless(hasPartition == (partition != Item.Stand.NO_PARTITION), Flaw.BAD_SHAPE);
     return new Item.Stand(
-        basin,
-        packed / 2 % DEPTHS,
-        Item.Role.values()[role],
-        packed % 2 == 1,
-        in.list(Item.Stand.ROOMS_MAX, Fields::hint),
-        flags != packed);
+        root, beat, path, role, new AirPlan(mode, aired), partition, (flags & LISTENS) != 0);
+  }
+
+  /** By the lowest two bits. */
+  private static <T> T oneOf(T[] values, int bits) {
+    Malformed.unless((bits & 3) < values.length, Flaw.OUT_OF_RANGE);
+    return values[bits & 3];
   }
 
   private static void stand(Item.Stand stand, WireWriter out) {
-    int packed = (stand.role().ordinal() * DEPTHS + stand.depth()) * 2 + (stand.wantsAll() ? 1 : 0);
-    Fields.hints(
-        stand.rooms(),
-        out.fixed(ROOT_BYTES, stand.basin()).u8(packed | (stand.flooded() ? FLOODED : 0)));
+    boolean hasPartition = stand.partition() != Item.Stand.NO_PARTITION;
+    out.u8(
+        stand.root().rank().ordinal()
+            | stand.role().ordinal() << 2
+            | stand.plan().mode().ordinal() << 4
+            | (hasPartition ? HAS_PARTITION : 0)
+            | (stand.listens() ? LISTENS : 0));
+    out.fixed(ROOT_BYTES, stand.root().name());
+    if (stand.plan().spansAll()) out.u8(stand.beat());
+    out.list(stand.path(), (step, each) -> each.fixed(2, step));
+    if (stand.plan().isSelective()) Fields.hints(stand.plan().rooms(), out);
+    if (hasPartition) out.fixed(ROOT_BYTES, stand.partition());
+  }
+
+  private static Item.Subscribe subscribe(WireReader in) {
+    Map<Integer, Integer> readers = new LinkedHashMap<>();
+    for (int room : in.list(Item.Subscribe.ROOMS_MAX, Fields::hint))
+      Malformed.unless(readers.put(room, in.varint()) == null, Flaw.BAD_SHAPE);
+    return new Item.Subscribe(readers, in.bool(), Fields.hint(in));
+  }
+
+  private static void subscribe(Item.Subscribe change, WireWriter out) {
+    Fields.hints(List.copyOf(change.readers().keySet()), out);
+    for (int count : change.readers().values()) out.varint(count);
+    out.bool(change.all()).fixed(4, change.checksum());
   }
 
   private static Item.Mark mark(WireReader in) {

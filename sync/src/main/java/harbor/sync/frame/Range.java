@@ -18,6 +18,10 @@ public record Range(long from, long to) {
     return clock << 15 | hint >>> 17;
   }
 
+  public static long clockOf(long position) {
+    return position >>> 15;
+  }
+
   public boolean contains(long position) {
     return from <= position && position <= to;
   }

@@ -25,8 +25,9 @@ public enum Traffic {
       for (left = in.remaining(); left > 0; left = in.remaining()) {
         Traffic traffic = ItemCodec.Type.of(frame[frame.length - left] & 0xff).traffic;
         Item item = ItemCodec.read(in);
-        if (item instanceof Item.RoomSketch || item instanceof Item.RoomWant)
-          traffic = RECONCILIATION;
+        if (item instanceof Item.Get || item instanceof Item.Lack) traffic = REQUESTS;
+        if (item instanceof Item.Query || item instanceof Item.Reply) traffic = RECONCILIATION;
+        if (item instanceof Item.Cargo) traffic = RECEIPTS;
         bytesByOrdinal[traffic.ordinal()] += left - in.remaining();
       }
     } catch (Malformed e) {

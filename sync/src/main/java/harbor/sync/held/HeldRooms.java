@@ -1,36 +1,50 @@
 package harbor.sync.held;
 
+import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hints of all held events, room by room. A room is read from the store when it is first asked
- * for, a page at a time, so that a long history holds up neither the start nor the talk.
+ * The hints of the held events, by <em>topic</em>: a room, or one sort of the venue's own events. A
+ * room is read from the store when it is first asked for, a page at a time, so that a long history
+ * holds up neither the start nor the talk.
  *
  * <p>Only rooms whose creation is held are indexed, so a stranger cannot make the index grow.
  */
 public final class HeldRooms {
-  /** Stands for what everyone wants: revocations, new rooms, the markers of proofs and so on. */
+  /**
+   * Stands for the venue's own events. As a topic, only its sanctions and the markers of proofs.
+   */
   public static final int VENUE = EventId.VENUE.hint();
 
   /** Stands for the home server's receipts, which weigh as much as a busy room's talk. */
   public static final int RECEIPTS = VENUE + 1;
 
+  /**
+   * Stands for the creations of public rooms. Their settings count both here and in their rooms.
+   */
+  public static final int DIRECTORY = VENUE + 2;
+
+  /** Stands for what grows with the venue, and so is never compared: enrolments, names and more. */
+  public static final int PEOPLE = Question.PEOPLE;
+
   private static final int PAGE = 256;
+  private static final int ENTRIES_PER_PAGE = 16;
   private static final long PAGE_GAP_MILLIS = 20;
 
   /** A room that is being read. */
@@ -41,7 +55,10 @@ public final class HeldRooms {
     /**
      * Events that the pages may or may not include: waiting ones, and those that come meanwhile.
      */
-    final Set<EventId> unpaged = new LinkedHashSet<>();
+    final Map<EventId, Long> unpaged = new LinkedHashMap<>();
+
+    /** For the directory: the rooms whose entries have yet to be read. */
+    final ArrayDeque<EventId> entries = new ArrayDeque<>();
 
     boolean begun;
     @Nullable OrderKey after;
@@ -66,9 +83,31 @@ public final class HeldRooms {
     return event instanceof RoomEvent signed ? signed.roomHint() : VENUE;
   }
 
-  /** All the rooms that are known. */
-  public List<Integer> rooms() {
-    return new ArrayList<>(idsByRoom().keySet());
+  /** The topic in which the event is compared. It alone decides this too. */
+  public static int topicOf(Event event) {
+    if (event instanceof RoomEvent signed && signed.body() instanceof Body.Create creation)
+      return creation.rule() == JoinRule.PUBLIC ? DIRECTORY : PEOPLE;
+    return event.kind() == Kind.ENROLMENT || event.kind() == Kind.PROFILE ? PEOPLE : roomOf(event);
+  }
+
+  /** Whether it changes how a directory shows its room. */
+  public static boolean isSetting(Event event) {
+    return event.kind() == Kind.SETTING || event.kind() == Kind.SET_JOIN_RULE;
+  }
+
+  public static boolean isOfTheVenue(int topic) {
+    return VENUE <= topic && topic <= PEOPLE;
+  }
+
+  /** How many events of the topic have been read from the store yet. */
+  public int countSoFar(int topic) {
+    Reading reading = readings.get(topic);
+    RoomHints hints = reading == null ? ready.get(topic) : reading.hints;
+    return hints == null ? 0 : hints.size();
+  }
+
+  public boolean knows(int topic) {
+    return idsByRoom().containsKey(topic);
   }
 
   /** Null if the room is unknown, or has yet to be read. */
@@ -83,12 +122,16 @@ public final class HeldRooms {
 
   /** For an event that has just been stored, or has stopped being void. */
   public void add(Event event) {
-    if (event.kind() == Kind.CREATE) idsByRoom = null;
-    RoomHints hints = ready.get(roomOf(event));
-    Reading reading = readings.get(roomOf(event));
+    if (event.kind() == Kind.CREATE && idsByRoom != null) note(event.id(), idsByRoom);
+    Reading directory = readings.get(DIRECTORY);
+    RoomHints entries = directory != null ? directory.hints : ready.get(DIRECTORY);
+    if (entries != null) enter(event, entries);
+    if (topicOf(event) == DIRECTORY) return;
+    RoomHints hints = ready.get(topicOf(event));
+    Reading reading = readings.get(topicOf(event));
     if ((hints == null && reading == null) || holdings.isVoid(event.id())) return;
-    if (hints != null) hints.add(event.id().hint());
-    else if (reading != null) reading.unpaged.add(event.id());
+    if (hints != null) hints.add(positionOf(event), event.id().hint());
+    else if (reading != null) reading.unpaged.put(event.id(), positionOf(event));
   }
 
   /** Starts afresh, after events have ceased to count. */
@@ -101,9 +144,12 @@ public final class HeldRooms {
     if (idsByRoom != null) return idsByRoom;
     Map<Integer, List<EventId>> ids = new LinkedHashMap<>();
     ids.put(VENUE, new ArrayList<>(List.of(EventId.VENUE)));
-    ids.put(RECEIPTS, new ArrayList<>(List.of(EventId.VENUE)));
-    for (EventId room : holdings.rooms())
-      ids.computeIfAbsent(room.hint(), each -> new ArrayList<>()).add(room);
+    ids.put(DIRECTORY, new ArrayList<>());
+    for (EventId room : holdings.rooms()) note(room, ids);
+    holdings.forEachWaiting(
+        event -> {
+          if (event.kind() == Kind.CREATE) note(event.id(), ids);
+        });
     idsByRoom = ids;
     return ids;
   }
@@ -114,17 +160,24 @@ public final class HeldRooms {
     int room = first.getKey();
     Reading reading = first.getValue();
     if (!reading.begun) begin(room, reading);
-    List<Placed> page = holdings.pageAfter(reading.sources.element(), reading.after, PAGE);
+    for (int i = 0; i < ENTRIES_PER_PAGE && !reading.entries.isEmpty(); i++) {
+      Placed creation = holdings.placed(reading.entries.remove());
+      if (creation != null) enter(creation.event(), reading.hints);
+    }
+    EventId source = reading.sources.peek();
+    List<Placed> page =
+        source == null ? List.of() : holdings.pageAfter(source, reading.after, PAGE);
     for (Placed placed : page) {
       if (!counts(placed.event(), room)) continue;
       reading.unpaged.remove(placed.id());
-      reading.hints.add(placed.id().hint());
+      reading.hints.add(positionOf(placed.event()), placed.id().hint());
     }
     reading.after = page.size() < PAGE ? null : page.get(PAGE - 1).key();
-    if (reading.after == null) reading.sources.remove();
-    if (reading.sources.isEmpty()) {
-      for (EventId id : reading.unpaged) reading.hints.add(id.hint());
-      if (room == VENUE) proofs.markers().forEach(reading.hints::add);
+    if (reading.after == null) reading.sources.poll();
+    if (reading.sources.isEmpty() && reading.entries.isEmpty()) {
+      reading.unpaged.forEach((id, position) -> reading.hints.add(position, id.hint()));
+      if (room == VENUE)
+        for (int marker : proofs.markers()) reading.hints.add(Range.positionOf(0, marker), marker);
       readings.remove(room);
       ready.put(room, reading.hints);
     }
@@ -136,17 +189,41 @@ public final class HeldRooms {
     reading.sources.addAll(idsByRoom().getOrDefault(room, List.of(EventId.VENUE)));
     holdings.forEachWaiting(
         event -> {
-          if (counts(event, room)) reading.unpaged.add(event.id());
+          if (room == DIRECTORY) enter(event, reading.hints);
+          else if (counts(event, room)) reading.unpaged.put(event.id(), positionOf(event));
         });
-    if (room != VENUE) return;
-    // A creation is said to the whole venue, but the store keeps it in the room that it makes.
-    for (EventId id : holdings.rooms()) {
-      Placed creation = holdings.placed(id);
-      if (creation != null && counts(creation.event(), room)) reading.unpaged.add(id);
-    }
+    if (room == DIRECTORY) reading.entries.addAll(holdings.rooms());
   }
 
-  private boolean counts(Event event, int room) {
-    return roomOf(event) == room && !holdings.isVoid(event.id());
+  /** Adds an event to the directory, once, if it belongs there. A creation brings its settings. */
+  private void enter(Event event, RoomHints directory) {
+    if (event.kind() == Kind.CREATE)
+      for (Event setting : holdings.settingsOf(event.id())) enter(setting, directory);
+    // The last is fetched first, and the organisers' rooms are the oldest.
+    long position = Range.positionOf(Event.CLOCK_MAX - event.clock(), event.id().hint());
+    if (isInDirectory(event)
+        && !holdings.isVoid(event.id())
+        && !directory.contains(position, event.id().hint()))
+      directory.add(position, event.id().hint());
+  }
+
+  /** Any room may be opened later, so every change of a join rule is. */
+  private boolean isInDirectory(Event event) {
+    if (event.kind() == Kind.SETTING)
+      return holdings.withHint(roomOf(event)).stream().anyMatch(each -> topicOf(each) == DIRECTORY);
+    return event.kind() == Kind.SET_JOIN_RULE || topicOf(event) == DIRECTORY;
+  }
+
+  private boolean counts(Event event, int topic) {
+    return topicOf(event) == topic && !holdings.isVoid(event.id());
+  }
+
+  private static void note(EventId room, Map<Integer, List<EventId>> ids) {
+    List<EventId> alike = ids.computeIfAbsent(room.hint(), each -> new ArrayList<>());
+    if (!alike.contains(room)) alike.add(room);
+  }
+
+  private static long positionOf(Event event) {
+    return Range.positionOf(event.clock(), event.id().hint());
   }
 }

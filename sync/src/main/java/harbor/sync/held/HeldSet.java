@@ -20,6 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The ids of all held events, by {@link Range#positionOf position}, in about 30 bytes each. */
 public final class HeldSet {
+  /** What is known of an event's way to a server. It only rises. */
+  public enum Stage {
+    /** Nothing, and it is not this node's to see to. */
+    HELD,
+    /** This node offers it until it hears that a server has it. */
+    CARGO,
+    DELIVERED
+  }
+
+  private static final Stage[] STAGES = Stage.values();
+  private static final byte CARGO = (byte) Stage.CARGO.ordinal();
+  private static final byte DELIVERED = (byte) Stage.DELIVERED.ordinal();
+
+  private static final long UNKNOWN = -1;
   private static final int USUAL_SALT = 0;
   private static final int BLOCK = 128;
 
@@ -39,6 +53,16 @@ public final class HeldSet {
   private long[] positions = new long[0];
   private int[] hints = new int[0];
   private long[] middles = new long[0];
+  private byte[] stages = new byte[0];
+
+  /** No event before this index is cargo. */
+  private int cargoFrom;
+
+  /** Every event before this index is delivered. */
+  private int deliveredTo;
+
+  private long oldestCargoClock = Long.MAX_VALUE;
+  private long deliveryAt = Timers.LONG_AGO;
   private final Fading caughtUp;
   private int size;
   private long stepCount;
@@ -59,13 +83,19 @@ public final class HeldSet {
 
   /** Starts afresh, after events have ceased to count. */
   void reload(Holdings holdings) {
+    long cargoClock = oldestCargoClock();
     size = 0;
+    cargoFrom = 0;
+    oldestCargoClock = Long.MAX_VALUE;
+    deliveredTo = 0;
     blocksSummed = 0;
     sketch = null;
-    hintSet = new HintSet();
+    holdings.forEach((clock, id) -> insertListing(size, Range.positionOf(clock, id.hint()), id));
+    hintSet = new HintSet(size);
     sharedHints = new HintSet();
-    holdings.forEach((clock, id) -> insert(size, Range.positionOf(clock, id.hint()), id));
+    for (int i = 0; i < size; i++) addUnlisted(hints[i]);
     sort();
+    carryFrom(cargoClock);
   }
 
   /** With arrays alone: an object for each event would double a phone's heap. */
@@ -242,6 +272,109 @@ public final class HeldSet {
     return found;
   }
 
+  /** The end of a range that holds about {@code count} events. */
+  public Range tail(Range range, int count) {
+    int first = indexAfter(range.to()) - count;
+    return first <= indexOf(range) ? range : new Range(positions[first], range.to());
+  }
+
+  /** Returns the stage that the event then has. One that is not listed needs no carrying. */
+  public Stage raise(Event event, Stage stage) {
+    long position = Range.positionOf(event.clock(), event.id().hint());
+    for (int i = indexAfter(position - 1); i < size && positions[i] == position; i++) {
+      if (middles[i] != event.id().middle()) continue;
+      raise(i, (byte) stage.ordinal());
+      return STAGES[stages[i]];
+    }
+    return Stage.DELIVERED;
+  }
+
+  /** Takes every event from this clock on for cargo, unless it is known to be delivered. */
+  public void carryFrom(long clock) {
+    if (clock > Event.CLOCK_MAX) return;
+    for (int i = indexAfter(Range.positionOf(clock, 0) - 1); i < size; i++) raise(i, CARGO);
+  }
+
+  /**
+   * {@link Long#MAX_VALUE} if there is none. Enrolments have no clock and do not count: they are
+   * fetched with the events that need them.
+   */
+  public long oldestCargoClock() {
+    if (oldestCargoClock == UNKNOWN) oldestCargoClock = findOldestCargoClock();
+    return oldestCargoClock;
+  }
+
+  private long findOldestCargoClock() {
+    for (int i = Math.max(firstCargo(), indexAfter(Range.positionOf(0, -1))); i < size; i++)
+      if (stages[i] == CARGO) return Range.clockOf(positions[i]);
+    return Long.MAX_VALUE;
+  }
+
+  /** A range with all the cargo that did not come as news in the last so long, if there is any. */
+  public @Nullable Range rangeOfCargo(long newsMillis) {
+    Set<Long> news = addedWithin(newsMillis);
+    for (int i = size - 1, first = firstCargo(); i >= first; i--)
+      if (stages[i] == CARGO && !news.contains(positions[i])) return new Range(0, positions[i]);
+    return null;
+  }
+
+  public List<Integer> cargo(Range range) {
+    List<Integer> found = new ArrayList<>();
+    for (int i = Math.max(firstCargo(), indexOf(range)), end = indexAfter(range.to());
+        i < end;
+        i++, stepCount++) if (stages[i] == CARGO) found.add(hints[i]);
+    stepCount += (long) STEPS_PER_LISTED * found.size();
+    return found;
+  }
+
+  /** A server has the cargo with these hints. */
+  public void deliver(List<Integer> delivered) {
+    HintSet set = new HintSet();
+    delivered.forEach(set::add);
+    for (int i = firstCargo(); i < size; i++, stepCount++)
+      if (stages[i] == CARGO && set.contains(hints[i])) raise(i, DELIVERED);
+  }
+
+  /** A server has the first so many events of the range. */
+  public void deliver(Range range, int count) {
+    int end = indexOf(range) + Math.min(count, count(range));
+    for (int i = Math.max(firstUndelivered(), indexOf(range)); i < end; i++, stepCount++)
+      raise(i, DELIVERED);
+  }
+
+  /** How many of the first events of the range a server is known to have. */
+  public int deliveredCount(Range range) {
+    int end = indexAfter(range.to());
+    int i = Math.max(firstUndelivered(), indexOf(range));
+    while (i < end && stages[i] == DELIVERED) i++;
+    return Math.min(i, end) - indexOf(range);
+  }
+
+  /** How long ago this node last learnt that an event had reached a server. */
+  public long millisSinceDelivery() {
+    return timers.since(deliveryAt);
+  }
+
+  private void raise(int index, byte stage) {
+    if (stages[index] >= stage) return;
+    long clock = Range.clockOf(positions[index]);
+    if (stage == CARGO && clock > 0) oldestCargoClock = Math.min(oldestCargoClock, clock);
+    else if (clock == oldestCargoClock) oldestCargoClock = UNKNOWN;
+    stages[index] = stage;
+    if (stage == CARGO) cargoFrom = Math.min(cargoFrom, index);
+    else deliveryAt = timers.now();
+  }
+
+  private int firstCargo() {
+    while (cargoFrom < size && stages[cargoFrom] != CARGO) cargoFrom++;
+    return cargoFrom;
+  }
+
+  private int firstUndelivered() {
+    while (deliveredTo < size && stages[deliveredTo] == DELIVERED) deliveredTo++;
+    return deliveredTo;
+  }
+
   private int indexOf(Range range) {
     return indexAfter(range.from() - 1);
   }
@@ -267,10 +400,15 @@ public final class HeldSet {
       positions = Arrays.copyOf(positions, capacity);
       hints = Arrays.copyOf(hints, capacity);
       middles = Arrays.copyOf(middles, capacity);
+      stages = Arrays.copyOf(stages, capacity);
     }
     System.arraycopy(positions, index, positions, index + 1, size - index);
     System.arraycopy(hints, index, hints, index + 1, size - index);
     System.arraycopy(middles, index, middles, index + 1, size - index);
+    System.arraycopy(stages, index, stages, index + 1, size - index);
+    stages[index] = 0;
+    if (index <= cargoFrom) cargoFrom++;
+    deliveredTo = Math.min(deliveredTo, index);
     positions[index] = position;
     hints[index] = id.hint();
     middles[index] = id.middle();

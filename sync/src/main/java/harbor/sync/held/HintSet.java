@@ -4,9 +4,22 @@ import harbor.sync.frame.Scramble;
 
 /** A set of ints without boxing: it is asked about every name in every frame. */
 public final class HintSet {
-  private int[] slots = new int[64];
+  private static final double LOAD_MAX = 0.6;
+
+  private int[] slots;
   private int size;
   private boolean hasZero;
+
+  public HintSet() {
+    this(0);
+  }
+
+  /** With room for so many. */
+  HintSet(int expected) {
+    int length = 64;
+    while (expected > length * LOAD_MAX) length *= 2;
+    slots = new int[length];
+  }
 
   public boolean contains(int hint) {
     return hint == 0 ? hasZero : slots[slotOf(hint)] == hint;
@@ -21,7 +34,7 @@ public final class HintSet {
       hasZero = true;
     } else if (!contains(hint)) {
       slots[slotOf(hint)] = hint;
-      if (++size > slots.length * 0.6) grow();
+      if (++size > slots.length * LOAD_MAX) grow();
     }
   }
 

@@ -4,6 +4,7 @@ import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
 import harbor.sync.frame.Frame;
 import harbor.sync.link.Power;
 import harbor.sync.time.Timers;
@@ -30,6 +31,9 @@ public final class Local {
   /** It is new, or has lost its disk. */
   public final boolean startedEmpty;
 
+  /** A gateway or a home server, which keeps every event. */
+  public final boolean isServer;
+
   private Power power = Power.SCREEN_ON;
 
   private boolean canStore = true;
@@ -38,6 +42,8 @@ public final class Local {
   public Local(Device device, Holdings holdings, Timers timers, Random random) {
     this.device = device;
     this.venueTag = Frame.tagOf(device.venue());
+    Role role = device.enrolment().badge().role();
+    this.isServer = role == Role.GATEWAY || role == Role.HOME;
     this.holdings = holdings;
     this.held = new HeldSet(holdings, timers);
     this.inDemand = new InDemand(holdings, held);

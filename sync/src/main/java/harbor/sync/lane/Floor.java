@@ -11,7 +11,6 @@ public final class Floor {
   private final Lane lane;
   private final Timers timers;
   private long takenAt = Timers.LONG_AGO;
-  private long tourEndsAt = Timers.LONG_AGO;
 
   Floor(Lane lane, Timers timers) {
     this.lane = lane;
@@ -28,19 +27,6 @@ public final class Floor {
 
   public boolean wasTaken() {
     return timers.since(takenAt) < 2L * lane.bulkRoundTripMillis();
-  }
-
-  /** Leaves the lane to a tour for so long. This node seeks no other catch-up on it meanwhile. */
-  public void leaveToTour(long millis) {
-    tourEndsAt = timers.now() + millis;
-  }
-
-  public long tourLeftMillis() {
-    return Math.max(0, tourEndsAt - timers.now());
-  }
-
-  public boolean isLeftToTour() {
-    return tourLeftMillis() > 0;
   }
 
   /** How long whoever holds it needs to be heard. */

@@ -1,14 +1,7 @@
 package harbor.sync.lane;
 
-import harbor.sync.frame.Item;
-import harbor.sync.frame.Piece;
 import harbor.sync.held.LatestHints;
 import harbor.sync.time.Timers;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 
 /** What has lately been said of each event on one lane, by anyone. */
 public final class Ledger {
@@ -23,15 +16,11 @@ public final class Ledger {
     int servings;
   }
 
-  private record Mix(Set<Piece> pieces, long sentAt) {}
-
-  private static final int MIXES_MAX = 128;
   private static final int FREE_SERVINGS = 4;
   private static final long SERVING_GAP_MAX_MILLIS = 20_000;
 
   private final Timers timers;
   private long parcelledAt = Timers.LONG_AGO;
-  private final ArrayDeque<Mix> mixes = new ArrayDeque<>(0);
   private LatestHints<Entry> entries;
 
   Ledger(Timers timers, int sizeMax) {
@@ -106,6 +95,11 @@ public final class Ledger {
     entry.servings++;
   }
 
+  public boolean wasServed(int hint) {
+    Entry entry = entries.get(hint);
+    return entry != null && entry.servings > 0;
+  }
+
   public boolean wasMentionedWithin(long millis, int hint) {
     Entry entry = entries.get(hint);
     return entry != null && timers.since(entry.mentionedAt) <= millis;
@@ -132,19 +126,6 @@ public final class Ledger {
     int doublings = Math.min(10, Math.max(0, entry.servings - FREE_SERVINGS));
     long gap = (long) (roundTripMillis * 0.8) << doublings;
     return timers.since(entry.servedAt) >= Math.min(gap, SERVING_GAP_MAX_MILLIS);
-  }
-
-  void mixed(Item.Repair repair) {
-    mixes.add(new Mix(new HashSet<>(repair.pieces()), timers.now()));
-    if (mixes.size() > MIXES_MAX) mixes.remove();
-  }
-
-  /** The pieces of each repair that a request arriving now cannot have known of. */
-  public List<Set<Piece>> mixesInFlight(int roundTripMillis) {
-    List<Set<Piece>> found = new ArrayList<>();
-    for (Mix mix : mixes)
-      if (timers.since(mix.sentAt()) < roundTripMillis * 0.9) found.add(mix.pieces());
-    return found;
   }
 
   /** For a lane that has closed, which others' tables may refer to for long. */

@@ -6,6 +6,7 @@ import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.time.Timers;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another node, as heard on one lane. Its name is its own claim. */
@@ -15,25 +16,25 @@ public final class Neighbour {
   /** Whoever carries to the internet is a bridge, and says so about six times in this span. */
   private static final long ONLINE_MEMORY_MILLIS = 30_000;
 
-  private static final long GUIDED_MEMORY_MILLIS = 30_000;
-
   private static final long ASLEEP_MEMORY_MILLIS = 30_000;
 
   public final Lane lane;
   public final DeviceId device;
+  private @Nullable Standing standing;
   final Distance distance = new Distance();
 
   private final Timers timers;
   private final long metAt;
   private long heardAt;
   private long gaveCatchUpAt = Timers.LONG_AGO;
+  private long parcelledRushAt = Timers.LONG_AGO;
   private long onlineAt = Timers.LONG_AGO;
-  private long guidedAt = Timers.LONG_AGO;
   private long asleepAt = Timers.LONG_AGO;
   private boolean backlogged;
   private boolean speaker;
   private boolean real;
   private int frameCount;
+  private long questionedAt = Timers.LONG_AGO;
   private long lateAt = Timers.LONG_AGO;
 
   Neighbour(Lane lane, DeviceId device, Timers timers) {
@@ -50,11 +51,19 @@ public final class Neighbour {
     for (Item item : frame.items()) {
       if (item instanceof Item.Share || (item instanceof Item.Slice slice && slice.bulk()))
         gaveCatchUpAt = heardAt;
+      if (item instanceof Item.Share share && share.isOfRush()) parcelledRushAt = heardAt;
       if (item instanceof Item.Presence presence) {
         speaker = presence.office().isHub() || presence.office() == Item.Office.BRIDGE;
         onlineAt = presence.reachesInternet() ? heardAt : Timers.LONG_AGO;
       }
     }
+  }
+
+  /** Asks for its enrolment, without which no seal between the two can be made or checked. */
+  public void askWhoItIs() {
+    if (timers.since(questionedAt) < lane.roundTripMillis()) return;
+    questionedAt = timers.now();
+    lane.send(Priority.CONTROL, new Item.WhoIs(address(), List.of(device)));
   }
 
   /** News came in this name. If it was signed in it too, the name is not made up. */
@@ -73,15 +82,6 @@ public final class Neighbour {
 
   public boolean isDependable() {
     return real && timers.since(lateAt) > LATE_MEMORY_MILLIS;
-  }
-
-  public void guided() {
-    guidedAt = timers.now();
-  }
-
-  /** Whether this node is its guide: it knows how much it lacks, and asks at its own pace. */
-  public boolean isGuided() {
-    return timers.since(guidedAt) < GUIDED_MEMORY_MILLIS;
   }
 
   void setAsleep(boolean asleep) {
@@ -110,6 +110,11 @@ public final class Neighbour {
     return timers.since(gaveCatchUpAt) <= millis;
   }
 
+  /** A pause of over a round trip may only be the wait for a shortage to be reported. */
+  public boolean isParcellingRush() {
+    return timers.since(parcelledRushAt) < lane.bulkRoundTripMillis() * 3L / 2;
+  }
+
   public long knownMillis() {
     return timers.since(metAt);
   }
@@ -127,5 +132,21 @@ public final class Neighbour {
   /** Whether it last said that it is a hub or a bridge. */
   public boolean isSpeaker() {
     return speaker;
+  }
+
+  /** Made when it is first wanted, since most neighbours in a crowd are never compared with. */
+  public Standing standing() {
+    if (standing == null) standing = new Standing();
+    return standing;
+  }
+
+  /** Whether the last comparison of whole stores with it was let go. */
+  public boolean isApart() {
+    return standing != null && standing.apart;
+  }
+
+  /** Whether it has said that it is a gateway or a home server. */
+  public boolean saysServer() {
+    return standing != null && standing.appetite.wantsAll();
   }
 }

@@ -14,6 +14,7 @@ public final class Offers {
   /** What one costs the lane: a hint, from each of the few who speak before they hear another. */
   public static final int BYTES = 32;
 
+  private static final long PAGING_MILLIS = 5_000;
   private static final int COUNT_MAX = 8_192;
 
   private static final long HELD_UP_MAX_MILLIS = 60_000;
@@ -30,6 +31,7 @@ public final class Offers {
   private Map<Integer, Offer> offers = new Latest<>(COUNT_MAX);
 
   private IntPredicate feed = hint -> false;
+  private long pagedAt = Timers.LONG_AGO;
 
   Offers(Lane lane, Timers timers) {
     this.lane = lane;
@@ -116,5 +118,15 @@ public final class Offers {
   /** A map that is merely cleared keeps its largest table. */
   void clear() {
     offers = new Latest<>(COUNT_MAX);
+  }
+
+  /** The peer has just been given a page of names. */
+  public void notePage() {
+    pagedAt = timers.now();
+  }
+
+  /** Such a peer is offered no backlog: that would take the room that its next page needs. */
+  public boolean isPeerPaging() {
+    return timers.since(pagedAt) < PAGING_MILLIS;
   }
 }

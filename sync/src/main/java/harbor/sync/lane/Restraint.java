@@ -2,7 +2,6 @@ package harbor.sync.lane;
 
 import harbor.room.event.Event;
 import harbor.room.wire.WireWriter;
-import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Piece;
@@ -118,7 +117,7 @@ final class Restraint {
 
   /** A hub adds its clock to a frame that has room, and one who holds back its cycle. */
   void addPulse(WireWriter frame, boolean hub) {
-    if (lane.isStream() || frame.size() + 2 > Fragments.frameBytesMax(lane.link)) return;
+    if (lane.isStream() || frame.size() + 2 > lane.link.frameBytesMax()) return;
     if (!lane.isBroadcast()) {
       if (timers.since(stampedAt) < STAMP_GAP_BUSY_MILLIS + lane.roundTripMillis() / 8) return;
       stampedAt = timers.now();

@@ -1,9 +1,9 @@
 package harbor.sync.link;
 
 import harbor.room.event.Event;
+import harbor.sync.frame.AirPlan;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 
 /**
  * What the logic of one link may know about this node's other links. Media are ordered by speed:
@@ -12,6 +12,11 @@ import java.util.Set;
 public interface Attachments {
   /** The names of the networks that this node is on, over faster media than the given one. */
   List<Integer> networksAbove(Link.Medium medium);
+
+  /** Whether any other node is in reach of its radios. */
+  default boolean hasNeighbours() {
+    return true;
+  }
 
   /** Whether this node is a hub on a slower medium than the given one. */
   boolean isHubBelow(Link.Medium medium);
@@ -28,16 +33,18 @@ public interface Attachments {
   /** Whether this node takes events from a Bluetooth connection instead of the broadcasts. */
   boolean ignoresBroadcasts();
 
-  /** Whether this node's Bluetooth radio broadcasts far more slowly than its connections send. */
-  default boolean broadcastsSlowly() {
+  /** Whether its crowd is returning to the broadcasts, and others may take office first. */
+  default boolean awaitsItsTurn() {
     return false;
   }
 
-  /**
-   * Whether the crowd is behind on purpose in the event's room, as far as this node knows. Then it
-   * is not to be broadcast as catch-up.
-   */
-  default boolean isWithheld(Event event) {
+  /** Whether anyone has lately been heard on the Bluetooth broadcasts. */
+  default boolean hearsBroadcasts() {
+    return false;
+  }
+
+  /** Whether this node's Bluetooth radio broadcasts far more slowly than its connections send. */
+  default boolean broadcastsSlowly() {
     return false;
   }
 
@@ -50,10 +57,16 @@ public interface Attachments {
   /** Whether a peer on a Bluetooth connection takes its events from this node. */
   boolean hasChildren();
 
-  /**
-   * Adds the rooms that nodes on slower media get through this node.
-   *
-   * @return whether any of them needs every room
-   */
-  boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms);
+  /** What this node and others want on slower media, and get through the given one. */
+  Demand wantedBelow(Link.Medium medium);
+
+  /** What the gateway on a Wi-Fi without multicast would have broadcast on Bluetooth. */
+  default AirPlan wifiPlan() {
+    return AirPlan.LISTENERS_FEED;
+  }
+
+  /** Whether the event takes Bluetooth connections alone. */
+  default boolean keepsOffTheAir(Event event) {
+    return false;
+  }
 }

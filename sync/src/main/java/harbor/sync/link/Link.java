@@ -1,5 +1,6 @@
 package harbor.sync.link;
 
+import harbor.sync.frame.Fragments;
 import java.util.OptionalInt;
 
 /**
@@ -30,9 +31,11 @@ public interface Link {
   enum Reliance {
     /** The broadcasts serve, if the radio hears them. */
     USUAL,
-    /** Sync ignores the broadcasts, so other nodes must not count on this one as a listener. */
-    CONNECTIONS_ONLY,
-    /** The broadcasts cannot carry the talk, and no peer is near a better source: find more. */
+    /** Connections must link everyone, so no node may count on another as a listener. */
+    TREE,
+    /** The same, and sync ignores the broadcasts, so the radio need not listen for them. */
+    TREE_ONLY,
+    /** The peers cannot supply what this node lacks: find more. */
     MORE_CONNECTIONS
   }
 
@@ -54,6 +57,11 @@ public interface Link {
 
   /** The most that one call of {@link #send} takes, at least {@link #MTU_MIN}. */
   int mtu();
+
+  /** Of a frame that may be cut into fragments. */
+  default int frameBytesMax() {
+    return Fragments.frameBytesMax(mtu(), medium() == Medium.INTERNET);
+  }
 
   /** Whether frames to a peer arrive in order and without loss, for as long as it is a peer. */
   default boolean isLossless() {
@@ -88,6 +96,12 @@ public interface Link {
 
   /** Only for the unicast link of a radio that chooses its own peers. */
   default void setReliance(Reliance reliance) {}
+
+  /** Says whether talk takes this connection. A link that must give one up chooses another. */
+  default void setInTree(long peer, boolean inTree) {}
+
+  /** How many connections lie between this node and a server, for a link that can advertise it. */
+  default void setDepth(OptionalInt depth) {}
 
   void send(long peer, byte[] frame);
 

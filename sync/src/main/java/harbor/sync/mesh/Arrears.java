@@ -1,6 +1,5 @@
 package harbor.sync.mesh;
 
-import harbor.sync.held.HeldRooms;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -13,9 +12,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events that one peer is owed, and their order: live talk of the rooms that it wants, then
- * their catch-up, then the rest. Rooms of one rank take turns, so a rush in one holds up no other.
- * The rank is decided late, since the peer may join a room at any time.
+ * The events that one peer is owed, and their order: live talk, and then catch-up. Rooms of one
+ * rank take turns, so a rush in one holds up no other.
  */
 final class Arrears {
   /** What does not fit is found by reconciliation. */
@@ -24,11 +22,7 @@ final class Arrears {
   /** The rank of live talk that the peer wants. Its catch-up comes next. */
   static final int TALK = 0;
 
-  /** The rank of the home server's receipts, when they are not wanted at once. */
-  static final int RECEIPTS = 2;
-
-  /** The rank of rooms that the peer only carries. */
-  static final int UNWANTED = 3;
+  static final int CATCH_UP = 1;
 
   private static final int BACKLOG_FROM = 12;
 
@@ -39,9 +33,7 @@ final class Arrears {
 
   private enum Sort {
     TALK,
-    CATCH_UP,
-    /** Catch-up that nobody has asked for by its room, though the peer wants every room's talk. */
-    CARRIED
+    CATCH_UP
   }
 
   private record Line(int room, Sort sort) {}
@@ -54,12 +46,7 @@ final class Arrears {
    */
   private final List<Line> keys = new ArrayList<>();
 
-  private final IntPredicate isWanted;
   private int count;
-
-  Arrears(IntPredicate isWanted) {
-    this.isWanted = isWanted;
-  }
 
   int count() {
     return count;
@@ -77,20 +64,8 @@ final class Arrears {
     return lines.containsKey(new Line(room, Sort.CATCH_UP));
   }
 
-  int unwantedCount() {
-    int unwanted = 0;
-    for (Map.Entry<Line, Set<Integer>> each : lines.entrySet())
-      if (rankOf(each.getKey()) == UNWANTED) unwanted += each.getValue().size();
-    return unwanted;
-  }
-
   void add(int hint, int room, boolean bulk) {
     add(hint, new Line(room, bulk ? Sort.CATCH_UP : Sort.TALK));
-  }
-
-  /** Adds catch-up that goes last, even if the peer wants its room's talk. */
-  void addCarried(int hint, int room) {
-    add(hint, new Line(room, isWanted.test(room) ? Sort.CARRIED : Sort.CATCH_UP));
   }
 
   private void add(int hint, Line line) {
@@ -121,6 +96,12 @@ final class Arrears {
   /** Returns whether it was among the room's catch-up. */
   boolean removeCatchUp(int hint, int room) {
     return remove(hint, new Line(room, Sort.CATCH_UP));
+  }
+
+  void keepOnly(IntPredicate rooms) {
+    keys.removeIf(line -> !rooms.test(line.room()));
+    lines.keySet().retainAll(keys);
+    count = lines.values().stream().mapToInt(Set::size).sum();
   }
 
   void remove(int hint) {
@@ -175,9 +156,7 @@ final class Arrears {
     return lines.getOrDefault(line, Set.of()).size() > BACKLOG_FROM;
   }
 
-  private int rankOf(Line line) {
-    if (line.sort() == Sort.CARRIED || !isWanted.test(line.room()))
-      return line.room() == HeldRooms.RECEIPTS ? RECEIPTS : UNWANTED;
-    return line.sort() == Sort.CATCH_UP ? TALK + 1 : TALK;
+  private static int rankOf(Line line) {
+    return line.sort() == Sort.CATCH_UP ? CATCH_UP : TALK;
   }
 }

@@ -97,6 +97,9 @@ final class Dispatch {
 
   void heard(Item.Counted counted) {
     lane.setKnown(true);
+    // A peer whose first pings were all lost would pass for a slow one until the next digest.
+    if (lane.isHurried() && lane.repeatRoundTripMillis() > 2 * lane.channel.usualRoundTripMillis())
+      lane.pingIfDue();
     if (counted.next() == next) tally.cancel();
   }
 

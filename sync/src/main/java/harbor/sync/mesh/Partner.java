@@ -3,7 +3,6 @@ package harbor.sync.mesh;
 import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
-import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
@@ -13,6 +12,8 @@ import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** One peer of a unicast link. */
 public final class Partner {
@@ -21,8 +22,11 @@ public final class Partner {
   /** A parent that has let more events go by in a row is frozen, or lies. */
   private static final int LAPSES_MAX = 1;
 
-  /** A gap before these shows in what they refer to. */
-  private static final int RECALLED_FOR_NEW_CHILD = 8;
+  /** A node that has lost its only connection has another within this time. */
+  private static final long REDIAL_MILLIS = 30_000;
+
+  /** With so few peers a node is in a row or a ring, where copies do not multiply. */
+  private static final int ROW_PEERS_MAX = 3;
 
   private static final long SHUN_MIN_MILLIS = 120_000;
   private static final long SHUN_MAX_MILLIS = 3_600_000;
@@ -41,6 +45,7 @@ public final class Partner {
   private long shunMillis = SHUN_MIN_MILLIS;
   private int lapses;
   private long lapsedAt;
+  private final long cameAt;
 
   Partner(Lane lane, Local local, Mesh mesh) {
     this.lane = lane;
@@ -55,6 +60,7 @@ public final class Partner {
     lane.offers.leaveTo(tie::takesOn);
     this.pardon = timers.alarm(mesh::reroute);
     this.lapsedAt = timers.now();
+    this.cameAt = timers.now();
   }
 
   /** About how much memory it takes to remember what the peer is owed. */
@@ -73,7 +79,10 @@ public final class Partner {
     } else if (item instanceof Item.Want want) {
       for (int hint : want.hints()) usefulness.settle(hint, true);
     }
-    if (lane.isStream()) return;
+    if (lane.isStream()) {
+      if (item instanceof Item.Subscribe change) tie.take(change);
+      return;
+    }
     // Its first name stays, or every new one would be told to the whole mesh.
     if (!root.isPresent()) {
       root = OptionalInt.of(Item.Route.rootOf(from.device));
@@ -88,7 +97,8 @@ public final class Partner {
     else if (item instanceof Item.Origin origin) mesh.heard(origin);
     else if (item instanceof Item.Routes told) heard(told);
     else if (item instanceof Item.Stand stand) heard(stand);
-    else if (item instanceof Item.Behind) mesh.basin.heardBehind(this);
+    else if (item instanceof Item.Subscribe change) heard(change);
+    else if (item instanceof Item.Resubscribe) tie.resubscribe();
     else if (item instanceof Item.Want want) tellTrees(want.hints());
   }
 
@@ -101,70 +111,64 @@ public final class Partner {
 
   /** Whether to send it digests. */
   public boolean awaitsDigests() {
-    return mesh.basin.reportsTo(this);
+    return mesh.feed.reportsTo(this);
   }
 
   /** Whether to look into a digest of its, which counts so many fewer events than are held here. */
   public boolean isWorthComparing(long fewer) {
-    return mesh.basin.heeds(this, fewer);
+    return mesh.feed.heeds(this, fewer);
   }
 
   /** Whether a feed is bringing what this node lacks, so that there is no backlog to look for. */
   public boolean isFed() {
-    return mesh.basin.isFed();
+    return mesh.feed.isFed();
   }
 
   /** Whether no event goes over the connection, since both ends have another source. */
   public boolean isIdle() {
-    return mesh.basin.isIdle(this);
+    return mesh.feed.isIdle(this);
   }
 
   /** Whether it is this node's feeder, and is working through a backlog for it. */
   public boolean isSendingBacklog() {
-    return mesh.basin.isSendingBacklog(this);
+    return mesh.feed.isSendingBacklog(this);
+  }
+
+  /** Whether more is said in rooms that the peer does not want than spare air carries. */
+  public boolean isOutrunByOtherRooms() {
+    Topics topics = mesh.tree.topics;
+    // After heavy talk on lossy connections, each of six peers would offer the same backlog.
+    boolean isLeftOut =
+        mesh.tree.hasRoutes()
+            && crowd() > ROW_PEERS_MAX
+            && topics.mayHaveLeftBacklog()
+            && (topics.leavesNoAir() || (!tie.isFeeding() && isInTree() && tie.heard().isInside()));
+    return isLeftOut || queue.isOutrunByOtherRooms();
   }
 
   public boolean isCrossing() {
     return tie.isCrossing();
   }
 
-  /** Queues an event that a comparison has shown the peer to lack. */
-  public void repair(Event event, boolean bulk, boolean carried) {
-    queue.repair(event, bulk, carried);
-  }
-
-  /**
-   * While the air is short, catch-up that the peer asks for waits its turn like any other.
-   *
-   * @return whether the request has been seen to
-   */
-  public boolean takesOn(Item.Want want) {
-    boolean canWait = want.bulk() && want.pieces().isEmpty();
-    if (canWait && mesh.scheduler.airShare.isShort()) return queue.answer(want.hints());
+  /** The peer has asked for these, and gets them another way. */
+  public void withdraw(Item.Want want) {
     if (lane.link.isLossless()) queue.withdraw(want.hints());
-    return false;
   }
 
-  /** Whether the peer has yet to be sent so much that a comparison would only find it again. */
-  public boolean isOwedBacklog(int room, boolean carried) {
-    boolean waitsLong = carried && room != HeldRooms.RECEIPTS;
-    return queue.hasBacklogOf(room) || (waitsLong && queue.unwantedCount() > Flood.BACKLOG_MIN);
+  boolean isInTree() {
+    return mesh.tree.isInside();
   }
 
-  boolean isInBasin() {
-    return mesh.basin.isInside();
-  }
-
-  boolean isTalkHeavy() {
-    return mesh.basin.isHeavy();
+  int crowd() {
+    return mesh.crowd();
   }
 
   public boolean isFeeder() {
-    return mesh.basin.isFeeder(this);
+    return mesh.tree.parent() == this;
   }
 
   public boolean willBringPastOf(Event event) {
-    return mesh.basin.isInside() ? mesh.basin.willBringPastOf(event) : lane.channel.isFull();
+    return mesh.tree.isInside() ? mesh.feed.willBringPastOf(event) : lane.channel.isFull();
   }
 
   /** A push may be on its way, or being sent again. */
@@ -175,6 +179,27 @@ public final class Partner {
   /** Its name in routes, once it has been heard. */
   OptionalInt root() {
     return root;
+  }
+
+  /** Names the talk of some rooms that the peer may have missed while it was between parents. */
+  void recall(IntPredicate rooms) {
+    // With several connections, a node has a new parent as soon as it misses the old one.
+    boolean hasSpares = lane.link.isLossless() && mesh.tree.plan().spansAll();
+    long millis = hasSpares ? Ascent.BREAK_MILLIS : REDIAL_MILLIS;
+    queue.recall(mesh.tree.topics.lately(millis, rooms));
+  }
+
+  /** Its name in paths. */
+  int step() {
+    return Item.Stand.stepOf(root.orElse(0));
+  }
+
+  long ageMillis() {
+    return timers.since(cameAt);
+  }
+
+  boolean isFlooded() {
+    return mesh.isFlooded();
   }
 
   boolean isShunned() {
@@ -255,15 +280,21 @@ public final class Partner {
   }
 
   private void heard(Item.Stand stand) {
-    Item.Stand before = tie.heard();
+    boolean listened = tie.heard().listens();
     tie.take(stand);
-    if (tie.isChild() && lane.link.isLossless() && mesh.basin.isHeavy()) {
-      int count = before.role() == Item.Role.FEEDER ? Topics.LATEST_MAX : RECALLED_FOR_NEW_CHILD;
-      for (int room : stand.rooms())
-        if (before.role() != Item.Role.FEEDER || !before.rooms().contains(room))
-          queue.recall(mesh.basin.latestOf(room, count));
-    }
-    mesh.basin.reviewSoon();
+    // The repairs of what it has just missed will no longer reach it.
+    if (listened && !stand.listens() && tie.isChild()) recall(tie::wants);
+    mesh.tree.reviewSoon();
+  }
+
+  private void heard(Item.Subscribe change) {
+    boolean wantedAll = tie.demand().wantsAll();
+    Set<Integer> added = tie.take(change);
+    if (wantedAll && !tie.demand().wantsAll() && mesh.tree.hasRoutes()) queue.dropUnwanted();
+    boolean wantsRest = !wantedAll && tie.demand().wantsAll() && !mesh.tree.hasRoutes();
+    if (tie.isFeeding() && (wantsRest || !added.isEmpty()))
+      recall(room -> wantsRest || added.contains(room));
+    mesh.tree.reviewSoon();
   }
 
   private void heard(Item.Routes told) {

@@ -2,7 +2,6 @@ package harbor.sync.mesh;
 
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.SharedChannel;
-import harbor.sync.link.Link;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,25 +20,27 @@ final class Scheduler {
   static final long RETRY_MILLIS = 200;
 
   private static final long GAP_MIN_MILLIS = 20;
-  private static final long SPARE_HOLD_MILLIS = 10_000;
+  private static final long JAM_MEMORY_MILLIS = 3_000;
+
+  /** What all radios in range may push to their children in a jam, besides talk. */
+  private static final int JAM_BYTES_PER_SECOND = 8_000;
 
   /** For so many steps of the controller, cutting what can wait is given time to work. */
   private static final int STEPS_TO_CUT = 4;
-
-  final AirShare airShare;
 
   private final SharedChannel channel;
   private final Timers timers;
   private final Timers.Alarm serve;
   private final Set<PeerSendQueue> waiting = new LinkedHashSet<>();
   private long probedAt = Timers.LONG_AGO;
-  private long spareHeldUntil = Timers.LONG_AGO;
+
+  private long jammedAt = Timers.LONG_AGO;
   private long backlogSentAt = Timers.LONG_AGO;
 
   Scheduler(SharedChannel channel, Timers timers) {
     this.channel = channel;
     this.timers = timers;
-    this.airShare = new AirShare(timers);
+
     this.serve = timers.alarm(this::serve);
   }
 
@@ -53,9 +54,9 @@ final class Scheduler {
     return timers.since(backlogSentAt) < STEPS_TO_CUT * channel.stepMillis();
   }
 
-  /** Sends nothing that is only to be carried, for a while. */
-  void holdSpare() {
-    spareHeldUntil = timers.now() + SPARE_HOLD_MILLIS;
+  /** A hub in earshot shows a queue, which a phone at the edge of a floor cannot see for itself. */
+  void noteJam() {
+    jammedAt = timers.now();
   }
 
   private void serve() {
@@ -63,7 +64,7 @@ final class Scheduler {
     waiting.removeIf(queue -> queue.isEmpty() || !queue.lane().isOpen());
     if (waiting.isEmpty()) return;
     List<PeerSendQueue> due = mostUrgent();
-    if (due.isEmpty() && timers.now() < spareHeldUntil) channel.noteSpareHeld();
+
     serve.after(due.isEmpty() ? RETRY_MILLIS : Math.max(GAP_MIN_MILLIS, serveInTurn(due)));
   }
 
@@ -76,11 +77,11 @@ final class Scheduler {
   /** Returns how long to wait before the next round. */
   private long serveInTurn(List<PeerSendQueue> due) {
     probe(due.get(0));
-    boolean spare = due.get(0).rank() >= Arrears.RECEIPTS;
-    channel.setDemand(waiting.size(), spare);
+
+    channel.setDemand(waiting.size(), false);
     long wait = channel.waitMillis();
     // Answers can take the whole rate first, so what peers want takes turns with them.
-    boolean passedOver = channel.takeHasAnswered() && !spare;
+    boolean passedOver = channel.takeHasAnswered();
     if (wait > 0 && !passedOver) return wait;
     // Frames leave, and are counted, only after this returns.
     int bytes = 0;
@@ -97,28 +98,26 @@ final class Scheduler {
     int bytes = 0;
     int bytesMax = Math.max(TURN_BYTES_MIN, queue.lane().room() * 7 / 8);
     while (bytes < bytesMax && queue.rank() == rank) bytes += queue.sendNext();
-    Link link = queue.lane().link;
-    // The neighbours most likely have as much catch-up to send, and need the spare air for it.
-    if (rank == Arrears.TALK + 1 && link.isInDenseCrowd())
-      prolongHold(AirShare.wantedMillisMax(bytes, link.radiosInRange()));
+
+    if (rank == Arrears.CATCH_UP
+        && queue.lane().isToChild()
+        && timers.since(jammedAt) < JAM_MEMORY_MILLIS)
+      queue.catchUpPausedUntil =
+          timers.now() + 1_000L * bytes * queue.lane().link.radiosInRange() / JAM_BYTES_PER_SECOND;
     waiting.remove(queue);
     waiting.add(queue);
     return bytes;
   }
 
-  private void prolongHold(long millis) {
-    long now = timers.now();
-    spareHeldUntil = Math.min(Math.max(spareHeldUntil, now) + millis, now + SPARE_HOLD_MILLIS);
-  }
-
   /** The queues whose next event has the best rank, in their turn. */
   private List<PeerSendQueue> mostUrgent() {
     List<PeerSendQueue> due = new ArrayList<>();
-    int bestRank = timers.now() < spareHeldUntil ? Arrears.RECEIPTS - 1 : Arrears.UNWANTED;
+    int bestRank = Arrears.CATCH_UP;
     for (PeerSendQueue queue : waiting) {
       int rank = queue.rank();
       if (rank > bestRank || !queue.hasRoom()) continue;
-      if (queue.hasHadItsShare(rank)) continue;
+
+      if (rank == Arrears.CATCH_UP && timers.now() < queue.catchUpPausedUntil) continue;
       if (rank < bestRank) due.clear();
       bestRank = rank;
       due.add(queue);

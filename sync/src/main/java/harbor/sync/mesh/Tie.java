@@ -2,13 +2,17 @@ package harbor.sync.mesh;
 
 import harbor.room.event.Event;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.link.Demand;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.List;
+import java.util.Set;
 
-/** What this node and one peer have told each other of their {@link Basin}s, and the feed to it. */
+/** What this node and one peer have told each other of the {@link Tree}, and the feed to it. */
 final class Tie {
   /** A stranger could otherwise have its peers retell without end. */
   private static final int TAKEN_ON_AT_ONCE_MAX = 4_000;
@@ -23,13 +27,17 @@ final class Tie {
   private final Dispatch dispatch;
   private final Timers.Alarm tell;
   private final Fading tellings;
+  private final Subscriptions subscriptions;
+  private Subscriber subscriber;
   private Item.Stand heard = Item.Stand.OUTSIDE;
   private Item.Stand mine = Item.Stand.OUTSIDE;
   private Item.Stand told = Item.Stand.OUTSIDE;
+  private Demand wanted = new Demand();
   private boolean feeding;
   private long takenOnAt = Timers.LONG_AGO;
   private int takenOnCount;
   private long toldAt = Timers.LONG_AGO;
+  private long alikeAt;
 
   Tie(Partner partner, Local local, Dispatch dispatch) {
     this.partner = partner;
@@ -37,6 +45,17 @@ final class Tie {
     this.dispatch = dispatch;
     this.tell = local.timers.alarm(this::tell);
     this.tellings = new Fading(local.timers, TELLINGS_SPAN_MILLIS);
+    this.subscriptions = new Subscriptions(local.timers);
+    this.subscriber = newSubscriber(partner.lane, local, dispatch);
+    this.alikeAt = local.timers.now();
+  }
+
+  private static Subscriber newSubscriber(Lane lane, Local local, Dispatch dispatch) {
+    // By the name, so that a crowd that has come together does not renew together.
+    long third = Subscriptions.LEASE_MILLIS / 3;
+    long renewalMillis = third + Item.Route.rootOf(local.self()) % third;
+    int rooms = Item.Subscribe.roomsIn(lane.room() - Dispatch.SERIAL_BYTES);
+    return new Subscriber(local.timers, renewalMillis, rooms, dispatch::send);
   }
 
   Item.Stand heard() {
@@ -47,34 +66,66 @@ final class Tie {
     heard = stand;
   }
 
-  /** Whether every event goes over this connection, either way. */
+  /** Returns the rooms that are new. */
+  Set<Integer> take(Item.Subscribe change) {
+    return subscriptions.take(change);
+  }
+
+  /** What the peer wants of this node. */
+  Demand demand() {
+    return subscriptions.demand();
+  }
+
+  /** Says what this node wants of the peer. It follows the stand, and shares its frame. */
+  void want(Demand now) {
+    wanted = now;
+    if (!tell.isSet()) subscriber.want(now, mine.role() == Item.Role.PARENT);
+  }
+
+  void resubscribe() {
+    subscriber.doubt();
+  }
+
+  /** Whether the peer has hung from another network's well for so long. Ask at every review. */
+  boolean hasBeenForeignTo(Root root, long millis) {
+    boolean isForeign =
+        root.isWell()
+            && heard.root().isWell()
+            && !heard.root().equals(root)
+            && heard.role() != Item.Role.PARENT;
+    if (!isForeign) alikeAt = local.timers.now();
+    return isForeign && local.timers.since(alikeAt) >= millis;
+  }
+
+  /** Whether the connection is part of the tree. */
   boolean isFeeding() {
     return feeding;
   }
 
-  /** The peer has chosen this node as its feeder, and that is plausible. */
+  /** The peer has chosen this node as its parent, and that is plausible. */
   boolean isChild() {
-    return heard.role() == Item.Role.FEEDER && mine.isInside() && mine.role() != Item.Role.FEEDER;
+    return heard.role() == Item.Role.PARENT && mine.isInside() && mine.role() != Item.Role.PARENT;
   }
 
-  /** Each has chosen the other as its way into the other's basin. */
+  /** Each has chosen the other as its way into the other's network. */
   boolean isCrossing() {
     return heard.role() == Item.Role.CROSSING && mine.role() == Item.Role.CROSSING;
   }
 
   boolean wants(int room) {
-    if (room == HeldRooms.RECEIPTS && !partner.isTalkHeavy()) return true;
-    return room == HeldRooms.VENUE || isTrunk() || heard.rooms().contains(room);
+    return room == HeldRooms.VENUE || isTrunk() || demand().wants(room);
   }
 
   /** Whether the peer wants everything, since it is on the way to others. */
   boolean isTrunk() {
-    return mine.role() == Item.Role.FEEDER || heard.wantsAll();
+    return mine.role() == Item.Role.PARENT || isCrossing() || demand().wantsAll();
   }
 
   void say(Item.Stand stand) {
     mine = stand;
-    if (mine.equals(told)) return;
+    // A beat matters to a child, and to a peer that may be waiting for one to come back.
+    boolean needsBeat = isChild() || !heard.root().equals(mine.root());
+    if (mine.equals(needsBeat ? told : told.withBeat(mine.beat()))) return;
     // Far enough apart not to overtake each other.
     long gap = partner.lane.roundTripMillis() * (tellings.count() < QUICK_TELLINGS ? 1L : 16L) / 4;
     tell.within(Math.max(0, gap - local.timers.since(toldAt)));
@@ -90,8 +141,13 @@ final class Tie {
     if (overloadedAt >= toldAt
         && !partner.lane.link.isLossless()
         && mine.isInside()
-        && local.timers.since(toldAt) > REPEAT_MILLIS) tell.within(0);
-    if (!isChild() && !isCrossing() && mine.role() != Item.Role.FEEDER) close();
+        && feeding
+        && local.timers.since(toldAt) > REPEAT_MILLIS) {
+      subscriber.renew();
+      tell.within(0);
+    }
+    if (subscriptions.review(isChild())) dispatch.send(() -> List.of(new Item.Resubscribe()));
+    if (!isChild() && !isCrossing() && mine.role() != Item.Role.PARENT) close();
     else if (!feeding) open();
     partner.lane.setToChild(isChild() || isCrossing());
   }
@@ -110,23 +166,30 @@ final class Tie {
   void startOver() {
     heard = Item.Stand.OUTSIDE;
     told = Item.Stand.OUTSIDE;
+    subscriptions.clear();
+    subscriber = newSubscriber(partner.lane, local, dispatch);
   }
 
   void close() {
-    if (feeding) partner.queue.clear();
+    if (!feeding) return;
+    partner.queue.clear();
+    partner.lane.link.setInTree(partner.lane.peer, false);
     feeding = false;
   }
 
   private void open() {
     feeding = true;
+    partner.lane.link.setInTree(partner.lane.peer, true);
     partner.queue.replay();
   }
 
   private void tell() {
     if (!partner.lane.isOpen()) return;
+    if (told.beat() == mine.beat() || local.timers.since(toldAt) < ParentChoice.BEAT_MILLIS / 2)
+      tellings.add(1);
     told = mine;
     toldAt = local.timers.now();
-    tellings.add(1);
     dispatch.send(() -> List.of(told));
+    subscriber.want(wanted, mine.role() == Item.Role.PARENT);
   }
 }

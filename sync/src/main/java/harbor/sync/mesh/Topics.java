@@ -2,11 +2,9 @@ package harbor.sync.mesh;
 
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.event.Kind;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
-import harbor.sync.lane.Neighbour;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
@@ -16,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,53 +33,32 @@ final class Topics {
   /** A peer can feign a backlog, so none counts for longer. */
   private static final long BACKLOG_MAX_MILLIS = 900_000;
 
-  /** With its repairs, this is about half of what a phone can broadcast. */
-  private static final double SWAMPED_PER_SECOND = 3.5;
-
-  /** The same in bytes, which long messages reach sooner. It is taken over a longer span. */
-  private static final double SWAMPED_BYTES_PER_SECOND = 700;
-
-  private static final long BYTES_SPAN_MILLIS = 20_000;
-
-  /** No one message counts for more, so that a few long ones are no flood. */
-  private static final int COUNTED_BYTES_MAX = 2_000;
-
-  /** Half of a Bluetooth channel. */
-  private static final double COPIES_BYTES_PER_SECOND_MAX = 60_000;
-
-  /** With no network, the rest of that goes to the parts of the backlog that phones exchange. */
-  private static final double SHARE_WITHOUT_NETWORK = 1 / 3.0;
-
   private static final double RUSH_PER_SECOND = 4;
-  private static final double CROWDS_RUSH_PER_SECOND = 6;
-  private static final long RUSH_MEMORY_MILLIS = 30_000;
+
   private static final long RUSH_SPAN_MILLIS = 3_000;
+  private static final long RUSH_WAKE_MILLIS = 150_000;
   private static final long CATCH_UP_MILLIS = 30_000;
   private static final int ROOMS_MAX = 256;
 
-  static final int LATEST_MAX = 160;
+  private static final int PASSED_MAX = 512;
+
+  private record Passed(int hint, int room, long atMillis) {}
 
   private final Local local;
   private final Fading foreignTalk;
-  private final Fading steadyTalk;
-  private final Fading bytes;
-  private final Fading ownBytes;
+
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
   private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
-  private final Map<Integer, ArrayDeque<Integer>> latest = new Latest<>(ROOMS_MAX);
+  private final ArrayDeque<Passed> passed = new ArrayDeque<>();
   private @Nullable Set<Integer> own;
-  private long crowdsRushAt = Timers.LONG_AGO;
+
+  private long rushAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
   private long backlogAt = Timers.LONG_AGO;
-  private long swampedAt = Timers.LONG_AGO;
-  private long neededBroadcastsAt = Timers.LONG_AGO;
 
   Topics(Local local) {
     this.local = local;
     this.foreignTalk = new Fading(local.timers, SPAN_MILLIS);
-    this.steadyTalk = new Fading(local.timers, SPAN_MILLIS);
-    this.bytes = new Fading(local.timers, BYTES_SPAN_MILLIS);
-    this.ownBytes = new Fading(local.timers, SPAN_MILLIS);
   }
 
   static int roomOf(Event event) {
@@ -95,63 +73,37 @@ final class Topics {
     // A guest's rooms are learnt from what the guest says here.
     boolean mine = arrival.from() == null || local.self().user().equals(event.author());
     boolean joined = mine && own().add(room);
-    ArrayDeque<Integer> hints = latest.computeIfAbsent(room, each -> new ArrayDeque<>());
-    hints.add(event.id().hint());
-    if (hints.size() > LATEST_MAX) hints.remove();
     if (arrival.bulk()) {
       caughtUpAt.put(room, local.timers.now());
       return joined;
     }
+    passed.add(new Passed(event.id().hint(), room, local.timers.now()));
+    if (passed.size() > PASSED_MAX) passed.remove();
     Fading inRoom = talk.computeIfAbsent(room, each -> new Fading(local.timers, RUSH_SPAN_MILLIS));
     inRoom.add(1);
-    if (own().contains(room)) ownBytes.add(Math.min(event.bytes().length, COUNTED_BYTES_MAX));
-    else foreignTalk.add(1);
-    if (inRoom.perSecond() > CROWDS_RUSH_PER_SECOND) crowdsRushAt = local.timers.now();
-    // A rush in one room, or a crowd that joins the next sessions, is soon over.
-    if (!own().contains(room) && isCalm(room) && event.kind() != Kind.JOIN) steadyTalk.add(1);
-    // It ends at a lower rate than it begins, or talk near the limit would switch to and fro.
-    double limit = isSwamped() ? HEAVY_PER_SECOND : SWAMPED_PER_SECOND;
-    if (steadyTalk.perSecond() > limit) swampedAt = local.timers.now();
+    if (!isCalm(room)) rushAt = local.timers.now();
+    if (!own().contains(room)) foreignTalk.add(1);
     boolean wasHeavy = isHeavy();
     if (foreignTalk.perSecond() > HEAVY_PER_SECOND) heavyAt = local.timers.now();
     return joined || wasHeavy != isHeavy();
   }
 
-  /**
-   * Talk in the node's own rooms can overrun slow broadcasts too. Connections do better only while
-   * a copy for each of the radios in range fits into the channel.
-   */
-  void weigh(Arrival arrival, int radiosInRange) {
-    Event event = arrival.event();
-    if (event.kind() == Kind.JOIN || event.kind() == Kind.HOME_RECEIPT) return;
-    Neighbour from = arrival.from();
-    // A hub that cannot keep up broadcasts talk as catch-up, and only half of it gets through.
-    int weight = !arrival.bulk() ? 1 : from != null && from.lane.isBroadcast() ? 2 : 0;
-    if (weight == 0) return;
-    bytes.add(weight * Math.min(event.bytes().length, COUNTED_BYTES_MAX));
-    if (bytes.perSecond() > SWAMPED_BYTES_PER_SECOND
-        && bytes.perSecond() * radiosInRange < COPIES_BYTES_PER_SECOND_MAX)
-      swampedAt = local.timers.now();
+  /** The talk that has lately come in some rooms, the oldest first. */
+  List<Integer> lately(long millis, IntPredicate isWanted) {
+    List<Integer> hints = new ArrayList<>();
+    for (Passed each : passed)
+      if (local.timers.since(each.atMillis()) < millis && isWanted.test(each.room()))
+        hints.add(each.hint());
+    return hints;
   }
 
-  /**
-   * Notes whether a copy of its own rooms' talk for each radio in range would be too much.
-   *
-   * @param fedByNetwork its feeders lead to a faster network
-   */
-  void weighOwn(int radiosInRange, boolean fedByNetwork) {
-    double most = COPIES_BYTES_PER_SECOND_MAX * (fedByNetwork ? 1 : SHARE_WITHOUT_NETWORK);
-    if (ownBytes.perSecond() * radiosInRange > most) neededBroadcastsAt = local.timers.now();
+  /** Since the last talk, or else since the start. */
+  long silentMillis() {
+    return local.timers.since(passed.isEmpty() ? local.startedAt : passed.getLast().atMillis());
   }
 
-  /** Whether its own rooms have lately had more talk than connections carry for such a crowd. */
-  boolean needsBroadcasts() {
-    return local.timers.since(neededBroadcastsAt) < CATCH_UP_MILLIS;
-  }
-
-  List<Integer> latestOf(int room, int count) {
-    List<Integer> hints = new ArrayList<>(latest.getOrDefault(room, new ArrayDeque<>()));
-    return hints.subList(Math.max(0, hints.size() - count), hints.size());
+  boolean isTalking() {
+    return !passed.isEmpty() && silentMillis() < CATCH_UP_MILLIS;
   }
 
   Set<Integer> own() {
@@ -176,18 +128,14 @@ final class Topics {
     if (isHeavy()) backlogAt = local.timers.now();
   }
 
-  /** Whether one room has lately had more talk than any but a whole crowd makes. */
-  boolean hadCrowdsRush() {
-    return local.timers.since(crowdsRushAt) < RUSH_MEMORY_MILLIS;
+  /** Whether heavy talk goes on, or the backlog of a rush may still be on its way. */
+  boolean leavesNoAir() {
+    return local.timers.since(heavyAt) < RUSH_SPAN_MILLIS
+        || (isHeavy() && local.timers.since(rushAt) < RUSH_WAKE_MILLIS);
   }
 
   boolean isHeavyNow() {
     return local.timers.since(heavyAt) < CATCH_UP_MILLIS;
-  }
-
-  /** Whether so much is being said that a phone's broadcasts cannot carry it all. */
-  boolean isSwamped() {
-    return local.timers.since(swampedAt) < CATCH_UP_MILLIS;
   }
 
   /** Whether its talk comes as it is said, so that a gap is a loss and not a queue. */

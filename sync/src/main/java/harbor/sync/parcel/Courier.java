@@ -35,6 +35,7 @@ public final class Courier {
   private static final double SPARE_TOO_MANY_TO_DEFLATE = 0.35;
   private static final double SPARE_MAX = 0.7;
   private static final double SPARE_DECAY = 0.01;
+  private static final double DELIVERY_RATE_MIN = 0.4;
 
   private static final class Consignment {
     final Parcel parcel;
@@ -81,6 +82,15 @@ public final class Courier {
   public void pack(List<Event> events, boolean last) {
     // The first must be of use even if the meeting ends, and so must all where most fall short.
     boolean deflated = !consignments.isEmpty() && spare < SPARE_TOO_MANY_TO_DEFLATE;
+    pack(events, last, deflated, local.random.nextInt(Item.Share.RUSH));
+  }
+
+  /** As {@link #pack}, for listeners who will ask until they have all of it. */
+  public void packRush(List<Event> events) {
+    pack(events, true, true, Item.Share.RUSH | local.random.nextInt(Item.Share.RUSH));
+  }
+
+  private void pack(List<Event> events, boolean last, boolean deflated, int number) {
     Consignment consignment = new Consignment(Parcel.of(events, shareBytesMax(), deflated), events);
     int size = consignment.parcel.size();
     // Among many listeners, one is always unlucky.
@@ -88,10 +98,15 @@ public final class Courier {
         !last || lane.isHurried()
             ? 0
             : 0.8 * Math.sqrt(size) + (lane.crowd.size() > SMALL_CROWD ? 2.5 : 0.5);
-    int spares = lane.link.isLossless() ? 0 : (int) Math.ceil(size * spare + margin);
+    // Every hub sends all of a rush, in parcels of every size, so there the margin counts as spare.
+    double wished =
+        (number & Item.Share.RUSH) == 0
+            ? size * spare + margin
+            : Math.max(size * spare, size * SPARE_USUAL / 2 + margin);
+    int spares = lane.link.isLossless() ? 0 : Math.min(2 * size, (int) Math.ceil(wished));
     boolean affordable = lane.budget.affordsEvents(spares, consignment.parcel.share(0).length);
     consignment.owed = size + (affordable ? spares : 0);
-    consignments.put(local.random.nextInt(1 << 16), consignment);
+    consignments.put(number, consignment);
     dropOldest();
     for (Event event : events) {
       lane.ledger.parcelled(event.id().hint());
@@ -120,7 +135,11 @@ public final class Courier {
       consignment.topUpFrom = consignment.sent;
     int planned = consignment.sent + consignment.owed;
     int lacking = Math.min(shortage.count(), consignment.parcel.size());
-    int wanted = consignment.topUpFrom + lacking + 1 + (int) Math.ceil(lacking * 2 * spare);
+    int wanted =
+        consignment.topUpFrom
+            + ((shortage.parcel() & Item.Share.RUSH) != 0
+                ? sharesToDeliver(lacking, consignment)
+                : lacking + 1 + (int) Math.ceil(lacking * 2 * spare));
     int more = Math.min(wanted, Parcel.SHARES_MAX) - planned;
     if (more <= 0 || !lane.budget.affordsEvents(more, consignment.parcel.share(0).length))
       return false;
@@ -128,6 +147,13 @@ public final class Courier {
     consignment.owed += more;
     spare = Math.min(SPARE_MAX, spare + 0.3 * Math.max(0, more - 2) / Parcel.SIZE_MAX);
     return true;
+  }
+
+  /** A hub's own leaf has listened to all of a parcel, so its shortage shows how well it hears. */
+  private static int sharesToDeliver(int lacking, Consignment consignment) {
+    double heard = (double) (consignment.parcel.size() - lacking) / consignment.topUpFrom;
+    double rate = Math.max(DELIVERY_RATE_MIN, heard);
+    return (int) Math.ceil((lacking + 1 + 2 * Math.sqrt(lacking * (1 - rate))) / rate);
   }
 
   /** Whether a request for the event, if it came now, has crossed its parcel in the air. */

@@ -24,10 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class Describer {
   private static final int LISTINGS_MAX = 48;
 
+  /** Their names fit in the room that an asker has when it asks. */
+  private static final int LISTINGS_PER_PAGE = 10;
+
+  private static final int PAGED_FROM_EVENTS = 10_000;
   private static final int SKETCH_SLACK = 14;
   private static final double LONG_ANSWER_ROUND_TRIPS = 2.2;
   private static final int PARTS = 8;
-  private static final int DIGEST_BYTES_MAX = 29;
+  private static final int DIGEST_BYTES_MAX = 31;
+  private static final int[] NEWEST_COUNTS = {16, 64, 256, 1_024};
   private static final int LISTING_OVERHEAD_BYTES = 42;
   private static final int DEPUTIES_MAX = 7;
   private static final int EVENTS_PER_DEPUTY = 200;
@@ -37,6 +42,7 @@ public final class Describer {
   private final Lane lane;
   private final Local local;
   private final HeldSet held;
+  private final Appetites appetites;
   private final int hintsPerListing;
   private long delegatedAt = Timers.LONG_AGO;
   private final ArrayDeque<Answered> answered = new ArrayDeque<>(0);
@@ -49,7 +55,8 @@ public final class Describer {
   private long repaidAt = Timers.LONG_AGO;
   private int turns;
 
-  public Describer(Lane lane, Local local) {
+  public Describer(Lane lane, Local local, Appetites appetites) {
+    this.appetites = appetites;
     this.lane = lane;
     this.local = local;
     this.held = local.held;
@@ -84,7 +91,15 @@ public final class Describer {
       if (count > 0 && local.random.nextInt(total) < count) other = gap;
     }
     if (other != null) chosen.add(other);
-    return summaryOf(chosen);
+    return summaryOf(chosen, newestOf(chosen.get(0)));
+  }
+
+  /** Each listener has kept up since some other time, so the length is drawn anew. */
+  private @Nullable Range newestOf(Range settled) {
+    if (!appetites.callsForNewest(lane, held.count(settled))) return null;
+    int count = NEWEST_COUNTS[local.random.nextInt(NEWEST_COUNTS.length)];
+    Range newest = held.tail(settled, count);
+    return newest.equals(settled) || !appetites.hasKeptUpWith(count) ? null : newest;
   }
 
   public boolean hasDelegated() {
@@ -109,8 +124,29 @@ public final class Describer {
   }
 
   public void answer(Item.Ask ask, Neighbour asker) {
-    if (ask.brief()) answerBriefly(Math.abs((long) held.count(ask.range()) - ask.count()));
+    appetites.heard(ask.appetite(), asker);
+    long deficit = ask.count() - (long) held.count(ask.range());
+    if (!appetites.mends(asker, ask.range(), deficit)) decline(ask.range());
+    else if (isPaged(lane, -deficit) && ask.count() < -deficit / 2) answerWithPage(ask, asker);
+    else if (ask.brief() || (ask.range().from() == 0 && appetites.allowsOnlySketches(asker)))
+      answerBriefly(Math.abs(deficit));
     else answerInFull(ask, asker);
+  }
+
+  /** Whether one who lacks so many gets their names a page at a time, as fast as it asks. */
+  static boolean isPaged(Lane lane, long lacking) {
+    return lane.isStream() && lacking > PAGED_FROM_EVENTS;
+  }
+
+  private void answerWithPage(Item.Ask ask, Neighbour asker) {
+    lane.offers.notePage();
+    if (lane.queuedBytes(Priority.RECONCILIATION) == 0)
+      list(ask.range(), asker, List.of(), LISTINGS_PER_PAGE);
+  }
+
+  /** The digest shows the asker what this node has seen: that the difference is to be let go. */
+  private void decline(Range range) {
+    if (lane.budget.affordsNames(DIGEST_BYTES_MAX)) send(summaryOf(List.of(range)));
   }
 
   private void answerBriefly(long surplus) {
@@ -150,7 +186,7 @@ public final class Describer {
     answered.add(new Answered(range, local.timers.now()));
     // Where many differ, naming them all costs little beside the events, and saves round trips.
     if (lists) {
-      list(range, asker, deputies(surplus, asker));
+      list(range, asker, deputies(surplus, asker), LISTINGS_MAX);
     } else {
       divide(range);
     }
@@ -169,14 +205,14 @@ public final class Describer {
     for (Range range : owed) count += held.count(range);
     Neighbour asker = Objects.requireNonNull(owedTo);
     List<Neighbour> deputies = deputies(count, asker);
-    for (Range range : owed) list(range, asker, deputies);
+    for (Range range : owed) list(range, asker, deputies, LISTINGS_MAX);
     owed.clear();
   }
 
-  private void list(Range range, Neighbour asker, List<Neighbour> deputies) {
+  private void list(Range range, Neighbour asker, List<Neighbour> deputies, int listingsMax) {
     if (!deputies.isEmpty()) delegatedAt = local.timers.now();
     Range rest = lane.budget.isShortOfNames() ? randomTail(range) : range;
-    for (int i = 0; i < LISTINGS_MAX; i++) {
+    for (int i = 0; i < listingsMax; i++) {
       Range part = held.head(rest, hintsPerListing);
       if (!hasJustListed(part)) {
         if (!lane.budget.affordsNames(LISTING_OVERHEAD_BYTES + 4 * held.count(part))) return;
@@ -232,7 +268,7 @@ public final class Describer {
       if (part.equals(rest)) break;
       rest = new Range(part.to() + 1, rest.to());
     }
-    int perFrame = Math.min(32, (lane.room() - 4) / DIGEST_BYTES_MAX);
+    int perFrame = Math.min(32, (lane.room() - 5) / DIGEST_BYTES_MAX);
     for (int at = 0; at < parts.size(); at += perFrame) {
       if (!lane.budget.affordsNames(perFrame * DIGEST_BYTES_MAX)) return;
       send(summaryOf(parts.subList(at, Math.min(parts.size(), at + perFrame))));
@@ -253,11 +289,21 @@ public final class Describer {
   }
 
   private Item.Summary summaryOf(List<Range> ranges) {
+    return summaryOf(ranges, null);
+  }
+
+  private Item.Summary summaryOf(List<Range> ranges, @Nullable Range newest) {
     int salt = HeldSet.drawSalt(local.random);
     List<Item.Digest> digests = new ArrayList<>();
-    for (Range range : ranges)
-      digests.add(new Item.Digest(range, held.count(range), held.hash(range, salt)));
-    return new Item.Summary(salt, digests);
+    for (Range range : ranges) digests.add(digestOf(range, salt));
+    return new Item.Summary(
+        salt, digests, newest == null ? null : digestOf(newest, salt), appetites.own(lane));
+  }
+
+  private Item.Digest digestOf(Range range, int salt) {
+    int count = held.count(range);
+    return new Item.Digest(
+        range, count, held.hash(range, salt), local.isServer ? count : held.deliveredCount(range));
   }
 
   private void send(Item item) {

@@ -4,7 +4,9 @@ import harbor.room.identity.Role;
 import harbor.sync.frame.Range;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.pull.Pull;
 import harbor.sync.time.Timers;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -28,6 +30,9 @@ public final class HomeLag {
   private final boolean atHome;
   private @Nullable Neighbour home;
   private @Nullable Stocktake stocktake;
+  private @Nullable Pull pull;
+  private boolean isLeftToPull;
+  private long streamAt;
   private boolean behind;
   private Tally tally = Tally.NONE;
 
@@ -78,6 +83,7 @@ public final class HomeLag {
   public void clear() {
     stocktake = null;
     behind = false;
+    isLeftToPull = false;
     tally = Tally.NONE;
   }
 
@@ -88,8 +94,10 @@ public final class HomeLag {
 
   void heard(Neighbour speaker) {
     if (!isHome(speaker) || speaker == home) return;
-    home = speaker;
     behind = isBehind();
+    home = speaker;
+    streamAt = local.timers.now();
+    isLeftToPull = false;
     begin();
   }
 
@@ -107,6 +115,24 @@ public final class HomeLag {
 
   void prove(Neighbour speaker, Range range, Set<Integer> lacking) {
     if (isHome(speaker) && stocktake != null) stocktake.prove(range, lacking);
+  }
+
+  /** From now on, the pull gives the proof wherever the whole stores are too far apart. */
+  public void relyOn(Pull rooms) {
+    pull = rooms;
+  }
+
+  void waive(Neighbour speaker) {
+    if (!isHome(speaker)) return;
+    if (stocktake == null) begin();
+    Objects.requireNonNull(stocktake).waive();
+    isLeftToPull = true;
+  }
+
+  private boolean awaitsPull() {
+    if (!isLeftToPull || pull == null || home == null || !home.isApart()) return false;
+    behind |= hearsHome() && pull.isBehind();
+    return pull.isBehind() || !hearsHome() || !pull.isSettledSince(streamAt);
   }
 
   private Stocktake fallBehind() {
@@ -129,7 +155,7 @@ public final class HomeLag {
   }
 
   private @Nullable Stocktake pending() {
-    if (stocktake != null && stocktake.isDone()) clear();
+    if (stocktake != null && stocktake.isDone() && !awaitsPull()) clear();
     return stocktake;
   }
 

@@ -9,6 +9,7 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The ranges in which this node differs from one neighbour, and has yet to learn how. */
@@ -16,10 +17,12 @@ final class Inquiry {
   private static final int RANGES_MAX = 64;
   private static final int TRIES_MAX = 5;
   private static final int ON_ORDER_MIN = 64;
+  private static final long ROOM_REVIEW_MILLIS = 10;
 
   private final Neighbour speaker;
   private final Local local;
   private final Fetcher fetcher;
+  private final Appetites appetites;
   private final Timers.Alarm turn;
   private List<Range> open = new ArrayList<>();
   private long askedAt = Timers.LONG_AGO;
@@ -36,11 +39,17 @@ final class Inquiry {
   /** A sketch may yet settle it. */
   private boolean brief;
 
+  private boolean wantsPage;
+
+  /** Where the last page that was wanted begins. */
+  private long pagedFrom = -1;
+
   private boolean answered;
   private int tries;
   private int deferrals;
 
-  Inquiry(Neighbour speaker, Local local, Fetcher fetcher) {
+  Inquiry(Neighbour speaker, Local local, Fetcher fetcher, Appetites appetites) {
+    this.appetites = appetites;
     this.speaker = speaker;
     this.local = local;
     this.fetcher = fetcher;
@@ -58,11 +67,15 @@ final class Inquiry {
    */
   void differs(Range range, boolean slight, boolean behind, boolean fitsSketch) {
     if (!hasAsked() && open.stream().anyMatch(each -> each.covers(range))) return;
+    // A digest of everything must not send it back to the first page.
+    if (isPaging() && isOpen() && range.from() < open.get(0).from()) return;
     boolean fresh = open.isEmpty();
     boolean narrows = open.stream().anyMatch(each -> each.covers(range) && !each.equals(range));
     subtract(range);
     if (open.size() < RANGES_MAX) open.add(range);
     if (fresh) {
+      wantsPage = false;
+      pagedFrom = -1;
       tries = 0;
       deferrals = 0;
       answered = false;
@@ -72,6 +85,19 @@ final class Inquiry {
     personal = slight;
     farBehind = (farBehind && !fresh) || (behind && !slight);
     if (fresh || narrows) turn.after(speaker.lane.bulkRoundTripMillis() / 8 + turnMillis());
+  }
+
+  /** As soon as there is room for it, so that a long catch-up goes at the pace of this node. */
+  void askForNextPage() {
+    open.sort(Comparator.comparingLong(Range::from));
+    if (open.isEmpty() || (isPaging() && !wantsPage && open.get(0).from() == pagedFrom)) return;
+    pagedFrom = open.get(0).from();
+    wantsPage = true;
+    turn.within(0);
+  }
+
+  boolean isPaging() {
+    return wantsPage || (pagedFrom >= 0 && hasJustAsked());
   }
 
   boolean awaitsSketch() {
@@ -102,6 +128,11 @@ final class Inquiry {
       tries = 0;
       turn.after(speaker.lane.bulkRoundTripMillis() / 2 + turnMillis());
     }
+  }
+
+  /** Whatever was asked about this range and more has had its answer. */
+  void letGo(Range range) {
+    open.removeIf(each -> each.contains(range.from()) || range.covers(each));
   }
 
   void lead() {
@@ -141,7 +172,7 @@ final class Inquiry {
     Doubt doubt = speaker.lane.doubt;
     boolean hopeless = tries >= (answered ? TRIES_MAX : doubt.tries(TRIES_MAX));
     if (hopeless) open.forEach(range -> doubt.noteFutile());
-    if (hopeless || !speaker.lane.isOpen() || speaker.lane.floor.isLeftToTour()) open.clear();
+    if (hopeless || !speaker.lane.isOpen()) open.clear();
     // In a crowd, what a lost listing named is on the air for someone else. The next digest will
     // tell.
     boolean idle = farBehind && fetcher.credibleBulkCount() < ON_ORDER_MIN;
@@ -151,12 +182,22 @@ final class Inquiry {
         && !leads
         && !idle) open.clear();
     if (open.isEmpty()) return;
+    if (wantsPage && !fetcher.hasRoomForCatchUp()) {
+      turn.after(ROOM_REVIEW_MILLIS);
+      return;
+    }
     if (fetcher.hasRoomForCatchUp() || doubt.isGrave()) {
       tries++;
       askedAt = local.timers.now();
       deferrals = 0;
-      for (Range range : brief ? open.subList(0, 1) : open) {
-        Item ask = new Item.Ask(speaker.address(), range, local.held.count(range), brief);
+      for (Range range : brief || wantsPage ? open.subList(0, 1) : open) {
+        Item ask =
+            new Item.Ask(
+                speaker.address(),
+                range,
+                local.held.count(range),
+                brief,
+                appetites.own(speaker.lane));
         boolean pays = farBehind && (tries > 1 || doubt.isGrave());
         for (int i = pays ? fetcher.copiesThatPay() : 1; i > 0; i--)
           speaker.lane.send(Priority.CONTROL, ask);
@@ -164,6 +205,7 @@ final class Inquiry {
           speaker.lane.sendAgain(ask);
       }
     }
+    wantsPage = false;
     awaitAnswer();
   }
 

@@ -32,19 +32,15 @@ import org.jspecify.annotations.Nullable;
  * all.
  */
 public final class Reconciler {
-  /** Where a comparison of everything would find events that are missing on purpose. */
-  public interface Scope {
-    /** Whether a feed is bringing what this node lacks. */
-    boolean isFed(Lane lane);
-
-    /** Whether only single rooms may be compared: see {@link RoomReconciler}. */
-    boolean isByRoom(Lane lane);
-  }
 
   private static final int SLIGHT = 8;
   private static final long STRANGER_MILLIS = 10_000;
   private static final int FEW_TO_OFFER = 3;
   private static final long SUSPICION_GAP_MILLIS = 20_000;
+
+  /** A listing is not compared name by name with a range in which more than this are held. */
+  private static final int COMPARED_MAX = 65_536;
+
   private static final int INQUIRIES_MAX = 16;
   private static final int INQUIRIES_WHILE_FULL_MAX = 4;
 
@@ -57,7 +53,8 @@ public final class Reconciler {
   private final HomeLag homeLag;
   private final Shortfall shortfall;
   private final IntPredicate isAtHand;
-  private final Scope scope;
+  private final Appetites appetites;
+  private final Appetites.Air air;
   private final Map<Neighbour, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<Integer, Integer> guesses = new Latest<>(64);
   private final Map<DeviceId, Integer> inquiriesWhileFull = new Latest<>(256);
@@ -73,8 +70,10 @@ public final class Reconciler {
   /**
    * @param isAtHand whether an event has come, and waits to be stored
    */
-  public Reconciler(Local local, Fetcher fetcher, IntPredicate isAtHand, Scope scope) {
-    this.scope = scope;
+  public Reconciler(
+      Local local, Fetcher fetcher, IntPredicate isAtHand, Appetites appetites, Appetites.Air air) {
+    this.appetites = appetites;
+    this.air = air;
     this.local = local;
     this.held = local.held;
     this.fetcher = fetcher;
@@ -116,7 +115,7 @@ public final class Reconciler {
    */
   public void heard(Neighbour neighbour, boolean mayAsk) {
     homeLag.heard(neighbour);
-    stocktakes.heard(neighbour, mayAsk && !isInquiring() && !neighbour.lane.floor.isLeftToTour());
+    stocktakes.heard(neighbour, mayAsk && !isInquiring());
     if (neighbour == supplier && fetcher.bulkCount() == 0 && !isInquiring()) {
       supplier = null;
       if (neighbour.lane.floor.isHeld() && !neighbour.lane.isGivingCatchUp())
@@ -170,13 +169,9 @@ public final class Reconciler {
       suspectBacklog(neighbour);
   }
 
-  /** Others are known to hold much more, and this neighbour may be one of them. */
-  public void suspectLongBacklog(Neighbour neighbour) {
-    if (fetcher.credibleBulkCount() <= 3 * SLIGHT) inquire(neighbour, Range.ALL, SLIGHT, false);
-  }
-
   private void suspectBacklog(Neighbour neighbour) {
-    if (neighbour.lane.isBusy()
+    if (neighbour.isApart()
+        || neighbour.lane.isBusy()
         || neighbour.lane.isCongested()
         || isInquiring()
         || fetcher.credibleBulkCount() > 3 * SLIGHT
@@ -199,6 +194,74 @@ public final class Reconciler {
   public void supplied(Neighbour neighbour) {
     shortfall.supplied(neighbour);
     if (neighbour.isSpeaker() && held.hasJustCaughtUp()) supplier = neighbour;
+  }
+
+  /** See {@link Appetites#isPartial}. */
+  public boolean isPartial() {
+    return appetites.isPartial();
+  }
+
+  /**
+   * Every summary passes through here first. Returns it without the digests that are let go, so
+   * that nothing takes those for a sign that this node is behind.
+   */
+  public Item.Summary narrow(Item.Summary summary, Neighbour speaker) {
+    appetites.heard(summary.appetite(), speaker);
+    List<Item.Digest> heeded = new ArrayList<>();
+    for (Item.Digest digest : summary.digests()) {
+      if (heeds(digest, summary.salt(), speaker)) {
+        heeded.add(digest);
+        continue;
+      }
+      letGo(digest.range(), digest.count() - (long) held.count(digest.range()), speaker);
+      Item.Digest newest = summary.newest();
+      if (heeded.isEmpty()
+          && newest != null
+          && appetites.hasKeptUpWith(newest.count())
+          && heeds(newest, summary.salt(), speaker)) heeded.add(newest);
+      if (!local.isServer || !isInquiringOf(speaker)) break;
+    }
+    return new Item.Summary(summary.salt(), heeded, null, summary.appetite());
+  }
+
+  public boolean heeds(Item.Listing listing, Neighbour speaker) {
+    return heedsDetailsOf(speaker) || local.self().equals(listing.asker());
+  }
+
+  /** A partial phone reads only the listings and sketches that it has asked for. */
+  private boolean heedsDetailsOf(Neighbour speaker) {
+    return local.isServer || !isPartial() || isInquiringOf(speaker) || hasJustAsked(speaker);
+  }
+
+  private boolean hasJustAsked(Neighbour speaker) {
+    Inquiry inquiry = inquiries.get(speaker);
+    return inquiry != null && inquiry.hasJustAsked() && !appetites.hasAbandoned(speaker);
+  }
+
+  private boolean heeds(Item.Digest digest, int salt, Neighbour speaker) {
+    Range range = digest.range();
+    long deficit = digest.count() - (long) held.count(range);
+    if (deficit != 0 || held.hash(range, salt) != digest.hash())
+      return appetites.mends(speaker, range, deficit);
+    if (digest.count() > 0) appetites.noteMatch(speaker, range);
+    held.deliver(range, digest.delivered());
+    return true;
+  }
+
+  /** A server proves nothing by a phone that holds little. A phone has nothing more to prove. */
+  private void letGo(Range range, long deficit, Neighbour speaker) {
+    comparisonCount++;
+    appetites.noteLetGo(speaker, deficit);
+    Inquiry inquiry = inquiries.get(speaker);
+    if (local.isServer) {
+      if (inquiry != null) inquiry.explained(range);
+      stocktakes.makeDo(speaker);
+    } else {
+      if (inquiry != null) inquiry.letGo(range);
+      stocktakes.waive(speaker);
+      homeLag.waive(speaker);
+      shortfall.holdsOnly(speaker, Set.of());
+    }
   }
 
   public void heard(Item.Summary summary, Neighbour speaker) {
@@ -228,6 +291,10 @@ public final class Reconciler {
   public boolean heard(Item.Listing listing, Neighbour speaker) {
     Lane lane = speaker.lane;
     boolean leads = !lane.isBroadcast() || local.self().equals(listing.asker());
+    if (held.count(listing.range()) > COMPARED_MAX) {
+      takeFromOneFarBehind(listing, speaker, leads);
+      return false;
+    }
     List<Integer> mine = held.hints(listing.range());
     Set<Integer> lacking = new LinkedHashSet<>(listing.hints());
     mine.forEach(lacking::remove);
@@ -243,11 +310,17 @@ public final class Reconciler {
     }
     Set<Integer> surplus = new LinkedHashSet<>(mine);
     listing.hints().forEach(surplus::remove);
+    if (!appetites.admits(speaker, listing.range(), lacking, surplus)) {
+      if (local.isServer) offered(listing.hints(), speaker);
+      if (local.isServer) for (int hint : lacking) want(hint, speaker, listing.deputy(), 0);
+      else if (speaker.saysServer()) offer(surplus, lane, asked && leads);
+      letGo(local.isServer ? listing.range() : Range.ALL, 0, speaker);
+      return false;
+    }
     // A few may be this node's loss alone.
     long patience = lacking.size() < SLIGHT ? 0 : lane.floor.patienceMillis();
     for (int hint : lacking) want(hint, speaker, listing.deputy(), patience);
     settle(listing.range(), lacking, surplus, speaker);
-    if (speaker.isGuided() && surplus.size() >= SLIGHT) return false;
     List<Integer> untold = new ArrayList<>(surplus);
     untold.removeIf(hint -> lane.ledger.wasListedWithin(3L * lane.bulkRoundTripMillis(), hint));
     boolean returns =
@@ -264,7 +337,19 @@ public final class Reconciler {
     return returns;
   }
 
+  /** It is offered nothing, since the next digest makes it ask, a part at a time. */
+  private void takeFromOneFarBehind(Item.Listing listing, Neighbour speaker, boolean leads) {
+    Set<Integer> lacking = new LinkedHashSet<>(listing.hints());
+    lacking.removeIf(held::hasHint);
+    follow(listing.range(), speaker, leads, lacking.size());
+    for (int hint : lacking) {
+      want(hint, speaker, listing.deputy(), 0);
+      shortfall.named(hint, speaker);
+    }
+  }
+
   public void heard(Item.Sketch sketch, Neighbour speaker) {
+    if (!heedsDetailsOf(speaker)) return;
     Inquiry inquiry = inquiries.get(speaker);
     int deficit = sketch.count() - held.sketch().count(sketch.from(), sketch.to());
     boolean whole = sketch.from() == 0 && sketch.to() >= Drawers.COUNT;
@@ -277,7 +362,13 @@ public final class Reconciler {
     for (int hint : difference.orElse(List.of()))
       (held.hasHint(hint) ? surplus : lacking).add(hint);
     if (difference.isEmpty() || lacking.size() - surplus.size() != deficit) {
-      if (inquiry != null && inquiry.isOpen()) inquiry.needsRanges();
+      if (inquiry != null
+          && inquiry.isOpen()
+          && inquiry.hasJustAsked()
+          && appetites.allowsOnlySketches(speaker)) {
+        appetites.abandon(speaker, Range.ALL);
+        letGo(Range.ALL, deficit, speaker);
+      } else if (inquiry != null && inquiry.isOpen()) inquiry.needsRanges();
       else if (whole
           && Math.abs(deficit) >= sketch.sums().size()
           && deficit > 0
@@ -289,6 +380,10 @@ public final class Reconciler {
     if (inquiry != null && (whole || inquiry.awaitsSketch())) inquiry.explained(Range.ALL);
     // What has only just come here may still be on its way there.
     held.newsWithin(Describer.settleMillis(speaker.lane)).forEach(surplus::remove);
+    if (!appetites.admits(speaker, Range.ALL, lacking, List.of()) && !local.isServer) {
+      letGo(Range.ALL, 0, speaker);
+      return;
+    }
     for (int hint : lacking) if (!isAtHand.test(hint)) fetcher.wantFrom(hint, speaker);
     if (whole) settle(Range.ALL, lacking, surplus, speaker);
     else for (int hint : lacking) shortfall.named(hint, speaker);
@@ -347,7 +442,7 @@ public final class Reconciler {
   private void crossCheck(Neighbour source) {
     // What a feed has yet to send is most likely in its queue, with much that was never asked for.
     if (isInquiring()
-        || scope.isFed(source.lane)
+        || isPartial()
         || source.lane.isCongested()
         || local.timers.since(crossCheckedAt) < SUSPICION_GAP_MILLIS) return;
     crossCheckedAt = local.timers.now();
@@ -375,6 +470,7 @@ public final class Reconciler {
 
   private static void offer(Collection<Integer> surplus, Lane lane, boolean leads) {
 
+    if (lane.offers.isPeerPaging()) return;
     for (int hint : surplus) if (!lane.offers.addIfAffordable(hint)) break;
     if (leads) lane.offers.hurry();
   }
@@ -445,6 +541,12 @@ public final class Reconciler {
     return inquiry != null && inquiry.isOpen();
   }
 
+  /** Whether this node is far behind the neighbour, and gets its names a page at a time. */
+  public boolean isPagingFrom(Neighbour neighbour) {
+    Inquiry inquiry = inquiries.get(neighbour);
+    return inquiry != null && inquiry.isOpen() && inquiry.isPaging();
+  }
+
   public boolean isInquiring() {
     for (Inquiry inquiry : inquiries.values()) if (inquiry.isOpen()) return true;
     return false;
@@ -453,26 +555,31 @@ public final class Reconciler {
   /** A sketch is blind to two events with one hint, so what it has failed to end goes by ranges. */
   private boolean fitsSketch(Item.Digest digest, int salt, int deficit, Neighbour speaker) {
     int hintSum = (int) (digest.hash() - held.hash(digest.range(), salt));
-    return Drawers.suit(Math.abs((long) deficit), digest.count())
+    return (digest.range().from() == 0 || !speaker.isApart())
+        && Drawers.suit(Math.abs((long) deficit), digest.count())
         && hintSum != 0
         && !stalemates.isStubborn(speaker.device, hintSum);
   }
 
   private void inquire(Neighbour speaker, Range range, int deficit, boolean fitsSketch) {
-    if (scope.isByRoom(speaker.lane)) return;
-    // Whoever is guided finds the differences itself, and needs its share of the air for requests.
-    if (speaker.lane.floor.isLeftToTour() || (speaker.isGuided() && deficit <= 0)) return;
+    // The answer is known, unless a stocktake has yet to hear it.
+    if ((air.isSwamped(speaker.lane) && !local.isServer && !isTakingStock())) return;
     inquiries.values().removeIf(inquiry -> !inquiry.isOpen());
     // Made-up names must not leave a hub without a place.
     int places = speaker.isSpeaker() ? 2 * INQUIRIES_MAX : INQUIRIES_MAX;
     if (inquiries.size() >= places && !inquiries.containsKey(speaker)) return;
     if (!inquiries.containsKey(speaker) && !mayInquire(speaker.device)) return;
-    Inquiry inquiry = inquiries.computeIfAbsent(speaker, each -> new Inquiry(each, local, fetcher));
+    Inquiry inquiry =
+        inquiries.computeIfAbsent(speaker, each -> new Inquiry(each, local, fetcher, appetites));
 
     boolean slight = Math.abs(deficit) < SLIGHT;
     // After a split, what the speaker left out as unsettled is missing here too.
     inquiry.differs(
-        slight || inquiry.isOpen() ? range : Range.ALL, slight, deficit > 0, fitsSketch);
+        slight || inquiry.isOpen() || speaker.isApart() ? range : Range.ALL,
+        slight,
+        deficit > 0,
+        fitsSketch);
+    if (Describer.isPaged(speaker.lane, deficit)) inquiry.askForNextPage();
   }
 
   /** A full node will never agree with anyone, but may hold what nobody else does. */

@@ -67,6 +67,12 @@ final class Stocktake {
     progressAt = local.timers.now();
   }
 
+  /** What is left is more than this node is to fetch. */
+  void waive() {
+    unproved = List.of();
+    owed.clear();
+  }
+
   /** A neighbour has since counted more in this range than this node holds. */
   void reopen(Range range) {
     List<Range> rest = new ArrayList<>(List.of(range));

@@ -16,6 +16,8 @@ final class Stocktakes {
   /** A full neighbour never matches, and a liar need not answer. */
   private static final long PATIENCE_MILLIS = 120_000;
 
+  private static final long MAKE_DO_MILLIS = 30_000;
+
   private final Local local;
   private final BiConsumer<Neighbour, Range> ask;
   private final Map<Link.Medium, Stocktake> byMedium = new EnumMap<>(Link.Medium.class);
@@ -35,6 +37,17 @@ final class Stocktakes {
 
   void prove(Neighbour neighbour, Range range, Set<Integer> lacking) {
     on(neighbour).prove(range, lacking);
+  }
+
+  void waive(Neighbour neighbour) {
+    on(neighbour).waive();
+  }
+
+  /**
+   * The neighbour holds too little to prove anything. There may be no other, so that has an end.
+   */
+  void makeDo(Neighbour neighbour) {
+    if (on(neighbour).ageMillis() > MAKE_DO_MILLIS) waive(neighbour);
   }
 
   /** Whether one is done, and none is still worth waiting for. */

@@ -4,6 +4,7 @@ import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Rush;
 import harbor.sync.time.Timers;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -50,7 +51,7 @@ final class Beacon {
     this.election = election;
     this.speak = speak;
     this.audit = new CrowdAudit(lane.crowd, local.timers);
-    this.next = local.timers.alarm(() -> say(copiesOwed > 0 ? 0 : ownPaceMillis() * 3 / 4));
+    this.next = local.timers.alarm(() -> say(lingerMillis()));
     this.soon = local.timers.alarm(() -> say(0));
     this.reviewedAt = local.timers.now();
   }
@@ -127,6 +128,13 @@ final class Beacon {
   private long leafGapMillis() {
     if (lane.traffic.count() < 0.05) return BRISK_MILLIS;
     return !isBrisk() ? 32_000 : lane.isHurried() ? CALM_MILLIS : BRISK_MILLIS;
+  }
+
+  /** In a rush, frames that overtook a beacon would make its count of them wrong. */
+  private long lingerMillis() {
+    return copiesOwed > 0 || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
+        ? 0
+        : ownPaceMillis() * 3 / 4;
   }
 
   private long ownPaceMillis() {

@@ -76,7 +76,7 @@ final class Candidacy {
   }
 
   void review() {
-    if (!isOrphan(election::believes)) {
+    if (!election.lacksHub()) {
       if (solicitations > 1 && unserved.count() == 0) retract();
       putOff();
     } else if (!solicit.isSet() && election.isEligible())
@@ -128,7 +128,7 @@ final class Candidacy {
    * beacons in a rush or a fresh election, and further hubs would lose more.
    */
   private boolean isGapDoubtful() {
-    if (election.isDense()) return true;
+    if (election.isDense() || election.isInOneRush()) return true;
     return lane.isHurried()
         && election.networks().isEmpty()
         && (lane.isCongested()
@@ -192,7 +192,7 @@ final class Candidacy {
    * since no candidate would be heard before all had stood.
    */
   private void solicit() {
-    if (!isOrphan(election::believes) || !election.isEligible() || lane.holdsBack(solicit)) return;
+    if (!election.lacksHub() || !election.isEligible() || lane.holdsBack(solicit)) return;
     if (++solicitations > 2) {
       election.takeOffice(true);
       return;
@@ -247,7 +247,9 @@ final class Candidacy {
       if (hub.office() == Office.LEAVING_HUB) {
         if (needed == null || Landmarks.outranks(hub.neighbour.device, needed.neighbour.device))
           needed = hub;
-      } else if (hub.office() != Office.PASSING_HUB && election.believes(hub)) {
+      } else if (hub.office() != Office.PASSING_HUB
+          && election.believes(hub)
+          && hubs.suffices(hub)) {
         if (--hubsNeeded == 0) return 0;
       }
     }

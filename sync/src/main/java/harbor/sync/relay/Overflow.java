@@ -1,51 +1,143 @@
 package harbor.sync.relay;
 
 import harbor.room.event.Event;
+import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Priority;
+import harbor.sync.lane.Rush;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Which live talk is more than this node's radio can carry as it comes. In a long queue it would be
- * named long before it was sent, be taken for lost, and be asked for by all. So it goes as
- * catch-up, which also takes a third less air. The room with the rush gives way first.
+ * named long before it was sent, be taken for lost, and be asked for by all. So it goes in parcels,
+ * which also take a third less air. The room with the rush gives way first.
  */
 final class Overflow {
+  enum Way {
+    LIVE,
+    PARCEL,
+    /** Ahead of a rush, and twice, since repairs are slow while that lasts. */
+    URGENT
+  }
+
   private static final int FRAMES_QUEUED_MAX = 24;
 
   /** Live talk goes first, and would otherwise leave the parcels no air. */
   private static final int FRAMES_AHEAD_OF_PARCELS_MAX = 5;
 
-  private static final int RUSH_PER_SECOND = 8;
   private static final int ROOMS_MAX = 16;
+  private static final int PUT_OFF_MAX = 64;
+  private static final long LULL_MILLIS = 1_000;
+  private static final long PRELUDE_MILLIS = 5_000;
+  private static final double URGENT_PER_SECOND_MAX = 1;
+
+  private record Live(Arrival arrival, long atMillis) {}
 
   private final Lane lane;
-  private final Timers timers;
+  private final Local local;
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
+  private final Fading quietTalk;
+  private final List<Arrival> putOff = new ArrayList<>(0);
+  private final ArrayDeque<Live> prelude = new ArrayDeque<>(0);
+  private long putOffSince;
+  private long overflowedAt = Timers.LONG_AGO;
 
-  Overflow(Lane lane, Timers timers) {
+  Overflow(Lane lane, Local local) {
     this.lane = lane;
-    this.timers = timers;
+    this.local = local;
+    this.quietTalk = new Fading(local.timers, 5_000);
   }
 
   /**
    * Counts an event that is to be carried.
    *
-   * @param parcelling much is waiting to go that way already
+   * @param parcelling much is waiting to go in parcels already
+   * @param repeating this node repeats all the talk of its link
    */
-  boolean takes(Event event, boolean parcelling) {
+  Way wayFor(Event event, boolean parcelling, boolean repeating) {
+    double pace = count(event);
+    boolean isOfRush = pace > Rush.EVENTS_PER_SECOND;
+    int frames = lane.queuedBytes(Priority.LIVE) / lane.room();
+    boolean isQueued = frames > FRAMES_AHEAD_OF_PARCELS_MAX;
+    boolean overflows =
+        parcelling || (repeating && wasWithin(LULL_MILLIS))
+            ? isQueued || isOfRush
+            : frames > FRAMES_QUEUED_MAX
+                || (repeating && isQueued && pace > 2 * Rush.EVENTS_PER_SECOND);
+    if (overflows || (repeating && wasWithin(Rush.WAKE_MILLIS) && parcelling)) {
+      if (!isOfRush) quietTalk.add(1);
+      boolean isRare = repeating && !isOfRush && quietTalk.perSecond() < URGENT_PER_SECOND_MAX;
+      if ((isRare && lane.fitsWhole(event)) || isAnnouncement(event)) return Way.URGENT;
+    }
+    if (overflows) overflowedAt = local.timers.now();
+    return overflows ? Way.PARCEL : Way.LIVE;
+  }
+
+  /** The talk has been repeated as it came. */
+  void noteLive(Arrival arrival) {
+    prelude.add(new Live(arrival, local.timers.now()));
+    while (local.timers.since(prelude.element().atMillis) > PRELUDE_MILLIS) prelude.remove();
+  }
+
+  /**
+   * What went live as a heavy rush began. Its mixes stop when the parcels start, so it goes in them
+   * too, and a leaf that completes its parent's parcels lacks nothing.
+   */
+  List<Arrival> takePrelude() {
+    if (!lane.rush.isHeavy() || lane.isSlow()) return List.of();
+    List<Arrival> all = prelude.stream().map(Live::arrival).toList();
+    prelude.clear();
+    return all;
+  }
+
+  /** The home server's receipts wait for a heavy rush to ebb. Returns whether this one does. */
+  boolean putsOff(Arrival arrival) {
+    if (arrival.event().kind() != Kind.HOME_RECEIPT
+        || !arrival.cameQuickly()
+        || !lane.rush.isHeavy()
+        || putOff.size() == PUT_OFF_MAX) return false;
+    if (putOff.isEmpty()) putOffSince = local.timers.now();
+    return putOff.add(arrival);
+  }
+
+  /** What has been put off for long enough. */
+  List<Arrival> takeDue() {
+    if (lane.rush.isHeavy() && local.timers.since(putOffSince) < Rush.WAKE_MILLIS) return List.of();
+    List<Arrival> due = List.copyOf(putOff);
+    putOff.clear();
+    return due;
+  }
+
+  boolean wasWithin(long millis) {
+    return local.timers.since(overflowedAt) < millis;
+  }
+
+  /** Returns its room's events a second. */
+  private double count(Event event) {
     int room = event instanceof RoomEvent inRoom ? inRoom.roomHint() : 0;
     // Taken out and put back, so that it is the quiet rooms that are forgotten.
     Fading pace = talk.remove(room);
-    if (pace == null) pace = new Fading(timers, 1_000);
+    if (pace == null) pace = new Fading(local.timers, 1_000);
     pace.add(1);
     talk.put(room, pace);
-    int frames = lane.queuedBytes(Priority.LIVE) / lane.room();
-    if (!parcelling) return frames > FRAMES_QUEUED_MAX;
-    return frames > FRAMES_AHEAD_OF_PARCELS_MAX || pace.perSecond() > RUSH_PER_SECOND;
+    return pace.perSecond();
+  }
+
+  private boolean isAnnouncement(Event event) {
+    return event instanceof RoomEvent signed
+        && (event.kind().isPost() || event.kind() == Kind.SETTING)
+        && local.holdings.trustedEnrolments(signed.device()).stream()
+            .map(enrolment -> enrolment.badge().role())
+            .anyMatch(role -> role == Role.ORGANISER || role == Role.HOME);
   }
 }

@@ -9,6 +9,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
+import harbor.sync.lane.Rush;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
@@ -30,6 +31,9 @@ final class RepairStream implements Lane.Trailer {
 
   /** A loss of a forwarded event holds up a whole cell, which is already a hop late. */
   private static final double REDUNDANCY_FORWARDED = 0.4;
+
+  /** With so many, 99 in 100 are shown within 5 s where a tenth of the frames are lost. */
+  private static final double REDUNDANCY_GENEROUS = 0.75;
 
   /** While catch-up waits for this radio, every mix delays all of it. */
   private static final double REDUNDANCY_BUSY = 0.2;
@@ -108,7 +112,8 @@ final class RepairStream implements Lane.Trailer {
     else if (lane.isHurried() && !late) early.within(Lane.HURRIED_LINGER_MILLIS);
     else if (lane.isAfterARush()) early.within(lane.roundTripMillis() / 4);
     while (credit >= 1) mixOnCredit();
-    if (recorder.namesOwed() >= Math.min(Item.Index.NAMES_MAX, lane.room() / 5 - 2)) sendIndex();
+    if (recorder.namesOwed() >= Math.min(Item.Index.NAMES_MAX, lane.room() / 5 - 2))
+      sendFullIndex();
     if (recorder.hasUnnamed()) name.within(lane.lingerMillis());
   }
 
@@ -154,7 +159,16 @@ final class RepairStream implements Lane.Trailer {
     if (forwarded && overlapped) return redundancy.rate() * OVERLAPPED_SHARE;
     if (forwarded) return Math.max(redundancy.rate(), REDUNDANCY_FORWARDED);
     boolean heardTwice = arrival.isSecondCopy() && lane.fitsWhole(arrival.event());
-    return redundancy.rate() * (heardTwice ? EXPOSURE_OF_A_SECOND_COPY : 1);
+    double rate = Math.max(redundancy.rate(), hasAirToSpare(arrival) ? REDUNDANCY_GENEROUS : 0);
+    return rate * (heardTwice ? EXPOSURE_OF_A_SECOND_COPY : 1);
+  }
+
+  /** Fragments and long events use up that air, and a rush would fill this radio with mixes. */
+  private boolean hasAirToSpare(Arrival arrival) {
+    return lane.isBriskCrowd()
+        && lane.room() < lane.link.mtu()
+        && lane.fitsWhole(arrival.event())
+        && !lane.rush.wasSeenWithin(Rush.WAKE_MILLIS);
   }
 
   private long pauseMillis(boolean forwarded, boolean late) {
@@ -184,6 +198,12 @@ final class RepairStream implements Lane.Trailer {
     if (!recorder.hasUnnamed()) name.cancel();
     else name.within(lane.lingerMillis());
     return index;
+  }
+
+  /** Behind a queue it would get only scraps of frames, and every listener would ask for it. */
+  private void sendFullIndex() {
+    if (lane.queuedBytes(Priority.LIVE) <= lane.room() && !lane.isGivingCatchUp()) sendIndex();
+    else lane.send(Priority.CONTROL, recorder.index(lane.room(), resting));
   }
 
   private void sendIndex() {

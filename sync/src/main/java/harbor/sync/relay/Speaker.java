@@ -3,8 +3,10 @@ package harbor.sync.relay;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Item.Office;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What this node knows of one hub that it has heard: how well it hears it, and whether it works.
@@ -24,8 +26,12 @@ final class Speaker {
 
   private static final double UNCLEAR_BELOW = 0.58;
 
+  /** Below this share, the one listener costs its hub a quarter more air for all that it sends. */
+  private static final double WEAK_BELOW = 0.8;
+
   private static final double BEACONS_UNTIL_GONE = 3.5;
   private static final int COUNTS = 256;
+  private static final int PARCELS_MAX = 48;
   private static final long LEAP_MILLIS = 20_000;
 
   private static final long EXCUSE_GAP_MILLIS = 30_000;
@@ -46,6 +52,9 @@ final class Speaker {
   private final Timers timers;
   private final double guessedRate;
   private final boolean metInOffice;
+  private final Map<Integer, Integer> sharesSent = new Latest<>(PARCELS_MAX);
+  private int uncountedSent;
+  private int uncountedHeard;
   private List<Integer> firstNamed;
   private long hubSince;
   private long presentAt;
@@ -57,6 +66,11 @@ final class Speaker {
   private int framesAtCount;
   private double framesSent;
   private double framesHeard;
+
+  /** The squares of what each sample lost beyond the usual. Runs of losses make it large. */
+  private double scatter;
+
+  private boolean weak;
   private boolean clear = true;
   private boolean measuredClear;
   private boolean wasEstablished;
@@ -96,7 +110,7 @@ final class Speaker {
       unrepaired = 0;
       deafened = true;
     }
-    sample(latest.frames());
+    if (latest.office().isHub()) sample(latest.frames());
     presence = latest;
     presentAt = timers.now();
   }
@@ -117,14 +131,38 @@ final class Speaker {
     // A full channel drops frames, whatever the distance.
     boolean isFull = measuredClear && neighbour.lane.isCongested();
     if (plausible && !deafened && !isFull && timers.since(contestedAt) > LEAP_MILLIS) {
-      double kept = StrictMath.exp(-sent / FRAMES_REMEMBERED);
-      framesSent = framesSent * kept + sent;
-      framesHeard = framesHeard * kept + heard;
+      count(sent, heard);
     }
     deafened = false;
     counted = frames;
     countedAt = timers.now();
     framesAtCount = neighbour.frameCount();
+  }
+
+  /**
+   * In a rush the beacons' count wraps round between two that a far listener hears. Shares are
+   * numbered, and give the rate instead.
+   */
+  void heardOfRush(Item.Share share) {
+    skipSample();
+    int before = sharesSent.getOrDefault(share.parcel(), 0);
+    if (share.index() >= before) {
+      sharesSent.put(share.parcel(), share.index() + 1);
+      uncountedSent += share.index() + 1 - before;
+    }
+    uncountedHeard++;
+    if (uncountedSent < 2 * FRAMES_REMEMBERED) return;
+    if (!measuredClear || !neighbour.lane.isCongested()) count(uncountedSent, uncountedHeard);
+    uncountedSent = 0;
+    uncountedHeard = 0;
+  }
+
+  private void count(int sent, int heard) {
+    double kept = StrictMath.exp(-sent / FRAMES_REMEMBERED);
+    double surprise = framesSent < 1 ? 0 : heard - sent * framesHeard / framesSent;
+    scatter = scatter * kept + surprise * surprise / (1 + sent / (1 + framesSent));
+    framesSent = framesSent * kept + sent;
+    framesHeard = framesHeard * kept + heard;
   }
 
   double deliveryRate() {
@@ -139,6 +177,28 @@ final class Speaker {
             && (measuredClear
                 || framesHeard / (framesSent + FRAMES_DOUBTED) >= bestRate * CLEAR_FROM);
     wasEstablished |= isEstablished();
+  }
+
+  /**
+   * A quasi-binomial test: the link is weak if it is so many standard errors below the usual rate.
+   * It stays so until its rate has recovered.
+   */
+  void judge(double usualRate, double errors) {
+    double rate = framesSent < 1 ? 1 : framesHeard / framesSent;
+    if (rate >= WEAK_BELOW * usualRate) {
+      weak = false;
+    } else {
+      double dispersion = Math.max(1, scatter / (framesSent * rate * (1 - rate)));
+      weak |=
+          rate
+              < usualRate
+                  - errors * Math.sqrt(dispersion * usualRate * (1 - usualRate) / framesSent);
+    }
+  }
+
+  /** Whether it is surely heard much worse than the neighbours hear their hubs. */
+  boolean isWeak() {
+    return weak;
   }
 
   /** Whether it is heard nearly as well as this node hears anyone. */
@@ -185,6 +245,10 @@ final class Speaker {
   /** Whether it named the landmark when it took office, and so is a way to it and no rival. */
   boolean tookOfficeFor(int other) {
     return office() != Office.HUB && firstNamed.contains(other);
+  }
+
+  long servedMillis() {
+    return timers.since(hubSince);
   }
 
   boolean names(int other) {

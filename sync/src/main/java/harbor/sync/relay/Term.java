@@ -114,13 +114,21 @@ final class Term {
     Set<Speaker> substitutes = substitutes();
     // Lost frames would pass for consent.
 
-    if (substitutes.isEmpty() || (lane.isCongested() && hasOwnLeaves()) || lane.isBusy()) {
+    if (substitutes.isEmpty()
+        || (lane.isCongested() && hasOwnLeaves())
+        || lane.isBusy()
+        || isRelayingRush()) {
       noticeEndsAt = Timers.NEVER;
     } else if (noticeEndsAt == Timers.NEVER && isTimeToTry(substitutes)) {
       substitutesTried = substitutes;
       noticeEndsAt = local.timers.now() + NOTICE_ROUND_TRIPS * lane.roundTripMillis() + 1_000;
     }
     return local.timers.now() >= noticeEndsAt;
+  }
+
+  /** Leaves that lose their hub now would have to complete the parcels of one further away. */
+  private boolean isRelayingRush() {
+    return lane.rush.isHeavy() && !lane.isCongested() && !election.keepsSpares();
   }
 
   private boolean hasLostToRival() {
@@ -158,14 +166,23 @@ final class Term {
   }
 
   private boolean canTakeOver(Speaker hub) {
-    if (!hub.isProved() || !hub.isEstablished()) return false;
+    if (!hub.isProved() || !hub.isEstablished() || !hubs.suffices(hub)) return false;
     return switch (hub.office()) {
       case HUB -> true;
       // Of two that could each leave the work to the other, one must stay.
       case LEAVING_HUB -> Landmarks.outranks(hub.neighbour.device, local.self());
-      case NEW_HUB -> election.isPassing() || isFeeder(hub);
+      case NEW_HUB -> election.isPassing() || isFeeder(hub) || standsStill(hub);
       default -> false;
     };
+  }
+
+  /** A crowd that has just sat down elects too many, and each would repeat all of a rush. */
+  private boolean standsStill(Speaker hub) {
+    return !election.keepsSpares()
+        && !lane.isHurried()
+        && hub.servedMillis() > SETTLED_MILLIS / 4
+        && hubs.leftBehindCount() == 0
+        && hubs.where(each -> each.office() == Office.PASSING_HUB).isEmpty();
   }
 
   private boolean isTimeToTry(Set<Speaker> substitutes) {

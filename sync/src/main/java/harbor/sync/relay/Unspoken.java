@@ -38,11 +38,14 @@ final class Unspoken {
   private final Timers timers;
   private final ArrayDeque<Heard> heard = new ArrayDeque<>();
   private final ArrayDeque<Sent> own = new ArrayDeque<>(0);
+  private final Timers.Alarm check;
+  private @Nullable Neighbour hub;
 
   Unspoken(Lane lane, Listener listener, Timers timers) {
     this.listener = listener;
     this.lane = lane;
     this.timers = timers;
+    this.check = timers.alarm(this::repeatWhatIsOwed);
   }
 
   void heard(Event event) {
@@ -63,7 +66,17 @@ final class Unspoken {
       int hint = heard.remove().hint();
       if (!lane.ledger.wasSpokenOf(hint)) lane.offers.add(hint, Item.Tone.LIVE, 0);
     }
+    this.hub = hub;
     if (hub == null) own.clear();
+    repeatWhatIsOwed();
+  }
+
+  /** The parent has named its latest events. They are on its transcript once the frame is read. */
+  void heardIndex() {
+    if (!own.isEmpty()) check.within(0);
+  }
+
+  private void repeatWhatIsOwed() {
     if (hub == null || own.isEmpty()) return;
     Transcript transcript = listener.transcriptOf(hub);
     if (transcript != null && !transcript.isAllNamed()) return;

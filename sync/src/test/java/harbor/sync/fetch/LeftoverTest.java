@@ -12,7 +12,7 @@ import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Link;
 import org.junit.jupiter.api.Test;
 
-/** How often a hub broadcasts a short event that it volunteers outside any parcel. */
+/** How often a hub broadcasts a short event that it volunteers without company. */
 class LeftoverTest {
   private final Bench bench = new Bench();
   private final Tap tap = new Tap(Link.Medium.BLUETOOTH, Link.Mode.BROADCAST, 244);
@@ -28,16 +28,22 @@ class LeftoverTest {
     assertThat(tap.sent(Item.Share.class)).isNotEmpty();
 
     volunteer(1);
-    assertThat(tap.sent(Item.Slice.class)).hasSize(3);
+    assertThreeSharesOfWhichAnyOneDoes();
   }
 
   @Test
-  void longAfterTheParcelItGoesTwice() {
+  void longAfterTheParcelItDoesToo() {
     volunteer(30);
     bench.pass(15_000);
 
     volunteer(1);
-    assertThat(tap.sent(Item.Slice.class)).hasSize(2);
+    assertThreeSharesOfWhichAnyOneDoes();
+  }
+
+  private void assertThreeSharesOfWhichAnyOneDoes() {
+    assertThat(tap.sent(Item.Share.class)).hasSize(3).allMatch(share -> share.size() == 1);
+    assertThat(tap.sent(Item.Slice.class)).isEmpty();
+    assertThat(tap.sent(Item.Have.class)).hasSize(1);
   }
 
   private void volunteer(int count) {

@@ -8,6 +8,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.Bench;
 import harbor.sync.Samples;
+import harbor.sync.Stands;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
@@ -16,22 +17,21 @@ import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** How rooms that nobody there has joined reach the phones of a crowd. This node has two peers. */
+/** How a backlog reaches the phones of a crowd. This node has two peers. */
 class CrowdedFeedTest {
   private static final EventId WANTED = new EventId(1L << 32, 0, 0);
-  private static final EventId CARRIED = new EventId(2L << 32, 0, 0);
 
-  /** One peer's share of the air, among twenty radios. */
+  /** The least that one peer must get of a free channel, among twenty radios. */
   private static final int SHARE_BYTES_PER_SECOND = 1_250;
 
   private final Bench bench = new Bench();
@@ -41,9 +41,12 @@ class CrowdedFeedTest {
   private final Partner first = mesh.add(bench.lane(radio, 1, channel));
   private final Partner second = mesh.add(bench.lane(radio, 2, channel));
   private int radiosInRange = 20;
-  private OptionalInt partition = OptionalInt.of(1);
-  private Link.Reliance reliance = Link.Reliance.USUAL;
+  private final OptionalInt partition = OptionalInt.of(1);
+
   private boolean lossless = true;
+  private boolean answersPings;
+  private Link.Reliance reliance = Link.Reliance.USUAL;
+  private int pathMillis;
   private int clock;
   private int sentBytes;
   private int answeredBytes;
@@ -51,21 +54,14 @@ class CrowdedFeedTest {
   @Test
   void aChildGetsItsWholeShare() {
     oweABacklog();
-    assertThat(bytesPerSecond(60, 0))
-        .isBetween(SHARE_BYTES_PER_SECOND * 97 / 100, SHARE_BYTES_PER_SECOND * 103 / 100);
-  }
-
-  @Test
-  void oneWantedEventHoldsUpTheRestOnlyBriefly() {
-    oweABacklog();
-    first.queue.owe(store(WANTED), true);
-    assertThat(bytesPerSecond(10, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
+    assertThat(bytesPerSecond(60, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND * 97 / 100);
   }
 
   @Test
   void endlessAnswersToOnePeerDoNotStopWhatAnotherWants() {
     radiosInRange = 2;
-    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    hear(first, Stands.CHILD);
+    hear(first, Stands.rooms(List.of(WANTED.hint())));
     bytesPerSecond(30, 0);
     bytesPerSecond(10, 400);
     assertThat(channel.isFull()).isTrue();
@@ -89,7 +85,8 @@ class CrowdedFeedTest {
 
   private void talkOnACongestedChannel() {
     radiosInRange = 2;
-    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    hear(first, Stands.CHILD);
+    hear(first, Stands.rooms(List.of(WANTED.hint())));
     bytesPerSecond(30, 0);
     bytesPerSecond(20, 1_900);
     assertThat(channel.isCongested()).isTrue();
@@ -148,6 +145,7 @@ class CrowdedFeedTest {
   void aSlightlyLongerPathDoesNotHoldTheBacklogForGood() {
     oweABacklog();
     bytesPerSecond(90, 400);
+    topUp();
     assertThat(bytesPerSecond(30, 400)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
   }
 
@@ -156,16 +154,16 @@ class CrowdedFeedTest {
   void aMuchLongerPathDoesNotHoldTheBacklogForGood() {
     oweABacklog();
     bytesPerSecond(120, 1_000);
+    topUp();
     assertThat(bytesPerSecond(30, 1_000)).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
   }
 
   @Test
-  @ExpectedToFail("A run of quick frames is taken for the end of the jitter")
   void jitterDoesNotHoldTheBacklogAgainAndAgain() {
     oweABacklog();
     Random random = new Random(1);
     for (int minute = 0; minute < 20; minute++) {
-      for (int i = 0; i < 700; i++) first.queue.owe(store(CARRIED), true);
+      for (int i = 0; i < 700; i++) first.queue.owe(store(WANTED), true);
       sentBytes = 0;
       for (int step = 0; step < 60; step++) {
         stamp(random.nextBoolean() ? first : second, random.nextInt(1_500));
@@ -177,44 +175,28 @@ class CrowdedFeedTest {
   }
 
   @Test
-  void aPocketedPhoneThatSightsFewOfTheCrowdComparesByRoomWhenItsFeederDoes() {
-    radiosInRange = 10;
-    partition = OptionalInt.empty();
-    hear(first, new Item.Stand(1, 0, Item.Role.NONE, false, List.of()));
-    hear(second, new Item.Stand(1, 1, Item.Role.NONE, false, List.of()));
+  void aListenerWhosePeersLackItsRoomLooksForMoreForAWhile() {
     bench.pass(5_000);
-    mesh.spread(new Arrival(store(WANTED), speak(first), false, false, 1));
-
-    hear(second, new Item.Behind());
-    assertThat(mesh.isFlooded()).isFalse();
-    hear(first, new Item.Behind());
-    assertThat(mesh.isFlooded()).isTrue();
-
-    // A feeder that brings nothing cannot keep it from comparing everything with the other peer.
-    for (int round = 0; round < 20; round++) {
-      hear(first, new Item.Behind());
-      bench.pass(6_000);
-    }
-    assertThat(mesh.isFlooded()).isFalse();
-  }
-
-  @Test
-  void aListenerThatIsFarBehindItsHubLooksForMorePeersForAWhile() {
-    bench.pass(5_000);
-    hear(first, new Item.Behind());
-    mesh.heardCount(bench.broadcastLane(), 1_000);
+    mesh.seekPeers();
     bench.pass(2_000);
     assertThat(reliance).isEqualTo(Link.Reliance.MORE_CONNECTIONS);
     bench.pass(65_000);
     assertThat(reliance).isEqualTo(Link.Reliance.USUAL);
   }
 
+  private void topUp() {
+    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
+  }
+
   /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
   private void oweABacklog() {
-    hear(first, new Item.Stand(1, 1, Item.Role.FEEDER, false, List.of(WANTED.hint())));
+    answersPings = true;
+    hear(first, Stands.CHILD);
+    hear(first, Stands.rooms(List.of(WANTED.hint())));
     bench.pass(5_000);
-    for (int i = 0; i < 3_000; i++) first.queue.owe(store(CARRIED), true);
+    topUp();
     bytesPerSecond(30, 0);
+    topUp();
   }
 
   /** What is sent while every frame comes so much later than at first. */
@@ -228,7 +210,17 @@ class CrowdedFeedTest {
     return sentBytes / seconds;
   }
 
+  /** A lane whose pings all go unanswered slows down by itself, whatever the channel does. */
+  private void answer(Item.Ping ping, Partner peer) {
+    if (answersPings)
+      bench
+          .timers
+          .alarm(() -> peer.lane.pong(ping.serial(), speak(peer)))
+          .after(300 + 2L * pathMillis);
+  }
+
   private void stamp(Partner from, int delayMillis) {
+    pathMillis = delayMillis;
     speak(from, new Item.Pulse(Math.floorMod((bench.timers.now() - delayMillis) / 32, 256)));
   }
 
@@ -297,6 +289,11 @@ class CrowdedFeedTest {
     }
 
     @Override
+    public void setReliance(Reliance now) {
+      reliance = now;
+    }
+
+    @Override
     public int radiosInRange() {
       return radiosInRange;
     }
@@ -307,14 +304,10 @@ class CrowdedFeedTest {
     }
 
     @Override
-    public void setReliance(Reliance now) {
-      reliance = now;
-    }
-
-    @Override
     public void send(long peer, byte[] frame) {
       for (Item item : Frame.decode(frame).items())
         if (item instanceof Item.Slice slice) sentBytes += slice.bytes().length;
+        else if (item instanceof Item.Ping ping) answer(ping, peer == 1 ? first : second);
     }
   }
 
@@ -331,8 +324,8 @@ class CrowdedFeedTest {
     }
 
     @Override
-    public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-      return false;
+    public Demand wantedBelow(Link.Medium medium) {
+      return new Demand();
     }
 
     @Override

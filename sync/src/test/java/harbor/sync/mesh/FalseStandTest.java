@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harbor.room.event.Event;
 import harbor.sync.Rig;
 import harbor.sync.Samples;
+import harbor.sync.Stands;
 import harbor.sync.Tap;
+import harbor.sync.frame.AirPlan;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
@@ -15,9 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** Ana is on the internet, and Ben, on a Bluetooth connection, says whatever he likes. */
 class FalseStandTest {
-  private static final Item.Stand GREEDY = new Item.Stand(0, 1, Item.Role.FEEDER, true, List.of());
+  private static final Item.Stand GREEDY = Stands.CHILD;
 
-  private static final int OWN_BASIN = Item.Partition.ofNetwork(Item.Presence.INTERNET).name();
+  private static final int OWN_ROOT = Item.Partition.ofNetwork(Item.Presence.INTERNET).name();
 
   private final Rig rig = new Rig(Samples.ANA, List.of());
   private final Tap radio = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244);
@@ -51,7 +53,7 @@ class FalseStandTest {
   @Test
   void aStandThatKeepsChangingIsAnsweredEverMoreRarely() {
     for (int i = 0; i < 600; i++)
-      say(new Item.Stand(i % 2 == 0 ? 77 : OWN_BASIN, 0, Item.Role.NONE, false, List.of()), 500);
+      say(Stands.well(i % 2 == 0 ? 77 : OWN_ROOT, AirPlan.LISTENERS_FEED), 500);
     assertThat(radio.sent(Item.Stand.class)).hasSizeBetween(10, 100);
   }
 
@@ -63,7 +65,7 @@ class FalseStandTest {
 
   private void say(Item.Stand stand, long millis) {
     rig.hear(stream, Samples.HOME, new Item.Ping(null, 0));
-    rig.hear(radio, Samples.BEN, stand);
+    rig.hear(radio, Samples.BEN, stand, Stands.ALL_ROOMS);
     rig.pass(millis);
   }
 }

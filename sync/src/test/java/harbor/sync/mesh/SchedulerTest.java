@@ -8,6 +8,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.sync.Bench;
 import harbor.sync.Samples;
+import harbor.sync.Stands;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
@@ -15,11 +16,11 @@ import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
 import harbor.sync.link.Attachments;
+import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -63,19 +64,18 @@ class SchedulerTest {
   }
 
   @Test
-  void whatOnePeerWantsGoesBeforeWhatAnotherOnlyCarries() {
-    List<Event> carried = owe(first, CARRIED, 20);
+  void aPeerIsNeverSentTheBacklogOfARoomThatItDoesNotWant() {
+    owe(first, CARRIED, 20);
     List<Event> wanted = owe(second, WANTED, 20);
-    passUntilSent(40);
-    assertThat(sent.subList(0, 20)).extracting(Sent::event).isEqualTo(wanted);
-    assertThat(sentTo(first)).isEqualTo(carried);
+    bench.pass(600_000);
+    assertThat(sent).extracting(Sent::event).isEqualTo(wanted);
   }
 
   @Test
-  void aRoomThatThePeerJoinsMovesAhead() {
+  void aRoomThatThePeerJoinsDoesNotWaitBehindAnother() {
     owe(first, WANTED, 60);
-    List<Event> joined = owe(first, CARRIED, 10);
     want(first, CARRIED);
+    List<Event> joined = owe(first, CARRIED, 10);
     passUntilSent(20);
     assertThat(sentTo(first)).containsAll(joined);
   }
@@ -90,14 +90,30 @@ class SchedulerTest {
   }
 
   @Test
-  void aHoldStopsOnlyWhatIsCarriedAndEndsByItself() {
-    mesh.scheduler.holdSpare();
-    Event carried = talk(first, CARRIED);
-    List<Event> wanted = owe(first, WANTED, 1);
-    bench.pass(3_000);
-    assertThat(sentTo(first)).isEqualTo(wanted);
+  void otherRoomsTalkGoesOnlyWhileNothingWantedWaitsAndIsNeverOwed() {
+    List<Event> wanted = owe(first, WANTED, 20);
+    talk(first, CARRIED);
     bench.pass(120_000);
+    assertThat(sentTo(first)).isEqualTo(wanted);
+    Event carried = talk(first, CARRIED);
+    bench.pass(500);
     assertThat(sentTo(first)).endsWith(carried);
+  }
+
+  @Test
+  void inACrowdOtherRoomsTalkIsSentOnlyWhileAllOfItFitsASmallShare() {
+    radiosInRange = 100;
+    for (int i = 0; i < 50; i++) {
+      talk(first, CARRIED);
+      bench.pass(4_000);
+    }
+    assertThat(sentTo(first)).hasSize(50);
+    for (int i = 0; i < 400; i++) {
+      talk(first, CARRIED);
+      bench.pass(500);
+    }
+    bench.pass(600_000);
+    assertThat(sentTo(first)).hasSizeLessThan(65);
   }
 
   @Test
@@ -133,32 +149,26 @@ class SchedulerTest {
   }
 
   @Test
-  void afterARushInAJammedCrowdCatchUpKeepsASmallShareAndIsQuickAgainAMinuteLater() {
+  void inAJammedCrowdCatchUpKeepsASmallShareAndIsQuickAgainAMinuteLater() {
     radiosInRange = 100;
-    List<Event> asked = new ArrayList<>();
-    while (asked.size() < 30) asked.add(store(message(WANTED), true));
-    for (int i = 0; i < 30; i++)
-      mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
     for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
-    List<Integer> hints = asked.stream().map(event -> event.id().hint()).toList();
-    assertThat(first.takesOn(new Item.Want(null, hints, List.of(), true, Item.Manner.PLAIN)))
-        .isTrue();
+    List<Event> owed = owe(first, WANTED, 30);
     for (int second = 0; second < 60; second++) {
       mesh.overheardQueue(1_000);
       bench.pass(1_000);
       if (second == 20) assertThat(sentTo(first)).hasSizeBetween(10, 22);
     }
-    assertThat(sentTo(first)).isEqualTo(asked);
+    assertThat(sentTo(first)).isEqualTo(owed);
 
     bench.pass(60_000);
-    assertThat(mesh.scheduler.airShare.isShort()).isFalse();
+    owe(first, WANTED, 30);
+    bench.pass(10_000);
+    assertThat(sentTo(first)).hasSize(60);
   }
 
   @Test
   void lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot() {
     radiosInRange = 100;
-    for (int i = 0; i < 30; i++)
-      mesh.basin.note(new Arrival(message(CARRIED), null, false, false, 0));
     for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
     Lane air = bench.broadcastLane();
     bench.local.ages.keepTimeBy(millis -> true);
@@ -190,8 +200,8 @@ class SchedulerTest {
   }
 
   private void want(Partner partner, EventId room) {
-    partner.heard(
-        new Item.Stand(0, 1, Item.Role.FEEDER, false, List.of(room.hint())), speak(partner));
+    partner.heard(Stands.CHILD, speak(partner));
+    partner.heard(Stands.rooms(List.of(room.hint())), speak(partner));
   }
 
   private Neighbour speak(Partner partner) {
@@ -286,8 +296,8 @@ class SchedulerTest {
     }
 
     @Override
-    public boolean addRoomsWantedBelow(Link.Medium medium, Set<Integer> rooms) {
-      return false;
+    public Demand wantedBelow(Link.Medium medium) {
+      return new Demand();
     }
 
     @Override

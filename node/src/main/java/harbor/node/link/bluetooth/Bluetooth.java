@@ -39,6 +39,7 @@ public final class Bluetooth {
   private @Nullable On on;
   private Power power = Power.SCREEN_ON;
   private OptionalInt partition = OptionalInt.empty();
+  private OptionalInt depth = OptionalInt.empty();
   private long peersNumbered;
   private volatile Link.Reliance reliance = Link.Reliance.USUAL;
   private volatile int neighbours;
@@ -79,11 +80,11 @@ public final class Bluetooth {
   public void tick() {
     if (on == null) return;
     on.neighbourhood.setPartition(partition);
-    boolean listens =
-        on.broadcasts && power.listens() && reliance != Link.Reliance.CONNECTIONS_ONLY;
-    on.neighbourhood.tick(listens, neighboursWanted(on), now());
+    on.neighbourhood.setDepth(depth);
+    boolean listens = on.broadcasts && power.listens() && reliance != Link.Reliance.TREE_ONLY;
+    on.neighbourhood.tick(listens && reliance != Link.Reliance.TREE, neighboursWanted(on), now());
     radiosInRange = on.neighbourhood.sightedLately();
-    on.duty.tick(on.neighbourhood, power, now());
+    on.duty.tick(on.neighbourhood, listens, power, now());
     on.broadcaster.tick(now());
     broadcastBytesPerSecond = on.broadcaster.bytesPerSecondMax();
   }
@@ -163,6 +164,11 @@ public final class Bluetooth {
     }
 
     @Override
+    public void setInTree(long peer, boolean inTree) {
+      radioThread.execute(() -> ifOn(it -> it.neighbourhood.setInTree(peer, inTree)));
+    }
+
+    @Override
     public boolean isLossless() {
       return mode == Mode.UNICAST;
     }
@@ -175,6 +181,11 @@ public final class Bluetooth {
     @Override
     public void setPartition(OptionalInt name) {
       radioThread.execute(() -> partition = name);
+    }
+
+    @Override
+    public void setDepth(OptionalInt now) {
+      radioThread.execute(() -> depth = now);
     }
 
     @Override

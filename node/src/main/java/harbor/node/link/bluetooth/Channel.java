@@ -17,6 +17,8 @@ final class Channel {
   /** Only greetings count: a connection that has lost bytes yields frames, but none of those. */
   static final long SILENCE_MILLIS = 20_000;
 
+  private static final long SIGN_OF_LIFE_MILLIS = 8_000;
+
   /** Ten of the rarest advertisements. */
   private static final long OUT_OF_SIGHT_MILLIS = 40_000;
 
@@ -27,6 +29,9 @@ final class Channel {
 
   /** Whom we dialled; null if the other end did. */
   final @Nullable Presence dialled;
+
+  /** Whether talk takes this connection. */
+  boolean inTree;
 
   private final Framer framer = new Framer();
   private @Nullable Greeting heard;
@@ -90,11 +95,18 @@ final class Channel {
   void greet(int tag, Greeting greeting, long nowMillis) {
     if (!open) return;
     if (isInReserve() && greeting.asksTheSameAs(Objects.requireNonNull(told))) return;
-    if (greeting.equals(told) && nowMillis - toldAtMillis < SILENCE_MILLIS / 3) return;
+    if (!isNews(greeting) && nowMillis - toldAtMillis < SIGN_OF_LIFE_MILLIS) return;
     told = greeting;
     toldAtMillis = nowMillis;
     framer.greet(greeting.encode(tag));
     write(nowMillis);
+  }
+
+  /** A new beat is urgent only for a neighbour that hears it here first. */
+  private boolean isNews(Greeting greeting) {
+    if (told == null || heard == null || heard.leansOnYou()) return !greeting.equals(told);
+    return !greeting.asksTheSameAs(told)
+        || !greeting.presence().withoutBeat().equals(told.presence().withoutBeat());
   }
 
   void send(byte[] frame, long nowMillis) {

@@ -39,6 +39,9 @@ final class Matchmaker {
   private static final int WEAK_DBM = -88;
   private static final int LISTENERS_COMPARED = 8;
 
+  /** Only a few, or a whole crowd would dial the one gateway. */
+  private static final int DEPTHS_COMPARED = 4;
+
   /** A phone two hops from a listener dials one that has room about once in this time. */
   private static final long SHORTCUT_MEAN_MILLIS = 10_000;
 
@@ -134,7 +137,8 @@ final class Matchmaker {
     List<Channel> candidates = new ArrayList<>(neighbours.subList(ELDERS, neighbours.size() - 1));
     Collections.shuffle(candidates, random);
     Comparator<Channel> bySpareness =
-        Comparator.comparing(each -> each.peer != source && !each.greeting().leansOnYou());
+        Comparator.<Channel, Boolean>comparing(each -> !each.inTree)
+            .thenComparing(each -> each.peer != source && !each.greeting().leansOnYou());
     return Collections.max(
         candidates,
         bySpareness
@@ -157,11 +161,16 @@ final class Matchmaker {
     candidates = preferring(candidates, each -> each.presence().hops() <= 1);
     candidates = preferring(candidates, each -> each.presence().isListener());
     if (candidates.isEmpty()) return null;
+    boolean knowsDepths = !those(candidates, each -> each.presence().nearness() > 0).isEmpty();
     Sighting best = candidates.get(random.nextInt(candidates.size()));
     // A near listener stays in range longer. Between others, far links keep paths short.
     for (int i = 1; i < LISTENERS_COMPARED && best.presence().isListener(); i++) {
       Sighting other = candidates.get(random.nextInt(candidates.size()));
       if (other.signalDbm() > best.signalDbm()) best = other;
+    }
+    for (int i = 1; i < DEPTHS_COMPARED && knowsDepths; i++) {
+      Sighting other = candidates.get(random.nextInt(candidates.size()));
+      if (other.presence().nearness() > best.presence().nearness()) best = other;
     }
     return best;
   }

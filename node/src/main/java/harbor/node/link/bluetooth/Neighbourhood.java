@@ -54,6 +54,7 @@ final class Neighbourhood {
   private int intervalMillis;
   private boolean listener;
   private int wanted;
+  private int nearness;
   private long changedAtMillis;
 
   Neighbourhood(
@@ -77,8 +78,8 @@ final class Neighbourhood {
     return neighbours.size();
   }
 
-  boolean isListener() {
-    return listener;
+  void setInTree(long peer, boolean inTree) {
+    for (Channel each : neighbours) if (each.peer == peer) each.inTree = inTree;
   }
 
   int inSight() {
@@ -116,10 +117,14 @@ final class Neighbourhood {
     name.tick(nowMillis);
     sightings.forgetOld(nowMillis);
     Presence presence = presence(nowMillis);
-    advertise(presence.asAdvertised(partitions.markAt(presence.beat())));
+    advertise(presence.asAdvertised(listener ? partitions.markAt(presence.beat()) : nearness));
     for (Channel each : channels.values()) greet(each, nowMillis);
     if (matchmaker.isShort(presence, wanted, neighbours, nowMillis)) changedAtMillis = nowMillis;
     if (dialling == null && channels.size() < CONNECTIONS_MAX) dial(presence, nowMillis);
+  }
+
+  void setDepth(OptionalInt depth) {
+    nearness = Presence.nearnessAt(depth);
   }
 
   void setPartition(OptionalInt name) {
@@ -151,7 +156,8 @@ final class Neighbourhood {
     if (presence == null || presence.phone() == self) return;
     sightings.add(new Sighting(address, presence, signalDbm, nowMillis));
     if (!listener) return;
-    if (partitions.sighted(presence, nowMillis)) observer.sightedOtherPartition();
+    if (presence.isListener() && partitions.sighted(presence, nowMillis))
+      observer.sightedOtherPartition();
     if (presence.isListener())
       name.heard(MeshName.NOBODY, presence.mesh(), presence.beat(), nowMillis);
     for (Channel each : neighbours)

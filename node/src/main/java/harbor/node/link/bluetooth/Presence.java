@@ -2,6 +2,7 @@ package harbor.node.link.bluetooth;
 
 import harbor.room.identity.Venue;
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param beat the latest that it has heard of that leader, modulo 2^16
  * @param settled whether the mesh has had that name for long enough to mean something
  * @param hops connections between it and the nearest listener, up to {@link #FAR}
- * @param mark in a listener's advertisement, see {@link PartitionWatch}; else 0
+ * @param mark in a listener's advertisement, see {@link PartitionWatch}; in another's, its {@link
+ *     #nearness}; else 0
  */
 record Presence(
     int phone, int mesh, short beat, boolean settled, int hops, int neighbours, int mark) {
@@ -64,6 +66,23 @@ record Presence(
     return out.putShort(beat).put((byte) bits).array();
   }
 
+  /**
+   * @param depth in a tree that leads to a server
+   */
+  static int nearnessAt(OptionalInt depth) {
+    if (!depth.isPresent()) return 0;
+    return depth.getAsInt() == 0 ? 3 : depth.getAsInt() <= 2 ? 2 : 1;
+  }
+
+  /** How near to a server it says it is, from 0 to 3. */
+  int nearness() {
+    return isListener() ? 0 : mark;
+  }
+
+  Presence withoutBeat() {
+    return new Presence(phone, mesh, (short) 0, settled, hops, neighbours, mark);
+  }
+
   boolean isListener() {
     return hops == 0;
   }
@@ -71,6 +90,6 @@ record Presence(
   /** Only listeners take beats from advertisements, so others need not advertise each new one. */
   Presence asAdvertised(int mark) {
     if (isListener()) return new Presence(phone, mesh, beat, settled, hops, neighbours, mark);
-    return new Presence(phone, mesh, (short) 0, settled, hops, neighbours);
+    return new Presence(phone, mesh, (short) 0, settled, hops, neighbours, mark);
   }
 }

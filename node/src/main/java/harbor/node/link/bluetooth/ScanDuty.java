@@ -33,9 +33,9 @@ final class ScanDuty {
     this.inCompanyAtMillis = nowMillis;
   }
 
-  void tick(Neighbourhood around, Power power, long nowMillis) {
+  void tick(Neighbourhood around, boolean listens, Power power, long nowMillis) {
     if (!around.isAlone()) inCompanyAtMillis = nowMillis;
-    Duty wanted = wanted(around, power, nowMillis);
+    Duty wanted = wanted(around, listens, power, nowMillis);
     if (wanted == duty) return;
     boolean scans = duty != null && duty != Duty.OFF;
     if (scans && nowMillis - changedAtMillis < CHANGE_EVERY_MILLIS) return;
@@ -44,13 +44,13 @@ final class ScanDuty {
     radio.scan(wanted);
   }
 
-  private Duty wanted(Neighbourhood around, Power power, long nowMillis) {
+  private Duty wanted(Neighbourhood around, boolean listens, Power power, long nowMillis) {
     if (power == Power.MAINS) return Duty.FULL;
     if (around.isAlone()) {
       if (nowMillis - inCompanyAtMillis >= SEARCH_MILLIS) return Duty.LOW;
       return power.listens() ? Duty.FULL : Duty.MEDIUM;
     }
-    if (around.isListener()) return Duty.FULL;
+    if (listens) return Duty.FULL;
     if (power.listens() || around.millisUnchanged(nowMillis) < STILL_AFTER_MILLIS) return Duty.LOW;
     long lastedMillis = nowMillis - changedAtMillis;
     if (duty == Duty.OFF) return lastedMillis < LOOK_EVERY_MILLIS ? Duty.OFF : Duty.LOW;

@@ -1,0 +1,68 @@
+package harbor.node.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.event.Body;
+import harbor.room.event.Device;
+import harbor.room.event.Event;
+import harbor.room.event.Notary;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import harbor.room.identity.Venue;
+import harbor.room.identity.VerifyingKey;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that starts empty on the third day. The line's round trip is 80 ms. */
+class NewGatewayTest {
+  private static final int PEOPLE = 1_000;
+  private static final int EVENTS_EACH = 70;
+
+  private final Conference venue = new Conference(1);
+  private final Peer home = venue.home();
+
+  @Test
+  void itGetsThousandsOfEventsASecondAndGivesWhatOnlyItHas() {
+    fillHome();
+    Peer gateway = venue.gateway("gateway");
+    gateway.act(new Action.Join());
+    Event offline = gateway.post("Said before the line was up");
+    int held = home.replica().status().eventsHeld();
+
+    venue.internet.connect(gateway);
+
+    long startMillis = venue.steadyMillis();
+    venue.within(300_000, () -> gateway.replica().status().eventsHeld() > held);
+    assertThat(venue.steadyMillis() - startMillis).isLessThan(20_000);
+    venue.within(30_000, () -> home.holds(offline));
+    venue.awaitAgreement(gateway, home);
+  }
+
+  private void fillHome() {
+    Notary trusting =
+        new Notary() {
+          @Override
+          public boolean isSignedBy(Event event, Venue where, VerifyingKey key) {
+            return true;
+          }
+        };
+    History history =
+        new History(home.device.venue(), home.disk.events(), trusting, new History.Observer() {});
+    RawEvents raw = new RawEvents(venue.creation.id());
+    long yesterday = venue.wallMillis() - 86_400_000;
+    for (int person = 0; person < PEOPLE; person++) {
+      Device author = venue.enrol("guest", Role.ATTENDEE);
+      history.add(author.enrolment());
+      RoomEvent last = null;
+      for (long i = 0; i < EVENTS_EACH; i++) {
+        Body body = i == 0 ? new Body.Join(null) : new Body.Message("Line " + i);
+        long clock = yesterday + 100 * (i * PEOPLE + person);
+        last = raw.sign(author, last, clock, clock, body);
+        history.add(last);
+      }
+    }
+    home.disk.commit();
+    home.restart();
+  }
+}

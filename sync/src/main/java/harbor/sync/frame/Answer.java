@@ -1,0 +1,84 @@
+package harbor.sync.frame;
+
+import harbor.room.window.PageEnd;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a holder says to a {@link Question}. It travels in the parts of an {@link Item.Reply}.
+ *
+ * @param whole the holder keeps the topic, and knows of nothing in it that it lacks
+ * @param count how many events it holds in the range that was compared
+ * @param needs what the named events cannot be checked or placed without
+ * @param names the events that the form speaks of
+ * @param lacks the asker's events that the holder lacks, if the form is a difference
+ * @param from where a listing starts. It runs to the end of the range
+ * @param end where a page ends
+ */
+public record Answer(
+    Form form,
+    boolean whole,
+    int count,
+    List<Integer> needs,
+    List<Integer> names,
+    List<Integer> lacks,
+    long from,
+    @Nullable PageEnd end) {
+  public static final int HINTS_MAX = 4_096;
+
+  /** The ordinal is sent. */
+  public enum Form {
+    /** There is no difference, or nothing to say. */
+    SAME,
+    /** The holder cannot name what was asked for. */
+    UNKNOWN,
+    /** The names are exactly what the asker lacks. */
+    DIFFERENCE,
+    /** The names are all that the holder has from some place on. */
+    LISTING,
+    PAGE
+  }
+
+  public static Answer bare(Form form, boolean whole, int count) {
+    return new Answer(form, whole, count, List.of(), List.of(), List.of(), 0, null);
+  }
+
+  /**
+   * @throws Malformed with the reason
+   */
+  public static Answer decode(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    Form form = in.choice(Form.values());
+    boolean whole = in.bool();
+    int count = in.varint();
+    Answer answer =
+        isBare(form)
+            ? bare(form, whole, count)
+            : new Answer(
+                form,
+                whole,
+                count,
+                Fields.hints(in),
+                Fields.hints(in),
+                Fields.hints(in),
+                form == Form.LISTING ? Fields.range(0, in).from() : 0,
+                form == Form.PAGE ? PageEnd.read(in) : null);
+    in.expectEnd();
+    return answer;
+  }
+
+  public byte[] encode() {
+    WireWriter out = new WireWriter().u8(form.ordinal()).bool(whole).varint(count);
+    if (isBare(form)) return out.toBytes();
+    for (List<Integer> hints : List.of(needs, names, lacks)) Fields.hints(hints, out);
+    if (form == Form.LISTING) Fields.range(0, new Range(from, Long.MAX_VALUE), out);
+    if (end != null) end.write(out);
+    return out.toBytes();
+  }
+
+  private static boolean isBare(Form form) {
+    return form == Form.SAME || form == Form.UNKNOWN;
+  }
+}

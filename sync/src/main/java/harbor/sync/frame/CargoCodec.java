@@ -1,0 +1,74 @@
+package harbor.sync.frame;
+
+import harbor.room.identity.DeviceId;
+import harbor.room.wire.Flaw;
+import harbor.room.wire.Malformed;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The extensions by which events that no server has find their way to one. */
+final class CargoCodec {
+  private static final int MANIFEST = 20;
+  private static final int OFFER = 21;
+  private static final int DELIVERED = 22;
+  private static final int AWAITED = 19;
+
+  private static final int NAMES_DEVICE = 0x80;
+  private static final int CUT_OFF = 1;
+  private static final int REPLY = 2;
+
+  private CargoCodec() {}
+
+  static boolean knows(int kind) {
+    return kind >= AWAITED && kind <= DELIVERED;
+  }
+
+  static Item unwrap(Item.Extension extension) {
+    WireReader in = new WireReader(extension.body());
+    Item item = read(extension.kind(), in);
+    Malformed.unless(in.remaining() == 0, Flaw.BAD_SHAPE);
+    return item;
+  }
+
+  static Item.Extension wrap(Item.Cargo item) {
+    WireWriter out = new WireWriter();
+    if (item instanceof Item.Manifest manifest) {
+      head(manifest.to(), (manifest.cutOff() ? CUT_OFF : 0) | (manifest.reply() ? REPLY : 0), out);
+      Fields.range(0, manifest.range(), out);
+      Fields.hints(manifest.sums(), out);
+      return new Item.Extension(MANIFEST, out.toBytes());
+    }
+    if (item instanceof Item.Offer offer) {
+      head(offer.to(), offer.cutOff() ? CUT_OFF : 0, out);
+      Fields.hints(offer.hints(), out);
+      return new Item.Extension(OFFER, out.toBytes());
+    }
+    if (item instanceof Item.Awaited awaited) {
+      head(awaited.to(), 0, out);
+      Fields.hints(awaited.hints(), out);
+      return new Item.Extension(AWAITED, out.toBytes());
+    }
+    Fields.hints(((Item.Delivered) item).hints(), out);
+    return new Item.Extension(DELIVERED, out.toBytes());
+  }
+
+  private static Item read(int kind, WireReader in) {
+    if (kind == DELIVERED) return new Item.Delivered(Fields.hints(in));
+    int flags = in.u8();
+    int known = NAMES_DEVICE | (kind == AWAITED ? 0 : CUT_OFF) | (kind == MANIFEST ? REPLY : 0);
+    Malformed.unless((flags & ~known) == 0, Flaw.BAD_SHAPE);
+    DeviceId to = (flags & NAMES_DEVICE) != 0 ? DeviceId.read(in) : null;
+    if (kind == AWAITED) return new Item.Awaited(to, Fields.hints(in));
+    boolean cutOff = (flags & CUT_OFF) != 0;
+    return kind == OFFER
+        ? new Item.Offer(to, cutOff, Fields.hints(in))
+        : new Item.Manifest(
+            to, cutOff, (flags & REPLY) != 0, Fields.range(0, in), Fields.hints(in));
+  }
+
+  private static void head(@Nullable DeviceId to, int flags, WireWriter out) {
+    out.u8(flags | (to != null ? NAMES_DEVICE : 0));
+    if (to != null) to.write(out);
+  }
+}

@@ -1,0 +1,147 @@
+package harbor.sync.frame;
+
+import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
+import harbor.room.window.PageQuery;
+import harbor.room.wire.Flaw;
+import harbor.room.wire.Malformed;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The layout of the {@link Item.Pulling} items, which travel as extensions. */
+final class PullCodec {
+  private static final int QUERY = 1;
+  private static final int REPLY = 2;
+  private static final int GET = 5;
+  private static final int LACK = 6;
+
+  private static final int COMPARE = 0;
+  private static final int PAGE = 1;
+  private static final int MINE = 2;
+  private static final int KEYS = 3;
+  private static final int SURPLUS = 4;
+  private static final int BARE_COMPARE = 5;
+
+  private static final int NAMES_DEVICE = 0x80;
+  private static final int URGENT = 0x40;
+  private static final int LONG = 0x20;
+
+  private PullCodec() {}
+
+  static boolean knows(int kind) {
+    return kind == QUERY || kind == REPLY || kind == GET || kind == LACK;
+  }
+
+  static Item unwrap(Item.Extension extension) {
+    WireReader in = new WireReader(extension.body());
+    int flags = in.u8();
+    DeviceId to = (flags & NAMES_DEVICE) != 0 ? DeviceId.read(in) : null;
+    boolean urgent = (flags & URGENT) != 0;
+    int allowed = NAMES_DEVICE | (extension.kind() == GET ? URGENT : 0);
+    Malformed.unless(extension.kind() == QUERY || (flags & ~allowed) == 0, Flaw.BAD_SHAPE);
+    Item item =
+        switch (extension.kind()) {
+          case QUERY -> query(to, flags, in);
+          case REPLY ->
+              new Item.Reply(
+                  to,
+                  (int) in.fixed(Item.Query.TAG_BYTES),
+                  in.u8(),
+                  in.u8(),
+                  in.bytes(in.remaining()));
+          case GET -> new Item.Get(to, urgent, Fields.hints(in));
+          default -> new Item.Lack(to, Fields.hints(in));
+        };
+    in.expectEnd();
+    return item;
+  }
+
+  static Item.Extension wrap(Item.Pulling item) {
+    if (item instanceof Item.Query query) {
+      boolean isLong = query.reach() > 0 || query.partsHeld() > 0;
+      int flags = (query.urgent() ? URGENT : 0) | (isLong ? LONG : 0);
+      WireWriter out = head(item, flags | query.hops()).fixed(Item.Query.TAG_BYTES, query.tag());
+      if (isLong) out.u8(query.reach()).varlong(query.partsHeld());
+      question(query.question(), out);
+      return new Item.Extension(QUERY, out.toBytes());
+    }
+    if (item instanceof Item.Reply reply) {
+      WireWriter out = head(item, 0).fixed(Item.Query.TAG_BYTES, reply.tag());
+      return new Item.Extension(
+          REPLY, out.u8(reply.index()).u8(reply.parts()).bytes(reply.bytes()).toBytes());
+    }
+    if (item instanceof Item.Get get) {
+      WireWriter out = head(item, get.urgent() ? URGENT : 0);
+      Fields.hints(get.hints(), out);
+      return new Item.Extension(GET, out.toBytes());
+    }
+    WireWriter out = head(item, 0);
+    Fields.hints(((Item.Lack) item).hints(), out);
+    return new Item.Extension(LACK, out.toBytes());
+  }
+
+  private static Item query(@Nullable DeviceId to, int flags, WireReader in) {
+    int tag = (int) in.fixed(Item.Query.TAG_BYTES);
+    boolean isLong = (flags & LONG) != 0;
+    int reach = isLong ? in.u8() : 0;
+    long partsHeld = isLong ? in.varlong() : 0;
+    Malformed.unless(reach <= Item.Query.REACH_MAX, Flaw.OUT_OF_RANGE);
+    Malformed.unless(isLong == (reach > 0 || partsHeld > 0), Flaw.NOT_CANONICAL);
+    return new Item.Query(
+        to,
+        tag,
+        flags & Item.Query.HOPS_MAX,
+        (flags & URGENT) != 0,
+        reach,
+        partsHeld,
+        question(in));
+  }
+
+  private static Question question(WireReader in) {
+    int kind = in.u8();
+    return switch (kind) {
+      case COMPARE, BARE_COMPARE ->
+          new Question.Compare(
+              Fields.hint(in),
+              Fields.range(0, in),
+              in.varint(),
+              Fields.hints(in),
+              in.varint(),
+              kind == COMPARE);
+      case PAGE -> new Question.PageOf(PageQuery.read(in));
+      case MINE -> new Question.Mine(DeviceId.read(in), Fields.hint(in));
+      case KEYS -> new Question.Keys(EventId.read(in), Fields.hint(in));
+      case SURPLUS -> new Question.Surplus(Fields.hint(in), Fields.hints(in));
+      default -> throw new Malformed(Flaw.UNKNOWN_KIND);
+    };
+  }
+
+  private static void question(Question question, WireWriter out) {
+    if (question instanceof Question.Compare compare) {
+      Fields.range(
+          0,
+          compare.range(),
+          out.u8(compare.withNeeds() ? COMPARE : BARE_COMPARE).fixed(4, compare.topic()));
+      Fields.hints(compare.sums(), out.varint(compare.count()));
+      out.varint(compare.listed());
+    } else if (question instanceof Question.PageOf page) {
+      page.page().write(out.u8(PAGE));
+    } else if (question instanceof Question.Mine mine) {
+      mine.device().write(out.u8(MINE));
+      out.fixed(4, mine.sum());
+    } else if (question instanceof Question.Keys keys) {
+      keys.room().write(out.u8(KEYS));
+      out.fixed(4, keys.sum());
+    } else if (question instanceof Question.Surplus surplus) {
+      Fields.hints(surplus.hints(), out.u8(SURPLUS).fixed(4, surplus.topic()));
+    }
+  }
+
+  private static WireWriter head(Item.Pulling item, int flags) {
+    DeviceId to = item.to();
+    WireWriter out = new WireWriter().u8((to != null ? NAMES_DEVICE : 0) | flags);
+    if (to != null) to.write(out);
+    return out;
+  }
+}

@@ -1,0 +1,84 @@
+package harbor.sync.lane;
+
+import harbor.sync.time.Fading;
+import harbor.sync.time.Timers;
+import java.util.List;
+
+/**
+ * More talk on a broadcast lane than its hubs can repeat as it comes. Each hub then parcels all of
+ * it unasked, so a listener has only to complete the parcels of the hubs that it relies on. To ask
+ * for events by name, or to ask every hub in earshot, would fill the radios that it is waiting for.
+ */
+public final class Rush {
+  public static final double EVENTS_PER_SECOND = 8;
+
+  /** Time for the hubs to work off what has piled up. */
+  public static final long WAKE_MILLIS = 20_000;
+
+  private final Lane lane;
+  private final Timers timers;
+  private final Fading talk;
+  private long seenAt = Timers.LONG_AGO;
+  private long suppliedAt = Timers.LONG_AGO;
+  private List<Neighbour> suppliers = List.of();
+
+  Rush(Lane lane, Timers timers) {
+    this.lane = lane;
+    this.timers = timers;
+    this.talk = new Fading(timers, 5_000);
+  }
+
+  /** New talk has come over the lane, and its signature was good. */
+  public void noteTalk() {
+    talk.add(1);
+    if (isAtItsHeight()) seenAt = timers.now();
+  }
+
+  public boolean isAtItsHeight() {
+    return talk.perSecond() > EVENTS_PER_SECOND;
+  }
+
+  /** Whether the repairs and receipts of the talk alone take much of a hub's radio. */
+  public boolean isHeavy() {
+    return !lane.isHurried() && talk.perSecond() > 3 * EVENTS_PER_SECOND;
+  }
+
+  public boolean wasSeenWithin(long millis) {
+    return timers.since(seenAt) <= millis;
+  }
+
+  /** Sets the hubs that this node cannot do without. A leaf has one. */
+  public void relyOn(List<Neighbour> hubs) {
+    suppliers = hubs;
+    if (wasSeenWithin(WAKE_MILLIS) && isSupplied()) suppliedAt = timers.now();
+  }
+
+  /** Whether this node should complete that sender's parcels of a rush. */
+  public boolean isSuppliedBy(Neighbour sender) {
+    return suppliers.contains(sender);
+  }
+
+  /**
+   * Whether an event that the source has named will come unasked. Anyone can make up a parcel, so
+   * this holds only after a rush of signed talk.
+   */
+  public boolean willBring(int hint, Neighbour source) {
+    if (!wasSeenWithin(WAKE_MILLIS)) return false;
+    if (!lane.isSpeaker()) return isSupplied();
+    return source.isParcellingRush() && !lane.ledger.wasAiredWithin(WAKE_MILLIS, hint);
+  }
+
+  /**
+   * After a rush a leaf's parent has all of it, and is heard better than whoever named an event.
+   */
+  public Neighbour inPlaceOf(Neighbour source) {
+    return lane.isSpeaker() || suppliers.isEmpty() || timers.since(suppliedAt) > WAKE_MILLIS
+        ? source
+        : suppliers.get(0);
+  }
+
+  private boolean isSupplied() {
+    for (Neighbour hub : suppliers) if (hub.isParcellingRush()) return true;
+    return false;
+  }
+}

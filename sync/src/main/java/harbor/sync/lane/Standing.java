@@ -1,0 +1,21 @@
+package harbor.sync.lane;
+
+import harbor.sync.frame.Item;
+import harbor.sync.time.Timers;
+
+/** How this node's store stands to one neighbour's. */
+public final class Standing {
+  /** As the neighbour last told it. */
+  public Item.Appetite appetite = Item.Appetite.WIDEST;
+
+  /** Whether their last comparison of whole stores was let go. */
+  public boolean apart;
+
+  /** Whether such a comparison has ever matched, so that it holds this node's enrolment. */
+  public boolean hasMatched;
+
+  /** When listings last showed too large a difference, and where those had got to. */
+  public long abandonedAt = Timers.LONG_AGO;
+
+  public long abandonedTo;
+}

@@ -1,0 +1,209 @@
+package harbor.sync.mesh;
+
+import harbor.room.event.Event;
+import harbor.sync.frame.Item;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Link;
+import harbor.sync.relay.Landmarks;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends events along the {@link Tree}: all of them up, and down those that a subtree has subscribed
+ * to. It also knows whether the parent's feed is flowing, and so what is not worth asking for.
+ */
+final class Feed {
+  private static final long CATCH_UP_MILLIS = 5_000;
+  private static final long FLOW_MILLIS = 20_000;
+
+  /** Where nothing is lost, a reminder only tests a parent, and a few are enough. */
+  private static final long REMINDER_GAP_MILLIS = 10_000;
+
+  private final Link link;
+  private final Local local;
+  private final List<Partner> partners;
+  private final Tree tree;
+  private final Topics topics;
+  private long caughtUpAt = Timers.LONG_AGO;
+
+  private long fedAt = Timers.LONG_AGO;
+  private long remindedAt = Timers.LONG_AGO;
+
+  Feed(Link link, Local local, List<Partner> partners, Tree tree) {
+    this.link = link;
+    this.local = local;
+    this.partners = partners;
+    this.tree = tree;
+    this.topics = tree.topics;
+  }
+
+  /** For every new event, whether or not there are peers. */
+  void note(Arrival arrival) {
+    if (link.isLossless() && !arrival.bulk() && !isSecondHand(arrival, sourceOf(arrival)))
+      tree.ascent.add(arrival.event().id().hint());
+  }
+
+  /** Sees to the peers that are in a tree, and takes them out of the audience. */
+  void spread(Arrival arrival, List<Item> preface, List<Partner> audience) {
+    if (!tree.isInside()) return;
+    Partner parent = tree.parent();
+    Partner source = sourceOf(arrival);
+    if (source != null) noteSource(source, arrival);
+    int room = Topics.roomOf(arrival.event());
+    boolean calm = topics.isCalm(room);
+    boolean claimed = arrival.from() == null && arrival.claimed();
+    boolean isSecondHand = !tree.hasRoutes() && isSecondHand(arrival, source);
+    List<Partner> alsoWant = new ArrayList<>();
+    for (Partner partner : audience) {
+      if (!partner.tie.isFeeding()) {
+        if (room != HeldRooms.VENUE && partner.tie.demand().readersOf(room) > 0)
+          alsoWant.add(partner);
+      } else if (partner == parent && isSecondHand) {
+        passUpSecondHand(partner, arrival, source);
+      } else if (partner == parent || arrival.bulk() || !tree.sharesBroadcasts(partner, room)) {
+        partner.queue.add(
+            arrival, tree.hasRoutes() ? preface : List.of(), calm, claimed, partner == parent);
+      }
+    }
+    audience.removeIf(partner -> partner.tie.isFeeding() || partner.tie.heard().isInside());
+    if (topics.isCurrent(room)) remindOne(alsoWant, arrival);
+  }
+
+  /** Whether talk leaves this radio no air to spare. */
+  boolean isFlooded() {
+    return link.isLossless() && tree.plan().isSelective();
+  }
+
+  boolean isHeavy() {
+    return topics.isHeavy() || isFlooded();
+  }
+
+  /** Whether this node is behind on purpose, and being brought up at the pace of the air. */
+  boolean isFed() {
+    // In a dense crowd a feed pauses for seconds between its turns.
+    long pauseMillis = link.isInDenseCrowd() ? FLOW_MILLIS : CATCH_UP_MILLIS;
+    return (isHeavy() && isFlowing())
+        || isFlooded()
+        || (!tree.hasRoutes() && local.timers.since(caughtUpAt) < pauseMillis);
+  }
+
+  /** Whether the peer is this node's parent, and is working through a backlog for it. */
+  boolean isSendingBacklog(Partner partner) {
+    return partner == tree.parent()
+        && !tree.hasRoutes()
+        && local.timers.since(caughtUpAt) < FLOW_MILLIS;
+  }
+
+  boolean isPushedUnderLoad() {
+    return tree.hasRoutes() && topics.isHeavy() && isFlowing();
+  }
+
+  boolean isIdle(Partner partner) {
+    return !tree.hasRoutes()
+        && tree.isInside()
+        && partner.tie.heard().isInside()
+        && !partner.tie.isFeeding();
+  }
+
+  /**
+   * Whether to compare holdings with a peer. Each phone is behind in its own way while its feed
+   * flows, and to find that out would cost more than the feed, and fetch it all a second time.
+   */
+  boolean comparesWith(Partner partner) {
+    if (partner.tie.isFeeding()) return partner.queue.lag() == 0;
+    Item.Stand stand = partner.tie.heard();
+    if (!stand.isInside() && tree.hasRoutes()) return !partner.lane.channel.isFull();
+    if (!stand.isInside()) return tree.routesNeededInMillis() == 0 || tree.isInside();
+    return !isFed() && (tree.hasRoutes() || !isLinkedOtherwise(stand));
+  }
+
+  /** Whether a difference is worth looking into, where the peer holds so many fewer events. */
+  boolean heeds(Partner partner, long fewer) {
+    if (!partner.tie.isFeeding()) return comparesWith(partner) || (!tree.hasRoutes() && !isFed());
+    int lag = partner.queue.lag();
+    return (lag == 0 && !isFed())
+        || (partner != tree.parent() && fewer > lag && lag < Arrears.COUNT_MAX / 2);
+  }
+
+  /** A child's digest shows its parent what the feed has left out. */
+  boolean reportsTo(Partner partner) {
+    return !isFlooded() && (partner == tree.parent() || comparesWith(partner));
+  }
+
+  /** Whether what the event refers to is best left to the feed, which keeps each room's order. */
+  boolean willBringPastOf(Event event) {
+    int room = Topics.roomOf(event);
+    // Where parents change every minute, the last one's queue has gone with it.
+    if (!tree.hasRoutes()) return isFed() && tree.wanted().readersOf(room) == 0;
+    return isFed() && !(topics.own().contains(room) && topics.isCurrent(room));
+  }
+
+  /** By a tree that spans both, or as wells of one network. Two with no name may not be one. */
+  private boolean isLinkedOtherwise(Item.Stand stand) {
+    return stand.root().equals(tree.root())
+        && ((link.isLossless() && tree.plan().spansAll())
+            || (tree.parent() == null && stand.isWell()))
+        && tree.root().name() != Item.Partition.ofNetwork(Landmarks.UNNAMED_NETWORK).name();
+  }
+
+  private boolean isFlowing() {
+    return tree.isInside() && local.timers.since(fedAt) < FLOW_MILLIS;
+  }
+
+  private void noteSource(Partner source, Arrival arrival) {
+    Partner parent = tree.parent();
+    if (source == parent && arrival.bulk() && (link.isInDenseCrowd() || !arrival.repaired())) {
+      caughtUpAt = local.timers.now();
+      // On a full channel a backlog comes as a trickle, and would be lost by leaving the tree.
+      topics.noteBacklog();
+    }
+    if (source == parent || source.tie.isCrossing()) fedAt = local.timers.now();
+    // It had to be fetched from a bystander. Only a parent that brings nothing is to blame.
+    else if (parent != null && !source.tie.isFeeding() && arrival.repaired() && !isFlowing())
+      parent.lapsed();
+  }
+
+  /** Whether it came from the side, as from a former parent, so that the parent may have it too. */
+  private boolean isSecondHand(Arrival arrival, @Nullable Partner source) {
+    Neighbour from = arrival.from();
+    if (from == null || from.lane.link.medium() != link.medium()) return false;
+    return source == null || !(source.lane.isToChild() || source.tie.isChild());
+  }
+
+  /** A broadcast is news to the parent only if nobody on its way to the root hears that hub. */
+  private void passUpSecondHand(Partner parent, Arrival arrival, @Nullable Partner source) {
+    boolean isSpanning = link.isLossless() && tree.plan().spansAll();
+    int room = Topics.roomOf(arrival.event());
+    if (source == null && !arrival.bulk() && isSpanning && tree.plan().airs(room)) {
+      if (!tree.sharesBroadcasts(parent, room))
+        parent.queue.add(arrival, List.of(), topics.isCalm(room), false, true);
+    } else if (source == null || !source.tie.heard().isInside() || !isSpanning) {
+      Item.Tone tone = arrival.bulk() ? Item.Tone.BULK : Item.Tone.LIVE;
+      parent.name(arrival.event().id().hint(), tone, 2L * parent.lane.roundTripMillis());
+    }
+  }
+
+  /** A second opinion, so that a parent cannot keep a room's talk back unnoticed. */
+  private void remindOne(List<Partner> alsoWant, Arrival arrival) {
+    if (alsoWant.isEmpty()) return;
+    if (link.isLossless() && local.timers.since(remindedAt) < REMINDER_GAP_MILLIS) return;
+    remindedAt = local.timers.now();
+    Partner partner = alsoWant.get(local.random.nextInt(alsoWant.size()));
+    int hint = arrival.event().id().hint();
+    Runnable remind = () -> partner.name(hint, Item.Tone.LIVE, 2L * partner.lane.roundTripMillis());
+    // The peer's own copy may take a much longer way, over the root.
+    if (link.isLossless()) local.timers.alarm(remind).after(REMINDER_GAP_MILLIS / 2);
+    else remind.run();
+  }
+
+  private @Nullable Partner sourceOf(Arrival arrival) {
+    Neighbour from = arrival.from();
+    for (Partner partner : partners) if (from != null && from.lane == partner.lane) return partner;
+    return null;
+  }
+}

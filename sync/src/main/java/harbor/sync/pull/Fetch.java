@@ -1,0 +1,82 @@
+package harbor.sync.pull;
+
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The events that one node has ordered for one purpose, until each is stored or given up. */
+final class Fetch {
+  /** For so long after a start, a missing event may be one that this device must not fork. */
+  private static final long RECOVERY_MILLIS = 300_000;
+
+  private final Local local;
+  private final Host host;
+  private final Transfers transfers;
+  private final Set<Integer> awaited = new LinkedHashSet<>();
+  private List<Neighbour> nearby = List.of();
+  private int turn;
+  private int gained;
+  private int missed;
+
+  Fetch(Local local, Host host, Transfers transfers) {
+    this.local = local;
+    this.host = host;
+    this.transfers = transfers;
+  }
+
+  /** Orders those of which no event is held. */
+  void addLacking(List<Integer> hints, Neighbour source, boolean urgent, boolean spreads) {
+    for (int hint : hints) if (!local.held.hasHint(hint)) add(hint, source, urgent, spreads);
+  }
+
+  void add(int hint, Neighbour source, boolean urgent, boolean spreads) {
+    if (local.spurned.contains(hint)) return;
+    awaited.add(hint);
+    if (urgent && local.timers.since(local.startedAt) < RECOVERY_MILLIS) host.noteGap(hint, source);
+    if (!host.isAtHand(hint)) transfers.want(hint, source, urgent, spreads);
+    deal(hint);
+  }
+
+  /** Has these peers take turns at giving what has yet to be asked for. */
+  void dealTo(List<Neighbour> peers) {
+    nearby = peers;
+    awaited.forEach(this::deal);
+  }
+
+  private void deal(int hint) {
+    if (!nearby.isEmpty()) transfers.divert(hint, nearby.get(Math.floorMod(turn++, nearby.size())));
+  }
+
+  /** Takes back what has yet to be asked for. */
+  void cancel() {
+    awaited.forEach(transfers::withdraw);
+  }
+
+  /** How many have yet to be stored. */
+  int review() {
+    for (Iterator<Integer> each = awaited.iterator(); each.hasNext(); ) {
+      int hint = each.next();
+      if (transfers.awaits(hint) || host.isAtHand(hint)) continue;
+      each.remove();
+      if (local.held.hasHint(hint)) gained++;
+      else if (!local.spurned.contains(hint)) missed++;
+    }
+    return awaited.size();
+  }
+
+  int awaitedCount() {
+    return awaited.size();
+  }
+
+  int gained() {
+    return gained;
+  }
+
+  /** How many did not come, or were refused. */
+  int missed() {
+    return missed;
+  }
+}

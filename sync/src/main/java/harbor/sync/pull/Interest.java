@@ -1,0 +1,351 @@
+package harbor.sync.pull;
+
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Root;
+import harbor.sync.held.Local;
+import harbor.sync.held.RoomHints;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Rush;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that this node wants for as long as it runs, such as a room: when it is next compared,
+ * and with whom. Rounds that find nothing come ever more rarely.
+ */
+final class Interest {
+  private static final long GAP_MIN_MILLIS = 8_000;
+  private static final long GAP_UNDER_TALK_MILLIS = 60_000;
+  private static final long GAP_MAX_MILLIS = 600_000;
+  private static final long RETRY_MILLIS = 500;
+  private static final int MISSES_MAX = 4;
+  private static final long PUSH_MAX_MILLIS = 120_000;
+  private static final long PROMPTED_GAP_MILLIS = 3_000;
+  private static final long CLAIM_MEMORY_MILLIS = 120_000;
+
+  /** Long enough for a single lost event to be asked for where it was cited. */
+  private static final long SUSPICION_MILLIS = 2_000;
+
+  /** Anyone can cite what does not exist. */
+  private static final long STRANDED_MEMORY_MILLIS = 60_000;
+
+  /** A parent may lie, or be cut off itself, so another peer is asked now and then. */
+  private static final int ROUNDS_PER_SECOND_OPINION = 4;
+
+  interface Starter {
+    Round start(Neighbour source, int reach, boolean pressing);
+  }
+
+  private final Local local;
+  private final Routes routes;
+  private final int topic;
+  private final @Nullable EventId room;
+  private final Starter starter;
+  private final @Nullable GapEvidence evidence;
+  private @Nullable Round round;
+
+  /** Whose side last had a node that keeps the topic. */
+  private @Nullable Neighbour witness;
+
+  private int rounds;
+
+  /** Rounds in a row that no keeper of the topic has settled. */
+  private int unvouched;
+
+  /** Rounds in a row that have failed, or have left something missing. */
+  private int misses;
+
+  private long endedAt = Timers.LONG_AGO;
+  private long dueAt = Timers.LONG_AGO;
+  private long gapMillis = 2 * GAP_MIN_MILLIS;
+  private long busyGapMillis;
+  private boolean inDoubt;
+  private boolean prompted;
+  private boolean compared;
+  private boolean wasVouchedFor;
+  private boolean hasVouchedInError;
+  private int heldAtLastRound;
+  private long startedAt;
+  private long leftAt = Timers.LONG_AGO;
+
+  /** When the last round began that left nothing missing. */
+  private long settledAt = Timers.LONG_AGO;
+
+  /** The most events of the topic that a source has lately said it holds. */
+  private int claimed;
+
+  private long claimedAt = Timers.LONG_AGO;
+
+  /** When a source last counted more than this node holds. */
+  private long spokenOfAt = Timers.LONG_AGO;
+
+  /** An event that cannot be placed, which shows a gap whatever a source may say. */
+  private @Nullable EventId stranded;
+
+  private long strandedAt;
+  private boolean isStrandedKnown;
+
+  Interest(Local local, Routes routes, int topic, @Nullable EventId room, Starter starter) {
+    this.local = local;
+    this.routes = routes;
+    this.topic = topic;
+    this.room = room;
+    this.starter = starter;
+    this.evidence = room == null ? null : new GapEvidence(local, room);
+  }
+
+  /** Nothing else vouches for it, so it is compared when its time has come. */
+  void doubt() {
+    inDoubt = true;
+  }
+
+  /** The node has a new way to others, so earlier failures say nothing. */
+  void startOver() {
+    // Its source may now be below this node, and would send its questions back here.
+    if (round != null && !round.hasOrdered() && routes.isInServersTree()) {
+      round = null;
+      inDoubt = true;
+    }
+    misses = 0;
+    if (room != null || !compared) prompt();
+    else hasten();
+  }
+
+  /** A neighbour is new, or has gained something that this node has not, so the quiet is over. */
+  void hasten() {
+    dueAt = Math.min(dueAt, endedAt + busyGapMillis);
+  }
+
+  /** Something may have been missed just now, so it is compared soon. */
+  void prompt() {
+    inDoubt = true;
+    prompted = true;
+    long rested = endedAt + (PROMPTED_GAP_MILLIS << Math.min(misses, MISSES_MAX));
+    dueAt = Math.min(dueAt, Math.max(local.timers.now(), rested));
+  }
+
+  /** An event of the topic has come unasked. */
+  void heard(Event event, Lane lane) {
+    if (stranded != null || local.holdings.isPlaced(event.id())) return;
+    stranded = event.id();
+    strandedAt = local.timers.now() + SUSPICION_MILLIS + 2L * lane.roundTripMillis();
+    isStrandedKnown = false;
+  }
+
+  /** Somebody holds so many events of the topic. */
+  void noteClaim(int count, long saidAt) {
+    if (evidence != null) evidence.noteClaim(count);
+    if (exceedsOwn(count)) spokenOfAt = Math.max(spokenOfAt, saidAt);
+    if (count < claimed && local.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
+    claimed = count;
+    claimedAt = local.timers.now();
+  }
+
+  private boolean exceedsOwn(int count) {
+    return count > local.rooms.countSoFar(topic);
+  }
+
+  /** When someone last spoke of what is missing, if it {@link #isBehind}. */
+  long spokenOfAt() {
+    return round != null && round.missingCount() > 0 ? round.answeredAt() : spokenOfAt;
+  }
+
+  /** Whether it has just got a backlog, after passing for whole. True only once. */
+  boolean takeCorrection() {
+    boolean is = hasVouchedInError && misses == 0;
+    hasVouchedInError &= !is;
+    return is;
+  }
+
+  boolean isRunning() {
+    return round != null;
+  }
+
+  boolean isInDoubt() {
+    return inDoubt || round != null;
+  }
+
+  /** Whether it has needed comparing since the start, and no round has yet come to its end. */
+  boolean isUnproved() {
+    return isInDoubt() && !compared;
+  }
+
+  boolean isSettledSince(long millis) {
+    return room == null || settledAt >= millis;
+  }
+
+  boolean isWhole() {
+    // Two who have just joined would otherwise vouch for each other, and never ask the server.
+    boolean mayLearnBetter = compared && !wasVouchedFor && routes.isInServersTree();
+    return !isUnproved()
+        && !mayLearnBetter
+        && missingCount() < Pull.BEHIND_FROM
+        && !hasGap()
+        && !(isStrandedKnown && misses > 0);
+  }
+
+  /** Until it has been compared once, even one missing event may be one that this node has lost. */
+  boolean isBehind() {
+    return missingCount() >= (compared ? Pull.BEHIND_FROM : 1);
+  }
+
+  boolean isDue() {
+    return round == null && inDoubt && dueAt <= local.timers.now();
+  }
+
+  /** Another round is about to begin, and queries that go together share their frames. */
+  void keepCompany() {
+    if (misses == 0 && dueAt - local.timers.now() < local.timers.since(endedAt) / 2)
+      dueAt = Math.min(dueAt, local.timers.now());
+  }
+
+  int missingCount() {
+    RoomHints mine =
+        local.timers.since(claimedAt) < CLAIM_MEMORY_MILLIS ? local.rooms.of(topic) : null;
+    return Math.max(
+        mine == null ? 0 : claimed - mine.size(), round == null ? 0 : round.missingCount());
+  }
+
+  private void reviewStranded() {
+    if (stranded == null || strandedAt > local.timers.now()) return;
+    if (local.timers.since(strandedAt) > STRANDED_MEMORY_MILLIS
+        || local.holdings.isPlaced(stranded)) stranded = null;
+    else if (!isStrandedKnown) prompt();
+    isStrandedKnown = stranded != null;
+  }
+
+  void advance() {
+    if (round == null) reviewStranded();
+    if (round == null && (inDoubt || hasGap()) && dueAt <= local.timers.now()) start();
+    if (round == null) return;
+    boolean isOver = round.advance();
+    RoomHints mine = hasGap() ? local.rooms.of(topic) : null;
+    if (room != null && mine != null)
+      local.holdings.paging().lacks(room, Math.max(0, round.sourceCount() - mine.size()));
+    if (isOver) end(round);
+  }
+
+  boolean hasGap() {
+    return room != null && local.holdings.paging().hasGap(room);
+  }
+
+  /** What is missing is most likely in the parent's queue then, and would come twice. */
+  private boolean leavesToThePush(Lane lane) {
+    if (!routes.isPushedUnderLoad() || hasGap()) return false;
+    if (isStrandedKnown && !lane.channel.wasLatelyFull()) return false;
+    if (!compared && local.timers.since(local.startedAt) < GAP_UNDER_TALK_MILLIS / 2) return false;
+    if (leftAt < startedAt) leftAt = local.timers.now();
+    return local.timers.since(leftAt) < PUSH_MAX_MILLIS;
+  }
+
+  private void start() {
+    Neighbour source = choose();
+    if (source == null || !local.canStore()) return;
+    Lane lane = source.lane;
+    if (leavesToThePush(lane)) return;
+    // One broadcast may be serving all who lack the same, and a full channel has no air for more.
+    boolean canWait = compared && local.timers.since(dueAt) < GAP_UNDER_TALK_MILLIS;
+    if (canWait
+        && (lane.isBroadcast()
+            ? lane.isBusy() || lane.isCongested() || lane.rush.wasSeenWithin(Rush.WAKE_MILLIS)
+            : lane.channel.isCongested())) return;
+    round =
+        starter.start(
+            source, reachOver(lane), !compared || prompted || (misses > 0 && misses < MISSES_MAX));
+    startedAt = local.timers.now();
+    inDoubt = false;
+    prompted = false;
+  }
+
+  /** Searches widen like AODV's rings. They grow rarer, since there may be nobody to find. */
+  private int reachOver(Lane lane) {
+    boolean isRoomy = Window.isRoomy(lane);
+    if (unvouched == 0) return !compared && isRoomy ? 1 : 0;
+    if (misses == 0 && !isRoomy) return 0;
+    int ring = 1 + Integer.numberOfTrailingZeros(unvouched);
+    return Integer.bitCount(unvouched) == 1
+        ? Math.min(ring, Item.Query.REACH_MAX)
+        : isRoomy ? 1 : 0;
+  }
+
+  private @Nullable Neighbour choose() {
+    Neighbour lastResort = misses > 0 && misses % MISSES_MAX == 0 ? routes.lastResort() : null;
+    if (lastResort != null) return lastResort;
+    Neighbour up = routes.upstream();
+    if (witness != null && (!witness.lane.isOpen() || witness.lane.isBroadcast())) witness = null;
+    Neighbour usual = up != null ? up : witness;
+    boolean wantsOther =
+        misses > 0 ? misses % 2 == 0 : !prompted && (rounds + 1) % ROUNDS_PER_SECOND_OPINION == 0;
+    if (usual != null && !wantsOther) return usual;
+    List<Neighbour> others =
+        new ArrayList<>(up == null && misses % 2 == 1 ? routes.subscribers(topic) : List.of());
+    if (others.isEmpty()) others.addAll(routes.peers());
+    others.remove(usual);
+    return others.isEmpty() ? usual : others.get(local.random.nextInt(others.size()));
+  }
+
+  private void end(Round last) {
+    round = null;
+    rounds++;
+    endedAt = local.timers.now();
+    noteClaim(last.sourceCount(), last.answeredAt());
+    reviewStranded();
+    boolean isSettled =
+        !last.hasFailed()
+            && (last.isVouchedFor() || isGoodEnough(last))
+            && missingCount() < Pull.BEHIND_FROM
+            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX)
+            && !(evidence != null
+                && hasGap()
+                && evidence.refutes(last.isVouchedFor(), leadsToServer()));
+    if (isSettled && evidence != null && last.isVouchedFor()) evidence.clear();
+    // A page may be about to open a gap, against which a stranger's word has not been checked.
+    if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
+      local.holdings.paging().whole(room);
+    if (isSettled) settledAt = startedAt;
+    if (isSettled) witness = last.source;
+    else if (witness == last.source) witness = null;
+    unvouched =
+        isSettled && last.isVouchedFor() ? 0 : !isSettled && misses == 0 ? 1 : unvouched + 1;
+    hasVouchedInError |= compared && last.fetch.gained() >= Pull.BEHIND_FROM;
+    wasVouchedFor |= isSettled && last.isVouchedFor();
+    compared |= isSettled || misses >= 2;
+    misses = isSettled ? 0 : last.fetch.gained() >= Pull.BEHIND_FROM ? 1 : misses + 1;
+    if (!isSettled && misses > 1 && room != null) routes.seekPeers();
+    inDoubt |= !isSettled;
+
+    long most = local.held.size() == heldAtLastRound ? GAP_MAX_MILLIS : GAP_UNDER_TALK_MILLIS;
+    heldAtLastRound = local.held.size();
+    gapMillis = last.fetch.gained() > 0 ? GAP_MIN_MILLIS : Math.min(2 * gapMillis, most);
+    Lane lane = last.source.lane;
+    // All who hear a broadcast share one budget, and the venue's topics seldom change.
+    int times =
+        (room != null ? 1 : lane.channel.wasLatelyJammed() ? 8 : 3)
+            * (lane.isBroadcast() ? 1 + lane.crowd.size() / 8 : 1);
+    busyGapMillis =
+        local.about(
+            (double) times * (Window.isRoomy(lane) ? 2 * GAP_MIN_MILLIS : GAP_UNDER_TALK_MILLIS));
+    long gap = gapMillis * times;
+    if (!isSettled) gap = Math.min(gap, RETRY_MILLIS << Math.min(misses, 12));
+    dueAt = endedAt + local.about((double) (prompted ? Math.min(gap, PROMPTED_GAP_MILLIS) : gap));
+  }
+
+  /** With no keeper in reach, a stranger's word will do. */
+  private boolean isGoodEnough(Round last) {
+    if (room == null || !(last instanceof Sweep sweep)) return true;
+    // A stranger cannot know what it lacks, so it closes a gap only after minutes of searching.
+    // Quick broadcasts mend whole stores, so a stranger there is believed sooner.
+    if (hasGap() && misses < (last.source.lane.isBroadcast() ? 2 : 2 * MISSES_MAX)) return false;
+    return sweep.hasFoundNoLess() && (misses >= MISSES_MAX || !leadsToServer());
+  }
+
+  private boolean leadsToServer() {
+    return routes.roots().stream().anyMatch(root -> root.rank() == Root.Rank.GATEWAY)
+        || routes.isInServersTree();
+  }
+}

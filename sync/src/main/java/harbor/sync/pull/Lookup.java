@@ -1,0 +1,233 @@
+package harbor.sync.pull;
+
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
+import harbor.room.window.Page;
+import harbor.room.window.PageQuery;
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.Local;
+import harbor.sync.held.RoomHints;
+import harbor.sync.time.Fading;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers questions from what this node holds. Anyone can ask, under any name, so the work is
+ * rationed: whoever comes when it is spent has to wait.
+ */
+final class Lookup {
+  /** Some 4% of a phone's processor in the long run. A step takes about 50 ns. */
+  private static final long STEPS_MAX = 14_000_000;
+
+  private static final int SERVERS_MULTIPLE = 8;
+  private static final long STEPS_SPAN_MILLIS = 20_000;
+  private static final int STEPS_PER_SQUARED_SUM = 40;
+  private static final int STEPS_PER_READ = 400;
+
+  /** Its creator names a room at once. */
+  private static final int OPENING_EVENTS = 8;
+
+  private static final int COUNTED_MAX = 4_096;
+
+  private final Local local;
+  private final Fading steps;
+
+  Lookup(Local local) {
+    this.local = local;
+    this.steps = new Fading(local.timers, STEPS_SPAN_MILLIS);
+  }
+
+  /** The sum by which two nodes can tell that they hold the same few events. */
+  static int sumOf(List<? extends Event> events) {
+    int sum = 0;
+    for (Event event : events) sum += event.id().hint();
+    return sum;
+  }
+
+  /**
+   * Null if the answer must wait, for its ration or for the topic to be read from the store.
+   *
+   * @param whole this node keeps the topic, and knows of nothing in it that it lacks
+   */
+  @Nullable Answer answer(Question question, boolean whole) {
+    if (steps.count() > STEPS_MAX * (local.isServer ? SERVERS_MULTIPLE : 1)) return null;
+    if (question instanceof Question.Compare compare) return compare(compare, whole);
+    if (question instanceof Question.PageOf page) return page(page.page(), whole);
+    if (question instanceof Question.Keys keys) {
+      List<Enrolment> enrolments = read(local.holdings.keysOfMembers(keys.room()));
+      if (sumOf(enrolments) != keys.sum()) return selection(enrolments, whole);
+    } else if (question instanceof Question.Mine mine) {
+      List<Event> events = read(local.holdings.about(mine.device().user()));
+      if (sumOf(events) != mine.sum()) {
+        // A device may not sign without its own latest events.
+        events.addAll(read(local.holdings.latestOf(mine.device())));
+        return selection(events, whole);
+      }
+    }
+    return Answer.bare(Answer.Form.SAME, whole, 0);
+  }
+
+  private @Nullable Answer compare(Question.Compare theirs, boolean whole) {
+    if (!local.rooms.knows(theirs.topic())) return Answer.bare(Answer.Form.SAME, false, 0);
+    RoomHints mine = local.rooms.of(theirs.topic());
+    if (mine == null) return null;
+    Range range = theirs.range();
+    int count = mine.count(range);
+    Answer difference = difference(theirs, mine, whole);
+    if (difference != null) return difference;
+    if (theirs.listed() == 0) return Answer.bare(Answer.Form.UNKNOWN, whole, count);
+    Range listed = mine.tail(range, theirs.listed());
+    List<Integer> names = bounded(mine.in(listed));
+    return new Answer(
+        Answer.Form.LISTING,
+        whole,
+        count,
+        theirs.withNeeds() ? needsOf(names) : List.of(),
+        names,
+        List.of(),
+        listed.from(),
+        null);
+  }
+
+  private @Nullable Answer difference(Question.Compare theirs, RoomHints mine, boolean whole) {
+    Range range = theirs.range();
+    int count = mine.count(range);
+    int size = theirs.sums().size();
+    long lead = (long) count - theirs.count();
+    if (Math.abs(lead) >= size) return null;
+    steps.add((double) mine.costOfSums(range, size) + STEPS_PER_SQUARED_SUM * size * size);
+    List<Integer> differing = mine.sums(range, size).differenceFrom(theirs.sums()).orElse(null);
+    if (differing == null) return null;
+    if (differing.isEmpty()) return lead == 0 ? Answer.bare(Answer.Form.SAME, whole, count) : null;
+    steps.add(count / 4.0);
+    List<Integer> names = mine.among(range, differing);
+    List<Integer> lacks = new ArrayList<>(differing);
+    lacks.removeAll(names);
+    // Unless the counts add up, two events share a hint, which only a listing shows.
+    if (names.size() - lacks.size() != lead) return null;
+    return new Answer(
+        Answer.Form.DIFFERENCE,
+        whole,
+        count,
+        theirs.withNeeds() ? needsOf(names) : List.of(),
+        names,
+        lacks,
+        0,
+        null);
+  }
+
+  private @Nullable Answer page(PageQuery query, boolean whole) {
+    int room = query.room().hint();
+    // Its count keeps the asker from taking a cache for the whole. A long room need not be counted
+    // out.
+    int count = local.rooms.countSoFar(room);
+    if (!HeldRooms.isOfTheVenue(room)
+        && local.rooms.knows(room)
+        && local.rooms.of(room) == null
+        && count < COUNTED_MAX) return null;
+    Page page =
+        local.isServer || !hasOnlyScraps(query.room()) ? local.holdings.paging().page(query) : null;
+    if (page != null) steps.add((double) STEPS_PER_READ * page.reads());
+    if (page == null || page.events().size() > Answer.HINTS_MAX)
+      return Answer.bare(Answer.Form.UNKNOWN, false, 0);
+
+    return new Answer(
+        Answer.Form.PAGE,
+        whole,
+        count,
+        List.of(),
+        hintsOf(page.events()),
+        List.of(),
+        0,
+        page.end());
+  }
+
+  /** A page says that nothing in it is missing. Talk that waits for its past shows otherwise. */
+  private boolean hasOnlyScraps(EventId room) {
+    List<Event> waiting = new ArrayList<>();
+    local.holdings.forEachWaiting(
+        event -> {
+          steps.add(STEPS_PER_READ);
+          if (HeldRooms.roomOf(event) == room.hint()) waiting.add(event);
+        });
+    return waiting.size() >= Pull.BEHIND_FROM;
+  }
+
+  private Answer selection(List<? extends Event> events, boolean whole) {
+    List<Integer> names = bounded(hintsOf(events));
+    return new Answer(
+        Answer.Form.LISTING, whole, names.size(), needsOf(names), names, List.of(), 0, null);
+  }
+
+  /**
+   * The enrolments and acts that these events rest on, the deepest first. Only a holder can know
+   * them: to find them by asking would take a round trip for each. Talk is left to its own listing.
+   */
+  private List<Integer> needsOf(List<Integer> names) {
+    Set<Integer> seen = new HashSet<>(names);
+    Set<DeviceId> devices = new LinkedHashSet<>();
+    List<Integer> needs = new ArrayList<>();
+    ArrayDeque<Integer> unread = new ArrayDeque<>(names);
+    while (!unread.isEmpty() && needs.size() < Answer.HINTS_MAX / 2) {
+      for (Event event : read(local.withHint(unread.remove()))) {
+        if (event instanceof RoomEvent signed) devices.add(signed.device());
+        for (EventId need : actsBehind(event)) {
+          if (!local.held.hasHint(need.hint()) || !seen.add(need.hint())) continue;
+          needs.add(need.hint());
+          unread.add(need.hint());
+        }
+      }
+    }
+    for (DeviceId device : devices) {
+      List<Enrolment> enrolments = read(local.holdings.enrolments(device));
+      // Of several, the one that fits is asked for by device.
+      if (enrolments.size() <= OPENING_EVENTS)
+        for (int hint : hintsOf(enrolments))
+          if (local.held.hasHint(hint) && seen.add(hint)) needs.add(hint);
+    }
+    Collections.reverse(needs);
+    return bounded(needs);
+  }
+
+  /** A room that is not in the directory comes with its name. */
+  private List<EventId> actsBehind(Event event) {
+    List<EventId> acts = new ArrayList<>(event.blockingNeeds());
+    if (event instanceof RoomEvent signed && signed.target() != null) acts.remove(signed.target());
+    // In the oldest form of events, an author's talk is one chain.
+    if (event instanceof RoomEvent old && old.kind().isTalk() && old.previous() != null)
+      acts.remove(old.previous());
+    if (event.kind() != Kind.CREATE || HeldRooms.topicOf(event) == HeldRooms.DIRECTORY) return acts;
+    List<Event> settings = read(local.holdings.settingsOf(event.id()));
+    for (Event setting : settings.subList(0, Math.min(settings.size(), OPENING_EVENTS)))
+      acts.add(setting.id());
+    return acts;
+  }
+
+  private <T> List<T> read(List<T> rows) {
+    steps.add((double) STEPS_PER_READ * Math.max(1, rows.size()));
+    return new ArrayList<>(rows);
+  }
+
+  private static List<Integer> hintsOf(List<? extends Event> events) {
+    List<Integer> hints = new ArrayList<>();
+    for (Event event : events) hints.add(event.id().hint());
+    return hints;
+  }
+
+  private static List<Integer> bounded(List<Integer> hints) {
+    return hints.subList(0, Math.min(hints.size(), Answer.HINTS_MAX));
+  }
+}

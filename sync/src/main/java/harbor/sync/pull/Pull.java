@@ -1,0 +1,421 @@
+package harbor.sync.pull;
+
+import harbor.room.event.Body;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import harbor.room.window.PageQuery;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
+import harbor.sync.frame.Root;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.Local;
+import harbor.sync.held.RoomHints;
+import harbor.sync.lane.Arrival;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a phone gets the rooms that it wants, and only those. It compares one room with one node that
+ * keeps it, through any strangers between them, and asks for what it lacks at a pace that it sets
+ * itself: first the newest page of every room, then the rest.
+ *
+ * <p>It is silent for as long as comparisons of whole stores show that nothing is missing. Servers
+ * hold everything that way, so they only answer.
+ */
+public final class Pull {
+  /** Fewer are most likely talk that is on its way. */
+  static final int BEHIND_FROM = 8;
+
+  /** So many take over half a minute of a Bluetooth link, so their order matters. */
+  public static final int FAR_BEHIND_FROM = 3_000;
+
+  private static final long BUSY_TICK_MILLIS = 100;
+  private static final long IDLE_TICK_MILLIS = 1_000;
+  private static final long INFLOW_SPAN_MILLIS = 500;
+  private static final long PAGE_RETRY_MILLIS = 2_000;
+
+  private final Local local;
+  private final Host host;
+  private final Routes routes;
+  private final Queries queries;
+  private final Transfers transfers;
+  private final Responder responder;
+  private final Round.Means means;
+  private final Timers.Alarm tick;
+
+  /** By topic. */
+  private final Map<Integer, Interest> topics = new HashMap<>();
+
+  private final List<Interest> interests = new ArrayList<>();
+  private final Map<PageQuery, Errand> pages = new LinkedHashMap<>();
+  private final Map<PageQuery, Long> pagedAt = new Latest<>(64);
+
+  /** What pages have told of their rooms' sizes. A page may come before its room is joined. */
+  private final Map<Integer, Integer> pagedCounts = new Latest<>(64);
+
+  /** By how many events each neighbour was last ahead of this node. */
+  private final Map<DeviceId, Long> leads = new Latest<>(64);
+
+  /** By room, the old events that this server has just got over the internet. */
+  private final Map<Integer, Fading> inflows = new Latest<>(1_024);
+
+  private List<Root> roots = List.of();
+  private @Nullable Neighbour upstream;
+  private boolean roomsChanged = true;
+  private int pagesFailed;
+  private long lookedAt = Timers.LONG_AGO;
+  private long behindAt = Timers.LONG_AGO;
+
+  public Pull(Local local, Host host, Routes routes) {
+    this.local = local;
+    this.host = host;
+    this.routes = routes;
+    this.queries = new Queries(local);
+    this.transfers = new Transfers(local, host);
+    this.responder = new Responder(local, routes, new Own(), queries, transfers);
+    this.means = new Round.Means(local, host, routes, queries, transfers);
+    this.tick = local.timers.alarm(this::tick);
+    if (local.isServer) return;
+    keepUpWith(
+        () ->
+            new Question.Mine(
+                local.self(), Lookup.sumOf(local.holdings.about(local.self().user()))),
+        true);
+    keep(HeldRooms.VENUE, null);
+    keep(HeldRooms.DIRECTORY, null);
+    if (local.startedEmpty) compareAll();
+  }
+
+  public void heard(Item.Pulling item, Neighbour from) {
+    if (item instanceof Item.Query query) responder.heard(query, from);
+    else if (item instanceof Item.Reply reply) queries.heard(reply, from);
+    else if (item instanceof Item.Get get) transfers.heard(get, from);
+    else if (item instanceof Item.Lack lack) transfers.heard(lack, from);
+    tick.within(item instanceof Item.Reply ? 0 : BUSY_TICK_MILLIS);
+  }
+
+  /** Whatever becomes of a summary, it shows whether its sender has gained on this node. */
+  public void heard(Item.Summary summary, Neighbour from) {
+    if (local.isServer || !(host.isPartial() || local.startedEmpty)) return;
+    long lead = 0;
+    for (Item.Digest digest : summary.digests())
+      lead += digest.count() - (long) local.held.count(digest.range());
+    if (local.startedEmpty && lead >= FAR_BEHIND_FROM) from.lane.noteStartedFarBehind();
+    if (!host.isPartial()) return;
+    Long before = leads.put(from.device, lead);
+    if (before == null || before < lead) interests.forEach(Interest::hasten);
+  }
+
+  /** For every turn of the node, which may have become partial, or have a user waiting. */
+  public void look() {
+    if (local.isServer) return;
+    if (!wantedPages().isEmpty()) tick.within(BUSY_TICK_MILLIS);
+    if (tick.isSet() || local.timers.since(lookedAt) < BUSY_TICK_MILLIS) return;
+    lookedAt = local.timers.now();
+    if (host.isPartial() || roomsChanged) tick.within(0);
+  }
+
+  /**
+   * Whether it wants the room and lacks little of it, so that a cited event is worth asking for.
+   */
+  public boolean keepsUpWith(int room) {
+    Interest interest = topics.get(room);
+    return local.isServer
+        || room == HeldRooms.VENUE
+        || (interest != null && (interest.hasGap() || interest.isWhole()));
+  }
+
+  /** The node is far behind, so its own rooms must not wait for the rest. */
+  public void compareAll() {
+    for (Interest interest : interests) if (!interest.isRunning()) interest.doubt();
+    tick.within(0);
+  }
+
+  /**
+   * For every event that comes. Returns whether it was only for others, and is not to be stored.
+   */
+  public boolean passOn(Event event, Neighbour from) {
+    return transfers.passOn(event, from);
+  }
+
+  /** For every event that has been stored. */
+  public void stored(Arrival arrival) {
+    if (local.isServer) {
+      noteInflow(arrival);
+      return;
+    }
+    Event event = arrival.event();
+    if (concernsOwnUser(event)) {
+      roomsChanged = true;
+      tick.within(0);
+    }
+    Interest interest = topics.get(HeldRooms.topicOf(event));
+    Neighbour from = arrival.from();
+    if (from != null && interest != null && !wasPulled(event) && host.isPartial())
+      interest.heard(event, from.lane);
+  }
+
+  private void noteInflow(Arrival arrival) {
+    Neighbour from = arrival.from();
+    if (from == null || !from.lane.isStream()) return;
+    if (arrival.bulk() || local.ages.isOld(arrival.event()))
+      inflows
+          .computeIfAbsent(
+              HeldRooms.roomOf(arrival.event()),
+              room -> new Fading(local.timers, INFLOW_SPAN_MILLIS))
+          .add(1);
+  }
+
+  /** The node now holds the proof that this marker stands for. */
+  public void proved(int marker) {
+    transfers.cancel(marker);
+  }
+
+  /** Whether the event came as a part of this node's own backlog, and so is no news to others. */
+  public boolean wasPulled(Event event) {
+    return transfers.wasPulled(event.id().hint());
+  }
+
+  /** Whether the event is on order for this node, so that nothing else need ask for it. */
+  public boolean awaits(int hint) {
+    return transfers.awaits(hint);
+  }
+
+  /** Whether the event is on its way through this node, or has been, and is not wanted here. */
+  public boolean relays(int hint) {
+    return transfers.handles(hint) && !transfers.awaits(hint);
+  }
+
+  /** Whether each of its rooms has been compared since then, and found or made whole. */
+  public boolean isSettledSince(long millis) {
+    return interests.stream().allMatch(interest -> interest.isSettledSince(millis));
+  }
+
+  public boolean hasOrders() {
+    return !transfers.isIdle();
+  }
+
+  /** Whether something that needs comparing has not been compared once since the start. */
+  public boolean isUnproved() {
+    for (Interest interest : interests) if (interest.isUnproved()) return true;
+    return false;
+  }
+
+  /** About how many events of its own rooms others are known to hold, and this node lacks. */
+  public int missingCount() {
+    long count = 0;
+    for (Interest interest : interests) count += interest.missingCount();
+    return count < BEHIND_FROM ? 0 : (int) Math.min(count, Integer.MAX_VALUE);
+  }
+
+  /** Whether any are, as of the last look. It is cheap. */
+  public boolean isBehind() {
+    return local.timers.since(behindAt) <= IDLE_TICK_MILLIS;
+  }
+
+  /** When others last spoke of them, if it {@link #isBehind}. */
+  public OptionalLong gapsSpokenOfAt() {
+    if (!isBehind()) return OptionalLong.empty();
+    return interests.stream().filter(Interest::isBehind).mapToLong(Interest::spokenOfAt).max();
+  }
+
+  private boolean concernsOwnUser(Event event) {
+    UserId user = local.self().user();
+    if (!event.kind().isState() || !(event instanceof RoomEvent act)) return false;
+    return user.equals(act.author())
+        || (act.body() instanceof Body.SetMembership change && user.equals(change.subject()));
+  }
+
+  private Interest keep(int topic, @Nullable EventId room) {
+    Interest interest =
+        new Interest(
+            local,
+            routes,
+            topic,
+            room,
+            (source, reach, pressing) ->
+                new Sweep(means, source, reach, topic, room, pressing && isAwaited(topic)));
+    topics.put(topic, interest);
+    interests.add(interest);
+    return interest;
+  }
+
+  /** Only someone who has no room yet is waiting for the directory. */
+  private boolean isAwaited(int topic) {
+    return topic != HeldRooms.DIRECTORY
+        || (topics.keySet().stream().allMatch(HeldRooms::isOfTheVenue) && pages.isEmpty());
+  }
+
+  private void keepUpWith(Supplier<Question> question, boolean isAwaited) {
+    interests.add(
+        new Interest(
+            local,
+            routes,
+            HeldRooms.PEOPLE,
+            null,
+            (source, reach, pressing) ->
+                new Errand(means, source, reach, question.get(), pressing && isAwaited)));
+  }
+
+  private void noteRooms() {
+    roomsChanged = false;
+    boolean isInDoubt = mayLackRooms();
+    for (EventId room : local.holdings.roomsOf(local.self().user())) {
+      if (topics.containsKey(room.hint())) continue;
+      Interest interest = keep(room.hint(), room);
+      if (isInDoubt) interest.doubt();
+      Placed creation = local.holdings.placed(room);
+      // Whoever seals a message must know every device of those who may read it.
+      if (creation != null && HeldRooms.topicOf(creation.event()) != HeldRooms.DIRECTORY)
+        keepUpWith(
+            () -> new Question.Keys(room, Lookup.sumOf(local.holdings.keysOfMembers(room))), false);
+    }
+  }
+
+  private void tick() {
+    Neighbour up = queries.size() == 0 ? null : routes.upstream();
+    queries.review(up != null && !up.lane.isBroadcast());
+    responder.review();
+    transfers.review();
+    if (!local.isServer) pursue();
+    boolean isBusy =
+        queries.size() > 0 || !transfers.isIdle() || !responder.isIdle() || !pages.isEmpty();
+    boolean isWatchful = !local.isServer && (host.isPartial() || isBehind());
+    for (Interest interest : interests) {
+      isBusy |= interest.isRunning();
+      isWatchful |= interest.isInDoubt() || interest.hasGap();
+    }
+    if (isBusy || isWatchful)
+      tick.within(isBusy || isUnproved() ? BUSY_TICK_MILLIS : IDLE_TICK_MILLIS);
+  }
+
+  private void pursue() {
+    if (roomsChanged) noteRooms();
+    if (host.isPartial()) {
+      Neighbour now = routes.upstream();
+      // What went by between two parents was pushed to this node by neither.
+      List<Root> rootsNow = routes.roots();
+      boolean hasMoved =
+          now != null && !now.lane.isBroadcast() && (now != upstream || !rootsNow.equals(roots));
+      upstream = now;
+      roots = rootsNow;
+      interests.forEach(Interest::doubt);
+      if (hasMoved) interests.forEach(Interest::startOver);
+    }
+    fetchWantedPages();
+    pagedCounts.forEach(
+        (room, count) -> {
+          Interest interest = topics.get(room);
+          if (interest != null) interest.noteClaim(count, local.timers.now());
+        });
+    pagedCounts.keySet().removeIf(topics::containsKey);
+    if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
+    interests.forEach(Interest::advance);
+    topics.forEach(
+        (topic, interest) -> {
+          if (interest.takeCorrection()) rouseSubscribers(topic);
+        });
+    behindAt =
+        interests.stream().anyMatch(Interest::isBehind) ? local.timers.now() : Timers.LONG_AGO;
+  }
+
+  /** A room's newest page is not needed where nothing is missing, and its own sweep fetches it. */
+  private List<PageQuery> wantedPages() {
+    List<PageQuery> all = local.holdings.paging().wanted();
+    if (all.isEmpty()) return all;
+    List<PageQuery> wanted = new ArrayList<>(all);
+    wanted.removeIf(
+        page ->
+            page instanceof PageQuery.Newest
+                && (topics.containsKey(page.room().hint()) || !mayLackRooms()));
+    return wanted;
+  }
+
+  private boolean mayLackRooms() {
+    return host.isPartial() || isUnproved() || (local.startedEmpty && host.isReconciling());
+  }
+
+  /** Members who are equally behind vouch for each other, so the first to learn better tells. */
+  private void rouseSubscribers(int topic) {
+    for (Neighbour child : routes.subscribers(topic))
+      queries.askOnly(child, new Question.Surplus(topic, List.of()), answer -> {});
+  }
+
+  private void fetchWantedPages() {
+    for (PageQuery page : new ArrayList<>(pages.keySet())) {
+      Errand errand = Objects.requireNonNull(pages.get(page));
+      if (!errand.advance()) continue;
+      pages.remove(page);
+      pagedAt.put(page, local.timers.now());
+      pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
+      pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
+    }
+    for (PageQuery page : wantedPages()) {
+      long rested = local.timers.since(pagedAt.getOrDefault(page, Timers.LONG_AGO));
+      if (pages.containsKey(page) || rested < PAGE_RETRY_MILLIS || !local.canStore()) continue;
+      Neighbour source = routes.upstream();
+      List<Neighbour> peers = routes.peers();
+      if ((source == null || pagesFailed % 2 == 1) && !peers.isEmpty())
+        source = peers.get(local.random.nextInt(peers.size()));
+      if (source != null)
+        pages.put(
+            page,
+            new Errand(
+                means, source, 1 + Math.min(pagesFailed, 2), new Question.PageOf(page), true));
+    }
+  }
+
+  private final class Own implements Responder.Keeper {
+    @Override
+    public boolean keepsWhole(int topic) {
+      Interest interest = topics.get(topic);
+      return local.isServer || (interest != null && interest.isWhole());
+    }
+
+    @Override
+    public boolean isFilling(int topic) {
+      Fading inflow = inflows.get(topic);
+      return inflow != null && inflow.count() >= BEHIND_FROM;
+    }
+
+    @Override
+    public boolean accepts(Question.Surplus surplus, Neighbour from) {
+      if (surplus.hints().isEmpty() && from == routes.upstream()) {
+        Interest interest = topics.get(surplus.topic());
+        if (interest != null) interest.prompt();
+        else rouseSubscribers(surplus.topic());
+        return true;
+      }
+      if (!local.isServer && !topics.containsKey(surplus.topic())) return false;
+      if (!local.canStore() || !transfers.hasRoomFor(from)) return true;
+      RoomHints mine = local.rooms.of(surplus.topic());
+      List<Integer> lacking = new ArrayList<>(surplus.hints());
+      if (mine == null) lacking.removeIf(local.held::hasHint);
+      else lacking.removeAll(mine.among(Range.ALL, lacking));
+      for (int hint : surplus.hints())
+        if (Collections.frequency(surplus.hints(), hint) > 1 && !local.held.isShared(hint))
+          lacking.add(hint);
+      for (int hint : lacking)
+        if (!local.spurned.contains(hint) && !host.isAtHand(hint))
+          transfers.want(hint, from, false, true);
+      return true;
+    }
+  }
+}

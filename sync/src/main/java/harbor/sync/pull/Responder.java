@@ -1,0 +1,324 @@
+package harbor.sync.pull;
+
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.Local;
+import harbor.sync.held.RoomHints;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to the queries of others. A node that keeps the topic whole answers. Any other passes the
+ * query on, or joins it to an equal one that it has passed on, as in Named Data Networking. At a
+ * dead end it answers from whatever it holds, and says so. It never fetches a room for itself.
+ */
+final class Responder {
+  private static final int CASES_MAX = 2_048;
+  private static final int OPEN_PER_LANE_MAX = 256;
+  private static final int HOLDERS_MAX = 1_024;
+  private static final int PART_OVERHEAD_BYTES = 20;
+  private static final int QUEUED_FRAMES_MAX = 512;
+  private static final long MEMORY_MILLIS = 30_000;
+  private static final int LONG_ROUND_TRIP_MILLIS = 1_000;
+  private static final int SEARCHED_PEERS_MAX = 7;
+
+  /** What this node itself wants and keeps. */
+  interface Keeper {
+    boolean keepsWhole(int topic);
+
+    /** Whether a backlog of the topic is pouring in, so that any page of it would have holes. */
+    boolean isFilling(int topic);
+
+    /** Gets what it lacks of these, if it wants the topic. Returns whether it does. */
+    boolean accepts(Question.Surplus surplus, Neighbour from);
+  }
+
+  private record Key(Neighbour asker, int tag) {}
+
+  /** An urgent query never joins one that is not, or it would wait as that does. */
+  private record Passage(List<Neighbour> to, Question question, boolean urgent, int reach) {}
+
+  /** A neighbour on whose side someone keeps a room, with so many events. */
+  private record Holder(Neighbour neighbour, int count) {}
+
+  /** A query that has been passed on, with all that have joined it. */
+  private static final class Search {
+    final List<Case> cases = new ArrayList<>();
+    int unanswered;
+    @Nullable Answer best;
+    @Nullable Neighbour bestFrom;
+  }
+
+  private record Seen(int tag, Question question) {}
+
+  private static final class Case {
+    final Neighbour asker;
+    Item.Query query;
+    final long askedAt;
+    byte @Nullable [] answer;
+    long repliedAt = Timers.LONG_AGO;
+
+    Case(Neighbour asker, Item.Query query, long askedAt) {
+      this.asker = asker;
+      this.query = query;
+      this.askedAt = askedAt;
+    }
+  }
+
+  private final Local local;
+  private final Routes routes;
+  private final Keeper keeper;
+  private final Queries queries;
+  private final Transfers transfers;
+  private final Lookup lookup;
+  private final Map<Key, Case> cases = new Latest<>(CASES_MAX);
+  private final Map<Passage, Search> forwarded = new HashMap<>();
+  private final Map<Seen, Boolean> seen = new Latest<>(256);
+  private final List<Case> waiting = new ArrayList<>();
+  private final Map<Lane, Integer> openCounts = new HashMap<>();
+  private final Map<Integer, Holder> holders = new Latest<>(HOLDERS_MAX);
+
+  Responder(Local local, Routes routes, Keeper keeper, Queries queries, Transfers transfers) {
+    this.local = local;
+    this.routes = routes;
+    this.keeper = keeper;
+    this.queries = queries;
+    this.transfers = transfers;
+    this.lookup = new Lookup(local);
+  }
+
+  boolean isIdle() {
+    return waiting.isEmpty();
+  }
+
+  void heard(Item.Query query, Neighbour asker) {
+    forgetOld();
+    if (query.urgent()) greet(asker);
+    Key key = new Key(asker, query.tag());
+    Case known = cases.get(key);
+    if (known != null && known.query.question().equals(query.question())) {
+      known.query = query;
+      if (local.timers.since(known.repliedAt) <= asker.lane.roundTripMillis() / 2) return;
+      send(known);
+      if (query.urgent() && query.partsHeld() != 0 && Window.isRoomy(asker.lane))
+        asker.lane.doAgain(() -> send(known));
+      return;
+    }
+    if (openCounts.getOrDefault(asker.lane, 0) >= OPEN_PER_LANE_MAX) return;
+    openCounts.merge(asker.lane, 1, Integer::sum);
+    Case fresh = new Case(asker, query, local.timers.now());
+    cases.put(key, fresh);
+    boolean isTaken =
+        query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
+    List<Neighbour> next = isTaken ? List.of() : nextFor(query, asker);
+    if (next.isEmpty()) {
+      noteHolder(query.question(), asker);
+      answerHere(fresh);
+    } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
+      noteHolder(query.question(), asker);
+      forward(fresh, next);
+    } else {
+      reply(fresh, Answer.bare(Answer.Form.SAME, false, 0), false);
+    }
+  }
+
+  /** A newcomer's first post would otherwise wait a round trip for its enrolment. */
+  private void greet(Neighbour asker) {
+    if (local.held.size() >= Pull.FAR_BEHIND_FROM
+        && Window.isRoomy(asker.lane)
+        && local.holdings.enrolments(asker.device).isEmpty())
+      asker.lane.send(Priority.CONTROL, new Item.WhoIs(asker.address(), List.of(asker.device)));
+  }
+
+  void review() {
+    List<Case> due = new ArrayList<>(waiting);
+    waiting.clear();
+    // Whoever asks least goes first, so a flood of queries waits behind the others.
+    due.sort(Comparator.comparingInt(each -> openCounts.getOrDefault(each.asker.lane, 0)));
+    for (Case each : due) {
+      if (local.timers.since(each.askedAt) > MEMORY_MILLIS) close(each);
+      else answerHere(each);
+    }
+  }
+
+  /** Whom to pass a query to. None if this node is to answer it. */
+  private List<Neighbour> nextFor(Item.Query query, Neighbour asker) {
+    int topic = query.question().topic();
+    // Everyone keeps the sanctions, and the proof of an overdraft goes only between neighbours.
+    if (topic == HeldRooms.VENUE || keeper.keepsWhole(topic) || query.hops() == Item.Query.HOPS_MAX)
+      return List.of();
+    Neighbour up = routes.upstream();
+    if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
+    if (HeldRooms.isOfTheVenue(topic)) return List.of();
+    Holder holder = holders.get(topic);
+    List<Neighbour> below = new ArrayList<>(routes.subscribers(topic));
+    below.removeIf(each -> !isWorthAsking(each, query, asker));
+    // A count is only a claim, so the subscribers have their turns too, and a wide search ignores
+    // it.
+    if (holder != null
+        && query.reach() <= 2
+        && holder.neighbour.lane.isOpen()
+        && isWorthAsking(holder.neighbour, query, asker)
+        && (below.isEmpty() || (below.contains(holder.neighbour) && local.random.nextInt(4) > 0)))
+      return List.of(holder.neighbour);
+    if (!below.isEmpty() && query.reach() <= 2)
+      return List.of(below.get(local.random.nextInt(below.size())));
+    if (query.reach() == 0) return List.of();
+    Set<Neighbour> others = new LinkedHashSet<>(below);
+    if (holder != null && holder.neighbour.lane.isOpen()) others.add(holder.neighbour);
+    for (Neighbour peer : routes.peers())
+      if (!peer.lane.isToChild() && others.size() < SEARCHED_PEERS_MAX) others.add(peer);
+    others.removeIf(each -> !isWorthAsking(each, query, asker));
+    return List.copyOf(others);
+  }
+
+  /** Bluetooth's broadcasts take a whole crowd's air, so they are the last resort. */
+  private boolean isWorthAsking(Neighbour next, Item.Query query, Neighbour asker) {
+    if (next.device.equals(asker.device)) return false;
+    if (!next.lane.isBroadcast() || next.lane.isHurried()) return true;
+    return query.reach() > 0;
+  }
+
+  private void noteHolder(Question question, Neighbour asker) {
+    if (question instanceof Question.Compare compare && compare.range().equals(Range.ALL))
+      noteHolder(compare.topic(), asker, compare.count());
+  }
+
+  private void noteHolder(int topic, Neighbour side, int count) {
+    Holder known = holders.get(topic);
+    if (known == null || !known.neighbour.lane.isOpen() || count >= known.count)
+      holders.put(topic, new Holder(side, count));
+  }
+
+  private void forward(Case first, List<Neighbour> next) {
+    Item.Query query = first.query;
+    if (query.question() instanceof Question.Surplus surplus) {
+      transfers.noteSource(surplus.hints(), first.asker);
+      for (Neighbour to : next) transfers.noteNamed(surplus.hints(), to);
+    }
+    int reach = query.reach() - (next.size() > 1 ? 1 : 0);
+    Passage passage = new Passage(next, query.question(), query.urgent(), reach);
+    Search search = forwarded.computeIfAbsent(passage, each -> new Search());
+    search.cases.add(first);
+    if (search.cases.size() > 1) return;
+    search.unanswered = next.size();
+    for (Neighbour to : next)
+      queries.forward(to, query, reach, answer -> passBack(passage, search, answer, to));
+  }
+
+  /** The first answer from a keeper is the one. Failing that, it is that of whoever holds most. */
+  private void passBack(Passage passage, Search search, @Nullable Answer answer, Neighbour from) {
+    int topic = passage.question.topic();
+    boolean isWhole = answer != null && answer.whole();
+    if (answer != null && isWhole) noteHolder(topic, from, answer.count());
+    else holders.computeIfPresent(topic, (key, known) -> known.neighbour == from ? null : known);
+    if (answer != null
+        && (isWhole || worth(answer) > (search.best == null ? 0 : worth(search.best)))) {
+      search.best = answer;
+      search.bestFrom = from;
+    }
+    if ((--search.unanswered > 0 && !isWhole) || !forwarded.remove(passage, search)) return;
+    if (search.best == null
+        || search.bestFrom == null
+        || (!isWhole && holdsMore(passage.question, search.best))) {
+      search.cases.forEach(this::answerHere);
+      return;
+    }
+    transfers.noteSource(search.best.needs(), search.bestFrom);
+    transfers.noteSource(search.best.names(), search.bestFrom);
+    for (Case each : search.cases) reply(each, search.best, true);
+    // Among a few, a round trip for each relay costs more than what the asker may already hold.
+    if (search.best.form() == Answer.Form.PAGE
+        && Window.isRoomy(search.bestFrom.lane)
+        && search.bestFrom.lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
+      transfers.prefetch(search.best.names(), search.bestFrom);
+  }
+
+  private static int worth(Answer answer) {
+    return Math.max(answer.count(), answer.names().size());
+  }
+
+  private boolean holdsMore(Question question, Answer theirs) {
+    RoomHints mine = local.rooms.of(question.topic());
+    Range range = question instanceof Question.Compare compare ? compare.range() : Range.ALL;
+    return mine != null && mine.count(range) > worth(theirs);
+  }
+
+  private void answerHere(Case open) {
+    Question question = open.query.question();
+    boolean isTooSoon = question instanceof Question.PageOf && keeper.isFilling(question.topic());
+    Answer answer = isTooSoon ? null : lookup.answer(question, keeper.keepsWhole(question.topic()));
+    if (answer == null) waiting.add(open);
+    else reply(open, answer, false);
+  }
+
+  /**
+   * @param isPaid it has come out of the budget of whoever gave it, which bounds it
+   */
+  private void reply(Case open, Answer answer, boolean isPaid) {
+    close(open);
+    transfers.noteNamed(answer.needs(), open.asker);
+    transfers.noteNamed(answer.names(), open.asker);
+    byte[] bytes = answer.encode();
+    Lane lane = open.asker.lane;
+    if (lane.link.isLossless()) cases.remove(new Key(open.asker, open.query.tag()));
+    else open.answer = bytes;
+    if (!isPaid && !affords(lane, bytes)) return;
+    send(open, bytes);
+    if (open.query.urgent() && Window.isRoomy(lane)) lane.doAgain(() -> send(open));
+  }
+
+  private void close(Case open) {
+    openCounts.computeIfPresent(open.asker.lane, (lane, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void send(Case answered) {
+    if (answered.answer != null && affords(answered.asker.lane, answered.answer))
+      send(answered, answered.answer);
+  }
+
+  private static boolean affords(Lane lane, byte[] answer) {
+    return lane.queuedBytes(Priority.RECONCILIATION) < QUEUED_FRAMES_MAX * lane.room()
+        && lane.budget.affordsNames(PART_OVERHEAD_BYTES + answer.length);
+  }
+
+  private void send(Case answered, byte[] answer) {
+    Lane lane = answered.asker.lane;
+    answered.repliedAt = local.timers.now();
+    int size = lane.room() - PART_OVERHEAD_BYTES;
+    int parts = (answer.length + size - 1) / size;
+    boolean overtakes =
+        (answered.query.urgent() || parts == 1)
+            && !lane.isBroadcast()
+            && lane.queuedBytes(Priority.LIVE) < 4_000;
+    for (int i = 0; i < parts && parts <= Item.Reply.PARTS_MAX; i++) {
+      if (answered.query.holds(i)) continue;
+      byte[] part = Arrays.copyOfRange(answer, i * size, Math.min(answer.length, (i + 1) * size));
+      lane.send(
+          overtakes ? Priority.LIVE : Priority.RECONCILIATION,
+          new Item.Reply(answered.asker.address(), answered.query.tag(), i, parts, part));
+    }
+  }
+
+  private void forgetOld() {
+    Iterator<Case> oldest = cases.values().iterator();
+    while (oldest.hasNext() && local.timers.since(oldest.next().askedAt) > MEMORY_MILLIS)
+      oldest.remove();
+  }
+}

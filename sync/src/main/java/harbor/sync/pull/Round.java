@@ -1,0 +1,102 @@
+package harbor.sync.pull;
+
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Question;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import java.util.function.Consumer;
+
+/**
+ * One try at getting something from one neighbour: the questions, and the events that they name.
+ */
+abstract class Round {
+  /** What all the rounds of one node work with. */
+  record Means(Local local, Host host, Routes routes, Queries queries, Transfers transfers) {}
+
+  final Local local;
+  final Neighbour source;
+  final Fetch fetch;
+
+  private final Queries queries;
+  private final int reach;
+  private int unanswered;
+  private int sourceCount;
+  private long answeredAt;
+  private boolean failed;
+  private boolean whole = true;
+
+  /**
+   * @param reach see {@link Item.Query}
+   */
+  Round(Means means, Neighbour source, int reach) {
+    this.local = means.local;
+    this.queries = means.queries;
+    this.source = source;
+    this.reach = reach;
+    this.answeredAt = local.timers.now();
+    this.fetch = new Fetch(means.local, means.host, means.transfers);
+  }
+
+  /** Takes the next step, if it is due. Returns whether the round is over. */
+  abstract boolean advance();
+
+  /** About how many events the source has yet to give. */
+  int missingCount() {
+    return fetch.awaitedCount();
+  }
+
+  /** A few events that can never be had must not hold up the rest. */
+  boolean hasFailed() {
+    return failed || fetch.missed() >= Pull.BEHIND_FROM;
+  }
+
+  /** Whether every answer came from a node that keeps the topic whole. */
+  final boolean isVouchedFor() {
+    return whole;
+  }
+
+  /** The most events of the topic that whoever answered has said it holds. */
+  final int sourceCount() {
+    return sourceCount;
+  }
+
+  /** When the last answer came, or else when the round began. */
+  final long answeredAt() {
+    return answeredAt;
+  }
+
+  final void noteCount(int count) {
+    sourceCount = Math.max(sourceCount, count);
+  }
+
+  boolean hasOrdered() {
+    return fetch.awaitedCount() + fetch.gained() > 0;
+  }
+
+  final void fail() {
+    failed = true;
+  }
+
+  final boolean isAsking() {
+    return unanswered > 0;
+  }
+
+  final void ask(Question question, boolean urgent, Consumer<Answer> then) {
+    unanswered++;
+    queries.ask(
+        source,
+        question,
+        urgent,
+        reach,
+        answer -> {
+          unanswered--;
+          if (answer == null) {
+            failed = true;
+            return;
+          }
+          answeredAt = local.timers.now();
+          whole &= answer.whole() || question instanceof Question.Surplus;
+          then.accept(answer);
+        });
+  }
+}

@@ -1,0 +1,33 @@
+package harbor.sync.pull;
+
+import harbor.sync.frame.Root;
+import harbor.sync.lane.Neighbour;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the pull knows of the mesh around its node. */
+public interface Routes {
+  /** The next node on the way to a gateway, or to whoever stands in for one. Null at that root. */
+  @Nullable Neighbour upstream();
+
+  /** The roots of the trees that this node is in. */
+  List<Root> roots();
+
+  /** The children behind which someone wants a room. */
+  List<Neighbour> subscribers(int room);
+
+  /** Whoever else can be asked. */
+  List<Neighbour> peers();
+
+  /** A hub whose broadcasts are too slow to be used while any of those might serve. */
+  @Nullable Neighbour lastResort();
+
+  /** None of them has been of use, so the radio should dial others. */
+  void seekPeers();
+
+  /** Whether one tree spans the crowd around this node, and leads to a server. */
+  boolean isInServersTree();
+
+  /** Whether a parent is pushing heavy talk, or its backlog, over connections that lose frames. */
+  boolean isPushedUnderLoad();
+}

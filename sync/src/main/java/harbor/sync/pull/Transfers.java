@@ -1,0 +1,304 @@
+package harbor.sync.pull;
+
+import harbor.room.event.Event;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Moves the events that answers have named. Each is on order from one source at a time, however
+ * many want it. What comes only for others is passed on and kept in memory for a while, but never
+ * stored, so a relay pays nothing on its disk for its children's rooms.
+ */
+final class Transfers {
+  private static final int SOURCES_MAX = 32_768;
+  private static final int ORDERS_PER_LANE_MAX = 4_096;
+  private static final int PREFETCHED_MAX = 512;
+  private static final int PULLED_MAX = 8_192;
+  private static final long SUPPLY_MEMORY_MILLIS = 30_000;
+
+  private record Key(Neighbour source, boolean urgent) {}
+
+  private static final class Order {
+    Supply supply;
+
+    /** Who named it. */
+    final Neighbour origin;
+
+    /** A nearer peer has failed to give it. */
+    boolean isBackAtOrigin;
+
+    boolean isOwn;
+
+    /** It is news to this node's other neighbours too. */
+    boolean spreads;
+
+    /** For each, whether it is in a hurry. */
+    final Map<Neighbour, Boolean> askers = new LinkedHashMap<>(2);
+
+    Order(Supply supply) {
+      this.supply = supply;
+      this.origin = supply.source;
+    }
+  }
+
+  private final Local local;
+  private final Host host;
+  private final Map<Integer, Order> orders = new HashMap<>();
+  private final Map<Key, Supply> supplies = new LinkedHashMap<>();
+  private final Map<Lane, Integer> orderCounts = new HashMap<>();
+
+  /** Who named each event in an answer that this node passed on. */
+  private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
+
+  private final RelayCache cache = new RelayCache();
+  private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
+  private final Timers.Alarm ask;
+
+  Transfers(Local local, Host host) {
+    this.local = local;
+    this.host = host;
+    this.ask = local.timers.alarm(this::ask);
+  }
+
+  boolean isIdle() {
+    return orders.isEmpty();
+  }
+
+  /** Whether the event is on order for this node itself. */
+  boolean awaits(int hint) {
+    Order order = orders.get(hint);
+    return order != null && order.isOwn;
+  }
+
+  /** Whether the event is on order for anyone, or has lately been passed on. */
+  boolean handles(int hint) {
+    return orders.containsKey(hint) || cache.has(hint);
+  }
+
+  /** Whether the event came as a part of this node's own backlog, and so is no news to others. */
+  boolean wasPulled(int hint) {
+    return pulled.containsKey(hint);
+  }
+
+  void noteSource(List<Integer> hints, Neighbour source) {
+    for (int hint : hints) {
+      sources.remove(hint);
+      sources.put(hint, source);
+    }
+  }
+
+  /** These events are being named to a neighbour, in an answer or an offer. */
+  void noteNamed(List<Integer> hints, Neighbour to) {
+    for (int hint : hints) cache.noteNamed(hint, to);
+  }
+
+  boolean hasRoomFor(Neighbour source) {
+    return orders.size() < ORDERS_PER_LANE_MAX || !supplies.containsKey(new Key(source, false));
+  }
+
+  /** Orders an event for this node itself. */
+  void want(int hint, Neighbour source, boolean urgent, boolean spreads) {
+    Event cached = cache.remove(hint);
+    if (cached != null) {
+      if (!spreads) pulled.put(hint, true);
+      host.take(cached, source);
+      return;
+    }
+    Order order = order(hint, source, urgent);
+    order.isOwn = true;
+    order.spreads |= spreads;
+  }
+
+  /** Tries a peer that may hold the event, unless it has been asked for already. */
+  void divert(int hint, Neighbour peer) {
+    Order order = orders.get(hint);
+    if (order != null
+        && !order.isBackAtOrigin
+        && order.supply.source != peer
+        && !order.supply.isAsked(hint)) move(hint, order, supplyOf(peer, order.supply.urgent));
+  }
+
+  /** This node no longer wants the event from its source. */
+  void withdraw(int hint) {
+    Order order = orders.get(hint);
+    if (order != null && order.askers.isEmpty() && !order.supply.isAsked(hint)) close(hint, order);
+  }
+
+  /** Orders events for the cache, since someone is about to ask for them. */
+  void prefetch(List<Integer> hints, Neighbour source) {
+    for (int hint : hints)
+      if (orders.size() < PREFETCHED_MAX && !local.held.hasHint(hint) && !cache.has(hint))
+        order(hint, source, true);
+  }
+
+  void heard(Item.Get get, Neighbour asker) {
+    Lane lane = asker.lane;
+    List<Integer> forParcels = new ArrayList<>();
+    List<Integer> lacking = new ArrayList<>();
+    for (int hint : new LinkedHashSet<>(get.hints())) {
+      if (!lane.ledger.mayServe(hint, lane.roundTripMillis())) continue;
+      Neighbour source = sources.get(hint);
+      boolean canForward = source != null && source.lane.isOpen() && source != asker;
+      // Whoever asks again where nothing is lost was sent another event with that hint.
+      boolean wasWrong = canForward && lane.isStillDelivering(hint) && lane.ledger.wasServed(hint);
+      boolean isHeld = !wasWrong && local.held.hasHint(hint);
+      if (isHeld && (!lane.link.isLossless() || local.proofs.markers().contains(hint))) {
+        forParcels.add(hint);
+      } else if (wasWrong || !sendAtHand(hint, asker, get.urgent())) {
+        if (source == null || !canForward || !forward(hint, source, asker, get.urgent()))
+          lacking.add(hint);
+      }
+    }
+    if (!forParcels.isEmpty()) host.parcel(forParcels, asker, get.urgent());
+    refuse(lacking, asker);
+  }
+
+  void heard(Item.Lack lack, Neighbour source) {
+    List<Integer> hints = new ArrayList<>(lack.hints());
+    hints.removeIf(
+        hint -> {
+          Order order = orders.get(hint);
+          return order == null || order.supply.source != source;
+        });
+    giveUp(hints);
+  }
+
+  /** For every event that comes. Returns whether it was only for others. */
+  boolean passOn(Event event, Neighbour from) {
+    int hint = event.id().hint();
+    Order order = orders.get(hint);
+    if (order == null) return false;
+    boolean isAnswer = from.lane == order.supply.source.lane && order.supply.isAsked(hint);
+    if (isAnswer) order.supply.delivered(hint);
+    close(hint, order);
+    Set<Lane> served = new HashSet<>();
+    // The source's budget has paid for it, which bounds it.
+    order.askers.forEach(
+        (asker, urgent) -> {
+          if (served.add(asker.lane)) send(event, asker, urgent);
+        });
+    if (order.isOwn && !order.spreads && isAnswer) pulled.put(hint, true);
+    if (order.isOwn || !isAnswer) return false;
+    cache.add(event, order.askers.keySet());
+    return true;
+  }
+
+  /** The node has come to hold something that is no event, and so never arrives as one. */
+  void cancel(int marker) {
+    Order order = orders.get(marker);
+    if (order != null) close(marker, order);
+  }
+
+  void review() {
+    for (Supply supply : new ArrayList<>(supplies.values()))
+      if (!supply.isEmpty()) giveUp(supply.review(host.awaitsParcel(supply.source)));
+    supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
+    ask();
+  }
+
+  private boolean forward(int hint, Neighbour source, Neighbour asker, boolean urgent) {
+    if (orderCounts.getOrDefault(asker.lane, 0) >= ORDERS_PER_LANE_MAX) return false;
+    if (order(hint, source, urgent).askers.put(asker, urgent) == null)
+      orderCounts.merge(asker.lane, 1, Integer::sum);
+    return true;
+  }
+
+  private Order order(int hint, Neighbour source, boolean urgent) {
+    Order order = orders.get(hint);
+    if (order != null && (!urgent || order.supply.urgent || order.supply.isAsked(hint)))
+      return order;
+    if (order == null) order = new Order(supplyOf(source, urgent));
+    orders.put(hint, order);
+    move(hint, order, supplyOf(source, urgent));
+    return order;
+  }
+
+  private Supply supplyOf(Neighbour source, boolean urgent) {
+    return supplies.computeIfAbsent(
+        new Key(source, urgent), key -> new Supply(source, urgent, local.timers));
+  }
+
+  private void move(int hint, Order order, Supply supply) {
+    order.supply.remove(hint);
+    order.supply = supply;
+    supply.add(hint);
+    ask.within(0);
+  }
+
+  private void ask() {
+    for (Supply supply : supplies.values()) {
+      Supply ahead = supply.urgent ? null : supplies.get(new Key(supply.source, true));
+      // Parcels leave in the order in which they were packed, so backfill would hold up a page.
+      if (ahead == null || ahead.isEmpty() || supply.source.lane.link.isLossless()) supply.ask();
+    }
+  }
+
+  private void close(int hint, Order order) {
+    orders.remove(hint);
+    order.supply.remove(hint);
+    if (order.supply.isReady()) ask.within(0);
+    for (Neighbour asker : order.askers.keySet())
+      orderCounts.computeIfPresent(asker.lane, (lane, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void giveUp(List<Integer> hints) {
+    Map<Neighbour, List<Integer>> refusals = new LinkedHashMap<>();
+    for (int hint : hints) {
+      Order order = orders.get(hint);
+      if (order == null) continue;
+      if (order.supply.source != order.origin && order.origin.lane.isOpen()) {
+        order.isBackAtOrigin = true;
+        move(hint, order, supplyOf(order.origin, order.supply.urgent));
+        continue;
+      }
+      close(hint, order);
+      sources.remove(hint, order.supply.source);
+      for (Neighbour asker : order.askers.keySet())
+        refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
+    }
+    refusals.forEach((asker, refused) -> refuse(refused, asker));
+  }
+
+  private static void refuse(List<Integer> hints, Neighbour asker) {
+    Supply.send(asker.lane, hints, false, some -> new Item.Lack(asker.address(), some));
+  }
+
+  /** Returns whether the event is stored or cached here, and the lane's budget has room for it. */
+  private boolean sendAtHand(int hint, Neighbour asker, boolean urgent) {
+    Event cached = cache.giveTo(asker, hint);
+    List<Event> events = cached != null ? List.of(cached) : local.withHint(hint);
+    for (Event event : events) {
+      if (cached == null) asker.lane.budget.allowFor(event);
+      if (!asker.lane.budget.affordsEvents(1, event.bytes().length)) return false;
+      send(event, asker, urgent);
+    }
+    return !events.isEmpty();
+  }
+
+  private static void send(Event event, Neighbour to, boolean urgent) {
+    Priority priority = urgent ? Priority.RECONCILIATION : Priority.BULK;
+    to.lane.ledger.served(event.id().hint());
+    Runnable sending = () -> to.lane.sendEvent(priority, event, true, false, Item.Slice.HOPS_MAX);
+    if (to.isAsleep()) to.lane.repeatForSleepers(sending);
+    else sending.run();
+    // A page is of use only once it is whole, and a loss would cost it a round trip.
+    if (urgent
+        && !to.isAsleep()
+        && !to.lane.link.isLossless()
+        && Window.isRoomy(to.lane)
+        && to.lane.budget.affordsEvents(1, event.bytes().length)) to.lane.doAgain(sending);
+  }
+}

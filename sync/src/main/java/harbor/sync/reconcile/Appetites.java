@@ -1,0 +1,213 @@
+package harbor.sync.reconcile;
+
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Range;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
+import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Standing;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Timers;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Which differences between two stores are mended. A server gets all that it lacks. A phone gets it
+ * only if spare air carries the whole difference. A larger one is let go, and nobody owes it: a
+ * phone pulls its own rooms, and what no server has yet travels as cargo.
+ *
+ * <p>Each digest is judged by itself, so a false count voids nothing but the digest that has it.
+ */
+public final class Appetites {
+  /** What this node knows of the air on its lanes. */
+  public interface Air {
+    /** How many nodes would each need a copy of their own, if all lacked the same. At least 1. */
+    int copies(Lane lane);
+
+    /** Whether talk leaves no air to spare. */
+    boolean isSwamped(Lane lane);
+
+    /** Whether what this node has missed while it listened is best broadcast once, for all. */
+    boolean servesAllAtOnce(Lane lane);
+
+    /** Whether a feeder is leaving out the rooms that this node does not want. */
+    boolean isFed();
+
+    /** Whether its neighbours lead to Wi-Fi or the internet, and so most likely to a server. */
+    boolean reachesNetwork();
+  }
+
+  /** So many copies of an event take about ten seconds of a Bluetooth channel. */
+  private static final int COPIES_MAX = 5_000;
+
+  /** In a rush a phone may have heard only a fifth of the talk. */
+  private static final int MISSED_PER_HEARD = 4;
+
+  private static final int CROWD_FROM = 16;
+  private static final int LISTINGS_FROM = 100;
+  private static final long REFILL_MILLIS = 120_000;
+  private static final long LISTINGS_MEMORY_MILLIS = 60_000;
+  private static final long ABANDONED_MILLIS = 300_000;
+
+  private final Local local;
+  private final Air air;
+
+  private final Fading taken;
+
+  private final Fading talk;
+
+  /** A match with someone who is as far behind proves nothing while others count so many. */
+  private long mostCounted;
+
+  private long mostCountedAt = Timers.LONG_AGO;
+
+  private boolean partial;
+
+  /** Whether it is partial by its own lack, and not only for having met someone who lacks much. */
+  private boolean hasMissed;
+
+  /** How much talk it has stored since it last had to do without other rooms. */
+  private int keptUpWith;
+
+  /** What listings have lately shown phones to lack. */
+  private Set<Integer> listed = Set.of();
+
+  private long listedAt = Timers.LONG_AGO;
+
+  public Appetites(Local local, Air air) {
+    this.local = local;
+    this.air = air;
+    this.talk = new Fading(local.timers, REFILL_MILLIS);
+    this.taken = new Fading(local.timers, REFILL_MILLIS);
+  }
+
+  /** Whether it lacks events on purpose, so that digests do not vouch for its own rooms. */
+  public boolean isPartial() {
+    return partial || air.isFed();
+  }
+
+  /** An old event of a room that this node does not want has come. */
+  public void noteTaken() {
+    taken.add(1);
+  }
+
+  public void noteTalk() {
+    if (air.isFed()) {
+      keptUpWith = 0;
+      partial = true;
+      hasMissed = true;
+    } else {
+      keptUpWith++;
+      talk.add(1);
+    }
+  }
+
+  /** Whether to ask for old events that are merely named, with so many on order already. */
+  public boolean takesMore(Lane lane, int onOrder) {
+    return local.isServer || !isPartial() || lane.isToChild() || onOrder < own(lane).events();
+  }
+
+  /** Whether so many newest events hardly reach back into what this node has missed on purpose. */
+  boolean hasKeptUpWith(int newest) {
+    return newest <= keptUpWith;
+  }
+
+  Item.Appetite own(Lane lane) {
+    int shared = air.servesAllAtOnce(lane) ? (int) (MISSED_PER_HEARD * talk.count()) : 0;
+    // In a crowd of such phones, small differences between pairs would add up to the whole backlog.
+    int alone =
+        hasMissed && !local.isServer && air.copies(lane) >= CROWD_FROM
+            ? 0
+            : COPIES_MAX / air.copies(lane);
+    int spare = air.isSwamped(lane) ? 0 : alone + shared;
+    int left = local.isServer ? spare : Math.max(0, spare - (int) taken.count());
+    return new Item.Appetite(left, local.isServer);
+  }
+
+  /** Whether some on the lane may compare only the newest of so many events. */
+  boolean callsForNewest(Lane lane, int count) {
+    if (lane.crowd.lastHeard() == null
+        || air.isSwamped(lane)
+        || (lane.isBroadcast() && !air.servesAllAtOnce(lane))) return false;
+    return isPartial() || 2L * count * air.copies(lane) >= COPIES_MAX;
+  }
+
+  /** Whether to list a whole store would cost two phones more than what they may mend is worth. */
+  boolean allowsOnlySketches(Neighbour neighbour) {
+    return !local.isServer
+        && !neighbour.saysServer()
+        && (limit(neighbour) < LISTINGS_FROM
+            || (isPartial() && neighbour.lane.link.isInDenseCrowd()));
+  }
+
+  boolean hasAbandoned(Neighbour neighbour) {
+    return local.timers.since(neighbour.standing().abandonedAt) < ABANDONED_MILLIS;
+  }
+
+  /** No range that starts this early is looked into with the neighbour for a while. */
+  void abandon(Neighbour neighbour, Range range) {
+    neighbour.standing().abandonedAt = local.timers.now();
+    neighbour.standing().abandonedTo = range.from();
+  }
+
+  void heard(Item.Appetite appetite, Neighbour neighbour) {
+    neighbour.standing().appetite = appetite;
+  }
+
+  /** Whether to look into a range in which the neighbour holds so many more events, or fewer. */
+  boolean mends(Neighbour neighbour, Range range, long deficit) {
+    Standing standing = neighbour.standing();
+    boolean theyWantAll = standing.appetite.wantsAll();
+    if (local.isServer ? deficit > 0 || theyWantAll : deficit < 0 && theyWantAll) return true;
+    if (range.from() <= standing.abandonedTo && hasAbandoned(neighbour)) return false;
+    return Math.max(1, Math.abs(deficit)) <= limit(neighbour);
+  }
+
+  /**
+   * Counts can be near and stores far apart, which only listings show. Returns whether all that
+   * those have lately shown a phone to lack is still little enough.
+   */
+  boolean admits(
+      Neighbour neighbour, Range range, Set<Integer> lacking, Collection<Integer> surplus) {
+    Standing standing = neighbour.standing();
+    if (local.timers.since(listedAt) > LISTINGS_MEMORY_MILLIS) {
+      listed = new HashSet<>();
+      listedAt = local.timers.now();
+    }
+    int limit = limit(neighbour) + Math.min((int) taken.count(), Item.Appetite.EVENTS_MAX);
+    if (listed.size() <= limit) {
+      if (!local.isServer) listed.addAll(lacking);
+      if (!standing.appetite.wantsAll()) listed.addAll(surplus);
+    }
+    if (listed.size() <= limit) return true;
+    listedAt = Timers.LONG_AGO;
+    abandon(neighbour, range);
+    return false;
+  }
+
+  void noteMatch(Neighbour neighbour, Range range) {
+
+    if (range.from() > 0 || 2L * local.held.count(range) < local.held.size()) return;
+    partial &=
+        local.held.size() < mostCounted && local.timers.since(mostCountedAt) < ABANDONED_MILLIS;
+    hasMissed &= partial;
+    neighbour.standing().apart = false;
+    neighbour.standing().hasMatched = true;
+  }
+
+  void noteLetGo(Neighbour neighbour, long deficit) {
+    if (deficit > 0) {
+      hasMissed = true;
+      mostCounted = local.held.size() + deficit;
+      mostCountedAt = local.timers.now();
+    }
+    partial = true;
+    neighbour.standing().apart = true;
+  }
+
+  /** Either end may be the one that knows of a crowd. */
+  private int limit(Neighbour neighbour) {
+    return Math.min(own(neighbour.lane).events(), neighbour.standing().appetite.events());
+  }
+}

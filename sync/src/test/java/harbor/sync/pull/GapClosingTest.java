@@ -1,0 +1,163 @@
+package harbor.sync.pull;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.event.Body;
+import harbor.room.event.Draft;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.graph.OrderKey;
+import harbor.room.window.Page;
+import harbor.room.window.PageEnd;
+import harbor.room.window.PageQuery;
+import harbor.sync.NoPages;
+import harbor.sync.Rig;
+import harbor.sync.Samples;
+import harbor.sync.Tap;
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On whose word a phone narrows or closes a room's gap. */
+class GapClosingTest {
+  private static final EventId ROOM = PullTest.ROOM;
+  private static final List<Event> TALK = conversation(300);
+
+  private final Row row = new Row();
+
+  @Test
+  void aStrangerThatHasOnlyTheSamePageNeverClosesIt() {
+    Rig phone = phoneWithAGap();
+    row.add(Samples.ANA, PullTest.withRoom(TALK.subList(240, 300)));
+    row.start();
+    row.pass(900_000);
+
+    assertThat(phone.shelf.gaps).contains(ROOM);
+  }
+
+  @Test
+  void aStrangerThatHasGivenTheWholeRoomClosesIt() {
+    Rig phone = phoneWithAGap();
+    row.add(Samples.ANA, PullTest.withRoom(TALK));
+    row.start();
+    row.pass(900_000);
+
+    assertThat(phone.sync.heldCount()).isEqualTo(301);
+    assertThat(phone.shelf.gaps).isEmpty();
+  }
+
+  @Test
+  void aKeeperClosesItThoughACitedMessageIsLostForGood() {
+    Rig phone = phoneWithAGap();
+    row.add(Samples.GATEWAY, PullTest.withRoom(TALK.subList(1, 300)));
+    row.start();
+    row.pass(30_000);
+
+    assertThat(phone.shelf.gaps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeepersCountOutlastsTheKeeper(boolean neighbourIsMember) {
+    Rig phone = phoneWithAGap();
+    meetKeeperThatLeavesAtOnce(phone);
+    List<Event> both = new ArrayList<>(TALK);
+    both.subList(40, 240).clear();
+    Rig neighbour = row.add(Samples.ANA, PullTest.withRoom(both));
+    if (neighbourIsMember) neighbour.shelf.joined.add(ROOM);
+    row.start();
+    row.pass(900_000);
+
+    assertThat(phone.shelf.gaps).contains(ROOM);
+  }
+
+  @ParameterizedTest(name = "its holder has the first {0} messages")
+  @ValueSource(ints = {234, 250})
+  void aNewestPageWidensTheWindowOnlyIfItReachesIt(int held) {
+    Rig phone = phoneWithAGap();
+    List<PageEnd> taken = new ArrayList<>();
+    phone.shelf.paging =
+        new NoPages(phone.shelf.gaps) {
+          @Override
+          public PageQuery next(EventId room, int messages) {
+            return new PageQuery.Before(room, TALK.get(240).id(), messages);
+          }
+
+          @Override
+          public void fetched(PageQuery query, PageEnd end) {
+            taken.add(end);
+          }
+        };
+    Rig holder = row.add(Samples.GATEWAY, PullTest.withRoom(TALK.subList(0, held)));
+    holder.shelf.paging =
+        new NoPages(holder.shelf.gaps) {
+          @Override
+          public Page page(PageQuery query) {
+            Event first = TALK.get(held - 60);
+            return new Page(
+                TALK.subList(held - 60, held),
+                PageEnd.at(new OrderKey(first.clock(), first.id())),
+                60);
+          }
+        };
+    row.start();
+    row.pass(30_000);
+
+    assertThat(phone.shelf.holds(TALK.get(0).id())).isTrue();
+    assertThat(taken).hasSize(held > 240 ? 1 : 0);
+  }
+
+  @Test
+  void aServerGivesNoPageInTheMiddleOfTheRoomsBacklog() {
+    Rig home = new Rig(Samples.HOME, PullTest.withRoom(List.of()));
+    Tap gateway = home.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
+    Tap phone = home.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
+    Question newest = new Question.PageOf(PageQuery.newest(ROOM, 60));
+    for (Event event : TALK) {
+      home.hear(gateway, Samples.GATEWAY, new Item.Slice(null, event.bytes(), true, false, 0));
+      if (event.clock() == 100)
+        home.hear(phone, Samples.BEN, new Item.Query(null, 1, 0, true, 0, newest));
+      home.pass(10);
+    }
+    assertThat(phone.sent(Item.Reply.class)).isEmpty();
+
+    home.pass(3_000);
+    assertThat(phone.sent(Item.Reply.class)).isNotEmpty();
+  }
+
+  private Rig phoneWithAGap() {
+    Rig phone = row.add(Samples.BEN, PullTest.withRoom(TALK.subList(240, 300)), ROOM);
+    phone.shelf.gaps.add(ROOM);
+    return phone;
+  }
+
+  private static void meetKeeperThatLeavesAtOnce(Rig phone) {
+    Tap tap = phone.attach(new Tap(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244, true));
+    phone.hear(tap, Samples.GATEWAY, new Item.Pulse(0));
+    phone.pass(2_000);
+    byte[] count = Answer.bare(Answer.Form.UNKNOWN, true, TALK.size()).encode();
+    for (Item.Query query : tap.sent(Item.Query.class))
+      if (query.question().topic() == ROOM.hint())
+        phone.hear(tap, Samples.GATEWAY, new Item.Reply(null, query.tag(), 0, 1, count));
+    phone.pass(100);
+    assertThat(phone.sync.missingCount()).isEqualTo(240);
+    phone.sync.peerLeft(tap, Rig.PEER);
+  }
+
+  private static List<Event> conversation(int length) {
+    List<Event> talk = new ArrayList<>();
+    for (int clock = 0; clock < length; clock++) {
+      List<EventId> parents = clock == 0 ? List.of() : List.of(talk.get(clock - 1).id());
+      Body body = new Body.Message("hello");
+      talk.add(
+          Samples.CY.sign(new Draft(ROOM, 0, null, clock, null, Samples.JOINED, parents, body)));
+    }
+    return talk;
+  }
+}
