@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Which live talk is more than this node's radio can carry as it comes. In a long queue it would be
@@ -95,7 +96,7 @@ final class Overflow {
    */
   List<Arrival> takePrelude() {
     if (!lane.rush.isHeavy() || lane.isSlow()) return List.of();
-    List<Arrival> all = prelude.stream().map(Live::arrival).toList();
+    List<Arrival> all = prelude.stream().map(Live::arrival).collect(Collectors.toList());
     prelude.clear();
     return all;
   }
