@@ -19,7 +19,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The ids of all held events, by {@link Range#positionOf position}, in about 30 bytes each. */
-public final class HeldSet {
+public final class HeldSet extends RoomHints {
   /** What is known of an event's way to a server. It only rises. */
   public enum Stage {
     /** Nothing, and it is not this node's to see to. */
@@ -50,8 +50,6 @@ public final class HeldSet {
   private HintSet hintSet = new HintSet();
   private HintSet sharedHints = new HintSet();
   private final ArrayDeque<Added> recent = new ArrayDeque<>();
-  private long[] positions = new long[0];
-  private int[] hints = new int[0];
   private long[] middles = new long[0];
   private byte[] stages = new byte[0];
 
@@ -64,7 +62,6 @@ public final class HeldSet {
   private long oldestCargoClock = Long.MAX_VALUE;
   private long deliveryAt = Timers.LONG_AGO;
   private final Fading caughtUp;
-  private int size;
   private long stepCount;
 
   /** Entry k is the sum of all before block k, and is right up to {@code blocksSummed}. */
@@ -90,6 +87,7 @@ public final class HeldSet {
     deliveredTo = 0;
     blocksSummed = 0;
     sketch = null;
+    forgetSums();
     holdings.forEach((clock, id) -> insertListing(size, Range.positionOf(clock, id.hint()), id));
     hintSet = new HintSet(size);
     sharedHints = new HintSet();
@@ -181,17 +179,9 @@ public final class HeldSet {
     return sharedHints.contains(hint);
   }
 
-  public int size() {
-    return size;
-  }
-
   /** A measure of the work that passes over the set have taken so far. */
   public long stepCount() {
     return stepCount;
-  }
-
-  public int count(Range range) {
-    return indexAfter(range.to()) - indexOf(range);
   }
 
   /**
@@ -270,12 +260,6 @@ public final class HeldSet {
       stepCount += 2;
     }
     return found;
-  }
-
-  /** The end of a range that holds about {@code count} events. */
-  public Range tail(Range range, int count) {
-    int first = indexAfter(range.to()) - count;
-    return first <= indexOf(range) ? range : new Range(positions[first], range.to());
   }
 
   /** Returns the stage that the event then has. One that is not listed needs no carrying. */
@@ -375,20 +359,6 @@ public final class HeldSet {
     return deliveredTo;
   }
 
-  private int indexOf(Range range) {
-    return indexAfter(range.from() - 1);
-  }
-
-  private int indexAfter(long position) {
-    int low = 0;
-    for (int high = size; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (positions[middle] <= position) low = middle + 1;
-      else high = middle;
-    }
-    return low;
-  }
-
   private void insert(int index, long position, EventId id) {
     insertListing(index, position, id);
     addUnlisted(id.hint());
@@ -413,6 +383,7 @@ public final class HeldSet {
     hints[index] = id.hint();
     middles[index] = id.middle();
     size++;
+    forgetSums(position);
     if (sketch != null) sketch.add(id.hint());
     blocksSummed = Math.min(blocksSummed, index / BLOCK);
   }

@@ -6,21 +6,34 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The hints of one topic's held events, by {@link Range#positionOf position}. */
-public final class RoomHints {
-  /** So many power sums of the whole topic are kept, which is enough for most comparisons. */
+public class RoomHints {
+  private static final int BLOCK_EVENTS = 512;
+
+  /** A block keeps so many sums, which is enough for most comparisons, until more are asked for. */
   private static final int SUMS_KEPT = 8;
 
-  private final PowerSums sums = new PowerSums(SUMS_KEPT);
-  private long[] positions = new long[8];
-  private int[] hints = new int[8];
-  private int size;
+  /** The power sums of a run of events, so that a long range is not added up anew each time. */
+  private record Block(Range range, int count, PowerSums sums) {}
+
+  /** By where they start. Each is made when it is first of use. */
+  private final NavigableMap<Long, Block> blocks = new TreeMap<>();
+
+  long[] positions = new long[0];
+  int[] hints = new int[0];
+  int size;
+
+  RoomHints() {}
 
   void add(long position, int hint) {
     if (size == hints.length) {
-      hints = Arrays.copyOf(hints, size + size / 2);
+      hints = Arrays.copyOf(hints, size + size / 2 + 8);
       positions = Arrays.copyOf(positions, hints.length);
     }
     int at = indexAfter(position);
@@ -29,7 +42,17 @@ public final class RoomHints {
     hints[at] = hint;
     positions[at] = position;
     size++;
-    sums.toggle(hint);
+    forgetSums(position);
+  }
+
+  /** An event at this position has come or gone. */
+  final void forgetSums(long position) {
+    Block block = blockAt(position);
+    if (block != null) blocks.remove(block.range.from());
+  }
+
+  final void forgetSums() {
+    blocks.clear();
   }
 
   boolean contains(long position, int hint) {
@@ -68,28 +91,56 @@ public final class RoomHints {
     return first <= indexOf(range) ? range : new Range(positions[first], range.to());
   }
 
-  /** A sketch of a range, with at least so many sums. */
+  /** A sketch of a range, with so many sums. */
   public PowerSums sums(Range range, int count) {
-    if (isKept(range, count)) return sums;
-    PowerSums some = new PowerSums(count);
-    for (int i = indexOf(range), end = indexAfter(range.to()); i < end; i++) some.toggle(hints[i]);
-    return some;
+    PowerSums all = new PowerSums(count);
+    for (int i = indexOf(range), end = indexAfter(range.to()); i < end; ) {
+      Block block = end - i < BLOCK_EVENTS ? null : blockFrom(i, count);
+      if (block != null && range.covers(block.range)) {
+        all.toggleAll(block.sums);
+        i += block.count;
+      } else {
+        all.toggle(hints[i++]);
+      }
+    }
+    return all;
   }
 
-  /** About how many steps {@link #sums} takes. */
+  /** About how many steps {@link #sums} takes, once the blocks are made. */
   public long costOfSums(Range range, int count) {
-    return isKept(range, count) ? 0 : (long) count * count(range);
+    return (long) count * Math.min(count(range), 2 * BLOCK_EVENTS + count(range) / BLOCK_EVENTS);
   }
 
-  private boolean isKept(Range range, int count) {
-    return count <= SUMS_KEPT && count(range) == size;
+  /** The block that starts with this event, unless the event is in the middle of one. */
+  private @Nullable Block blockFrom(int first, int sumCount) {
+    if (first > 0 && positions[first - 1] == positions[first]) return null;
+    Block known = blockAt(positions[first]);
+    if (known != null && known.range.from() < positions[first]) return null;
+    if (known != null && known.sums.size() >= sumCount) return known;
+    Long next = blocks.higherKey(positions[first]);
+    int gapEnd = next == null ? size : indexAfter(next - 1);
+    // Up to the next block if that is near, so that no scraps are left between them.
+    int end =
+        next != null && gapEnd - first < 2 * BLOCK_EVENTS
+            ? gapEnd
+            : indexAfter(positions[first + BLOCK_EVENTS - 1]);
+    PowerSums sums = new PowerSums(sumCount <= SUMS_KEPT ? SUMS_KEPT : PowerSums.SIZE_MAX);
+    for (int i = first; i < end; i++) sums.toggle(hints[i]);
+    Block block = new Block(new Range(positions[first], positions[end - 1]), end - first, sums);
+    blocks.put(positions[first], block);
+    return block;
   }
 
-  private int indexOf(Range range) {
+  private @Nullable Block blockAt(long position) {
+    Map.Entry<Long, Block> floor = blocks.floorEntry(position);
+    return floor != null && floor.getValue().range.contains(position) ? floor.getValue() : null;
+  }
+
+  final int indexOf(Range range) {
     return indexAfter(range.from() - 1);
   }
 
-  private int indexAfter(long position) {
+  final int indexAfter(long position) {
     int low = 0;
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;

@@ -337,7 +337,7 @@ final class Interest {
 
   /** With no keeper in reach, a stranger's word will do. */
   private boolean isGoodEnough(Round last) {
-    if (room == null || !(last instanceof Sweep sweep)) return true;
+    if (room == null || !(last instanceof RoomSweep sweep)) return true;
     // A stranger cannot know what it lacks, so it closes a gap only after minutes of searching.
     // Quick broadcasts mend whole stores, so a stranger there is believed sooner.
     if (hasGap() && misses < (last.source.lane.isBroadcast() ? 2 : 2 * MISSES_MAX)) return false;

@@ -251,7 +251,7 @@ public final class Pull {
             topic,
             room,
             (source, reach, pressing) ->
-                new Sweep(means, source, reach, topic, room, pressing && isAwaited(topic)));
+                new RoomSweep(means, source, reach, topic, room, pressing && isAwaited(topic)));
     topics.put(topic, interest);
     interests.add(interest);
     return interest;

@@ -1,11 +1,8 @@
 package harbor.sync.pull;
 
-import harbor.room.event.EventId;
-import harbor.room.window.PageQuery;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
-import harbor.sync.held.HeldRooms;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Neighbour;
 import java.util.ArrayDeque;
@@ -21,20 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One comparison of a topic with one source, from its newest events to its oldest. Power sums show
  * a small difference at once. A range in which much is missing is listed, and any other is halved.
- * A room that lacks more than a page gets its newest page first.
  */
-final class Sweep extends Round {
-  /** The 50 that the app shows, and some for what is said while a phone finds its way in. */
-  private static final int PAGE_MESSAGES = 60;
-
-  /** No gap is opened for fewer. */
-  private static final int PAGED_FROM = 70;
-
-  /** A room of which so few are held has only just been joined. */
-  private static final int FRESH_BELOW = 8;
-
-  /** So few were most likely lost on the way, and those behind this node lack them too. */
-  private static final int REPAIR_MAX = 8;
+abstract class Sweep extends Round {
 
   private static final int OPENING_SUMS = 4;
   private static final int SPARE_SUMS = 6;
@@ -43,8 +28,6 @@ final class Sweep extends Round {
   private static final int LISTED_PER_NEWS = 8;
 
   private static final int LISTED_MIN = 48;
-  private static final int DIRECTORY_LISTED_MIN = 128;
-  private static final int LISTED_ON_BLUETOOTH = 300;
   private static final int OFFERS_AT_ONCE = 4;
   private static final int OFFERED_MAX = 4_096;
 
@@ -54,20 +37,11 @@ final class Sweep extends Round {
    * @param lead how many more events the source holds there, as far as is known
    * @param differences how many the two are known to differ by, at least
    */
-  private record Stretch(Range range, int lead, int differences) {}
+  record Stretch(Range range, int lead, int differences) {}
 
-  private final Means means;
-  private final Scout scout;
-  private final int topic;
-  private final @Nullable EventId room;
-  private final int reach;
-  private final boolean pressing;
+  final int topic;
   private final ArrayDeque<Stretch> stretches = new ArrayDeque<>();
   private final ArrayDeque<Integer> surplus = new ArrayDeque<>();
-  private @Nullable Errand page;
-  private boolean paged;
-  private @Nullable Errand widening;
-  private int gainedAtWidening;
 
   /** Whether the last listing had authors that were new here. */
   private boolean lacksNeeds = true;
@@ -76,46 +50,33 @@ final class Sweep extends Round {
   private int countAtStart;
   private int offered;
 
-  /**
-   * @param room null for one of the venue's topics
-   * @param pressing a user may be waiting for the newest of it
-   */
-  Sweep(
-      Means means,
-      Neighbour source,
-      int reach,
-      int topic,
-      @Nullable EventId room,
-      boolean pressing) {
+  Sweep(Means means, Neighbour source, int reach, int topic) {
     super(means, source, reach);
-    this.means = means;
-    this.scout = new Scout(means, topic);
     this.topic = topic;
-    this.room = room;
-    this.reach = reach;
-    this.pressing = pressing;
     stretches.add(new Stretch(Range.ALL, 0, 0));
   }
 
-  @Override
-  boolean hasOrdered() {
-    return super.hasOrdered() || (page != null && page.hasOrdered());
+  /** Whether something else must come before this stretch. It may begin that. */
+  abstract boolean putsOff(Stretch next, @Nullable RoomHints mine);
+
+  /** How many names are asked for at a time. */
+  abstract int listedMax();
+
+  int listedMin() {
+    return LISTED_MIN;
   }
+
+  abstract boolean isUrgent(Stretch stretch);
+
+  /** Whether to ask what the missing events rest on, where so many are held. */
+  abstract boolean wantsNeeds(Stretch stretch, int count);
+
+  /** Whether what the answer names is news to this node's other neighbours too. */
+  abstract boolean spreads(Stretch stretch, Answer answer);
 
   @Override
   boolean advance() {
-    if (room != null && !source.lane.isHurried())
-      scout.advance(missingCount(), page == null ? fetch : page.fetch);
-    if (page != null) {
-      if (!page.advance()) return false;
-      // A source that has no page to give may still have the events.
-      if ((pressing && page.fetch.missed() > 0) || !source.lane.isOpen()) fail();
-      noteCount(page.sourceCount());
-      expectAsCounted();
-      page = null;
-    }
     int awaited = fetch.review();
-    widenWindow();
     if (isAsking()) return false;
     for (int i = 0; i < OFFERS_AT_ONCE && !hasFailed() && !surplus.isEmpty(); i++) offer();
     if (hasFailed()) {
@@ -126,52 +87,24 @@ final class Sweep extends Round {
     RoomHints mine = local.rooms.of(topic);
     boolean isKnown = local.rooms.knows(topic);
     if (mine == null && isKnown) return false;
-    boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
-    // In a rush the source has holes of its own, so no page of its is whole.
-    boolean isFarBehind =
-        stretches.element().lead > PAGED_FROM && !means.routes().isPushedUnderLoad();
-    if (room != null && !paged && (isFresh || isFarBehind)) {
-      paged = true;
-      Question newest = new Question.PageOf(PageQuery.newest(room, PAGE_MESSAGES));
-      page = new Errand(means, source, reach, newest, true);
-    } else if (mine == null) {
-      fail();
-    } else if (awaited < (Window.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2)
-        && !isLeftToReconciliation()) {
+    if (putsOff(stretches.element(), mine)) return false;
+    if (mine == null) fail();
+    else if (awaited < (Window.isRoomy(source.lane) ? 2 * listedMax() : listedMax() / 2))
       compare(stretches.element(), mine);
-    }
     return false;
   }
 
-  /** Ranges go by clocks, so only a page can show that a stretch of the room's order is whole. */
-  private void widenWindow() {
-    if (widening != null) {
-      if (widening.advance()) widening = null;
-    } else if (room != null && fetch.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
-      gainedAtWidening += PageQuery.MESSAGES_MAX;
-      PageQuery next = local.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
-      if (next != null)
-        widening = new Errand(means, source, reach, new Question.PageOf(next), false);
-    }
+  final boolean hasOpened() {
+    return opened;
   }
 
-  @Override
-  int missingCount() {
-    RoomHints mine = local.rooms.of(topic);
-    int counted =
-        mine == null
-            ? 0
-            : Math.max(sourceCount(), page == null ? 0 : page.sourceCount()) - mine.size();
-    return Math.max(counted, fetch.awaitedCount() + (page == null ? 0 : page.missingCount()));
-  }
-
-  /** Whether the source held about all that this node did, as a cache of recent talk would not. */
-  boolean hasFoundNoLess() {
-    return sourceCount() > 0 && sourceCount() + REPAIR_MAX >= countAtStart;
+  /** How many events of the topic this node held when it first asked. */
+  final int countAtStart() {
+    return countAtStart;
   }
 
   /** A page tells its source's count, which saves the comparison its first round trip. */
-  private void expectAsCounted() {
+  final void expectAsCounted() {
     RoomHints mine = local.rooms.of(topic);
     if (mine == null
         || sourceCount() <= mine.size()
@@ -179,14 +112,6 @@ final class Sweep extends Round {
         || !stretches.element().range.equals(Range.ALL)) return;
     stretches.clear();
     stretches.add(new Stretch(Range.ALL, sourceCount() - mine.size(), sourceCount() - mine.size()));
-  }
-
-  private boolean isLeftToReconciliation() {
-    return opened && !means.host().isPartial() && means.host().isReconciling();
-  }
-
-  private int listedMax() {
-    return source.lane.isHurried() ? Question.Compare.LISTED_MAX : LISTED_ON_BLUETOOTH;
   }
 
   private void compare(Stretch stretch, RoomHints mine) {
@@ -206,23 +131,13 @@ final class Sweep extends Round {
             ? 0
             : (int)
                 Math.min(
-                    listedMax(),
-                    Math.max(
-                        topic == HeldRooms.DIRECTORY ? DIRECTORY_LISTED_MIN : LISTED_MIN,
-                        stretch.differences + (long) SPARE_SUMS));
-    boolean urgent =
-        pressing && !paged && (opens || (room != null && stretch.differences <= PAGED_FROM));
+                    listedMax(), Math.max(listedMin(), stretch.differences + (long) SPARE_SUMS));
+    boolean urgent = isUrgent(stretch);
     if (opens) countAtStart = count;
     List<Integer> said = mine.sums(stretch.range, sums).first(sums);
     ask(
         new Question.Compare(
-            topic,
-            stretch.range,
-            count,
-            said,
-            listed,
-            lacksNeeds
-                && (room == null || stretch.differences > REPAIR_MAX || count < FRESH_BELOW)),
+            topic, stretch.range, count, said, listed, lacksNeeds && wantsNeeds(stretch, count)),
         urgent,
         answer -> {
           stretches.remove();
@@ -266,16 +181,11 @@ final class Sweep extends Round {
   }
 
   private void settle(Stretch stretch, Answer answer, RoomHints mine, boolean urgent) {
-    boolean spreads =
-        topic == HeldRooms.VENUE
-            || (!pressing
-                && answer.names().size() <= REPAIR_MAX
-                && stretch.range.equals(Range.ALL));
     List<Integer> lacking = new ArrayList<>(answer.names());
     // Either they have come meanwhile, or the source holds a second event under one of these hints.
     int expected = answer.count() + answer.lacks().size() - answer.names().size();
     if (mine.count(stretch.range) > expected) lacking.removeAll(mine.among(stretch.range, lacking));
-    order(answer.needs(), lacking, urgent, spreads);
+    order(answer.needs(), lacking, urgent, spreads(stretch, answer));
     noteSurplus(mine.among(stretch.range, answer.lacks()));
   }
 
@@ -292,7 +202,7 @@ final class Sweep extends Round {
     lacksNeeds &=
         listing.needs().size() < LISTED_MIN
             || !listing.needs().stream().allMatch(local.held::hasHint);
-    order(listing.needs(), lacking, urgent, topic == HeldRooms.VENUE);
+    order(listing.needs(), lacking, urgent, spreads(stretch, listing));
     noteSurplus(onlyHere);
     if (listing.from() == range.from()) return;
     Range rest = new Range(range.from(), listing.from() - 1);

@@ -30,7 +30,12 @@ public final class PowerSums {
       sums[i] ^= power;
   }
 
-  void toggleAll(PowerSums other) {
+  public int size() {
+    return sums.length;
+  }
+
+  /** The other has at least as many sums. */
+  public void toggleAll(PowerSums other) {
     for (int i = 0; i < sums.length; i++) sums[i] ^= other.sums[i];
   }
 

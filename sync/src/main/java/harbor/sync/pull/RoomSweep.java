@@ -1,0 +1,160 @@
+package harbor.sync.pull;
+
+import harbor.room.event.EventId;
+import harbor.room.window.PageQuery;
+import harbor.sync.frame.Answer;
+import harbor.sync.frame.Question;
+import harbor.sync.frame.Range;
+import harbor.sync.held.HeldRooms;
+import harbor.sync.held.RoomHints;
+import harbor.sync.lane.Neighbour;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sweep of one room, or of one of the venue's topics. A room that lacks more than a page gets its
+ * newest page first.
+ */
+final class RoomSweep extends Sweep {
+  /** The 50 that the app shows, and some for what is said while a phone finds its way in. */
+  private static final int PAGE_MESSAGES = 60;
+
+  /** No gap is opened for fewer. */
+  private static final int PAGED_FROM = 70;
+
+  /** A room of which so few are held has only just been joined. */
+  private static final int FRESH_BELOW = 8;
+
+  /** So few were most likely lost on the way, and those behind this node lack them too. */
+  private static final int REPAIR_MAX = 8;
+
+  private static final int DIRECTORY_LISTED_MIN = 128;
+
+  private static final int LISTED_ON_BLUETOOTH = 300;
+  private static final int LISTED_ON_A_NETWORK = 1_000;
+
+  private final Means means;
+  private final Scout scout;
+  private final @Nullable EventId room;
+  private final int reach;
+  private final boolean pressing;
+  private @Nullable Errand page;
+  private boolean paged;
+  private @Nullable Errand widening;
+  private int gainedAtWidening;
+
+  /**
+   * @param room null for one of the venue's topics
+   * @param pressing a user may be waiting for the newest of it
+   */
+  RoomSweep(
+      Means means,
+      Neighbour source,
+      int reach,
+      int topic,
+      @Nullable EventId room,
+      boolean pressing) {
+    super(means, source, reach, topic);
+    this.means = means;
+    this.scout = new Scout(means, topic);
+    this.room = room;
+    this.reach = reach;
+    this.pressing = pressing;
+  }
+
+  @Override
+  boolean hasOrdered() {
+    return super.hasOrdered() || (page != null && page.hasOrdered());
+  }
+
+  @Override
+  boolean advance() {
+    if (room != null && !source.lane.isHurried())
+      scout.advance(missingCount(), page == null ? fetch : page.fetch);
+    if (page != null) {
+      if (!page.advance()) return false;
+      // A source that has no page to give may still have the events.
+      if ((pressing && page.fetch.missed() > 0) || !source.lane.isOpen()) fail();
+      noteCount(page.sourceCount());
+      expectAsCounted();
+      page = null;
+    }
+    fetch.review();
+    widenWindow();
+    return super.advance();
+  }
+
+  @Override
+  boolean putsOff(Stretch next, @Nullable RoomHints mine) {
+    boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
+    // In a rush the source has holes of its own, so no page of its is whole.
+    boolean isFarBehind = next.lead() > PAGED_FROM && !means.routes().isPushedUnderLoad();
+    if (room == null || paged || !(isFresh || isFarBehind))
+      return mine != null && isLeftToReconciliation();
+    paged = true;
+    Question newest = new Question.PageOf(PageQuery.newest(room, PAGE_MESSAGES));
+    page = new Errand(means, source, reach, newest, true);
+    return true;
+  }
+
+  /** Ranges go by clocks, so only a page can show that a stretch of the room's order is whole. */
+  private void widenWindow() {
+    if (widening != null) {
+      if (widening.advance()) widening = null;
+    } else if (room != null && fetch.gained() - gainedAtWidening >= PageQuery.MESSAGES_MAX) {
+      gainedAtWidening += PageQuery.MESSAGES_MAX;
+      PageQuery next = local.holdings.paging().next(room, PageQuery.MESSAGES_MAX);
+      if (next != null)
+        widening = new Errand(means, source, reach, new Question.PageOf(next), false);
+    }
+  }
+
+  @Override
+  int missingCount() {
+    RoomHints mine = local.rooms.of(topic);
+    int counted =
+        mine == null
+            ? 0
+            : Math.max(sourceCount(), page == null ? 0 : page.sourceCount()) - mine.size();
+    return Math.max(counted, fetch.awaitedCount() + (page == null ? 0 : page.missingCount()));
+  }
+
+  /** Whether the source held about all that this node did, as a cache of recent talk would not. */
+  boolean hasFoundNoLess() {
+    return sourceCount() > 0 && sourceCount() + REPAIR_MAX >= countAtStart();
+  }
+
+  private boolean isLeftToReconciliation() {
+    return hasOpened() && !means.host().isPartial() && means.host().isReconciling();
+  }
+
+  @Override
+  int listedMin() {
+    return topic == HeldRooms.DIRECTORY ? DIRECTORY_LISTED_MIN : super.listedMin();
+  }
+
+  @Override
+  int listedMax() {
+    return source.lane.isHurried() ? LISTED_ON_A_NETWORK : LISTED_ON_BLUETOOTH;
+  }
+
+  @Override
+  boolean isUrgent(Stretch stretch) {
+    return pressing
+        && !paged
+        && (!hasOpened() || (room != null && stretch.differences() <= PAGED_FROM));
+  }
+
+  @Override
+  boolean wantsNeeds(Stretch stretch, int count) {
+    return room == null || stretch.differences() > REPAIR_MAX || count < FRESH_BELOW;
+  }
+
+  @Override
+  boolean spreads(Stretch stretch, Answer answer) {
+    return topic == HeldRooms.VENUE
+        || (!pressing
+            && answer.form() == Answer.Form.DIFFERENCE
+            && answer.names().size() <= REPAIR_MAX
+            && stretch.range().equals(Range.ALL));
+  }
+}
