@@ -397,8 +397,8 @@ class VenueMakeTest {
           attendees.csv | name,email/,a@b                     | 2: the name is empty
           attendees.csv | name/Marsh, Dee                     | 2: more cells than columns
           attendees.csv | name/"Ana/Ben                       | 2: a cell that begins with a
-          attendees.csv | name,note,role/A,"b/c",/,,king      | 4: the name is empty
-          attendees.csv | name/Ana/Zoë                        | 3: this is not UTF-8
+          attendees.csv | name,note,role/A,"b/c",/B,,,king    | 4: more cells than columns
+          venue.conf    | name = A//[room Zoë]                | 3: this is not UTF-8
           """)
   void aMistakeGetsOneLineAndNothingIsMade(String file, String lines, String complaint)
       throws IOException {
@@ -479,8 +479,9 @@ class VenueMakeTest {
   }
 
   @Test
-  void aRunThatCannotAffordNewLevelsStillMakesBadgesRoomsAndTopics() throws Exception {
-    assertThat(addToAVastVenue("attendee")).contains("Promote the newcomers in the app");
+  void aFolderWhoseFirstBadgeIsSpentStillMakesLevelsBadgesRoomsAndTopics() throws Exception {
+    assertThat(addToAVastVenue("attendee")).contains("'R39' has new levels");
+    assertThat(room(node(), "R39").levels().users()).hasSize(508);
     assertThat(fest.resolve("badges.csv")).content().contains(",Late 7,");
 
     Files.writeString(conf, "topic = Soup\n[room Jobs]\n", StandardOpenOption.APPEND);

@@ -1,6 +1,6 @@
 import { useId, useMemo, useState } from "preact/hooks";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
+import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { folded, mentionBegun } from "../text/names";
 import { UNSPACED } from "../text/scripts";
 import { plain } from "../ui/SearchBox";
@@ -89,5 +89,5 @@ function likeliest(room: Room): Member[] {
   return [
     ...speakers.flatMap(({ sender }) => members.get(sender) ?? []),
     ...members.values(),
-  ].filter(({ user }) => user !== room.session.user && user !== VENUE_ITSELF);
+  ].filter(({ user }) => user !== room.session.user && !isVenueItself(user));
 }

@@ -2,7 +2,7 @@ import { useSignal, useSignalEffect } from "@preact/signals";
 import { Refusal } from "../../common/api";
 import { roomPath } from "../model/requests";
 import type { Room } from "../model/Room";
-import { badgeOf, VENUE_ITSELF } from "../model/Roll";
+import { badgeOf, isVenueItself } from "../model/Roll";
 import { type Person, usePeople } from "../people/usePeople";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
@@ -94,5 +94,5 @@ function candidates(room: Room, term: string, inVenue: Person[]): Person[] {
     : [...matching([...known.values()], term), ...inVenue.filter(({ user }) => !known.has(user))];
   const isOut = ({ user }: Person) =>
     !["join", "ban"].includes(room.state.members.value.get(user)?.membership ?? "");
-  return found.filter((each) => isOut(each) && each.user !== VENUE_ITSELF).slice(0, SHOWN_MAX);
+  return found.filter((each) => isOut(each) && !isVenueItself(each.user)).slice(0, SHOWN_MAX);
 }

@@ -1,6 +1,6 @@
 import { useSignal } from "@preact/signals";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
+import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { openDirect } from "../people/direct";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
@@ -60,7 +60,7 @@ export function MemberCard({ room, member, onClose }: Props) {
         Badge {badgeOf(member.user)} · {standingOf(room, member) ?? "Member"}
         {member.staff && <StaffMark />}
       </p>
-      {member.user !== session.user && member.user !== VENUE_ITSELF && (
+      {member.user !== session.user && !isVenueItself(member.user) && (
         <ActionButton class="action" act={() => openDirect(session, member.user).then(onClose)}>
           <Icon name="lock" /> Write privately
         </ActionButton>

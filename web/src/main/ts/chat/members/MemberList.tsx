@@ -1,7 +1,7 @@
 import { useComputed, useSignal, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Room } from "../model/Room";
-import { badgeOf, type Member, VENUE_ITSELF } from "../model/Roll";
+import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { Avatar } from "../ui/Avatar";
 import { plain, SearchBox } from "../ui/SearchBox";
 import { MemberCard, standingOf } from "./MemberCard";
@@ -79,7 +79,7 @@ function inOrder({ state, session }: Room): Member[] {
   const rankOf = ({ user, membership }: Member) =>
     membership === "join" ? state.levelOf(user) : membership === "leave" ? -1 : 0.5;
   return [...state.members.value.values()]
-    .filter(({ user }) => user !== VENUE_ITSELF)
+    .filter(({ user }) => !isVenueItself(user))
     .filter(({ membership }) => membership !== "ban" || showsBanned)
     .sort((a, b) => rankOf(b) - rankOf(a) || byName(a.name, b.name));
 }

@@ -16,8 +16,8 @@ export interface Member {
 /** `u17`, for `@u17:harbor`. */
 export const badgeOf = (user: string) => user.slice(1).split(":")[0]!;
 
-/** Badge u0 is the venue itself. It makes the official rooms, and so is in them, but is nobody. */
-export const VENUE_ITSELF = "@u0:harbor";
+/** The venue's own badges make the official rooms, and so are in them, but are nobody. */
+export const isVenueItself = (user = "") => /^@u(0|655\d\d):/.test(user);
 
 const TRIES_MAX = 5;
 /** A crowd's list is megabytes, so it may lack its newcomers for this long. */

@@ -1,7 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import { isBlank } from "../text/scripts";
 import { type RoomEvent, SEALED, type StateEvent } from "./events";
-import { type Roll, VENUE_ITSELF } from "./Roll";
+import { isVenueItself, type Roll } from "./Roll";
 
 /** Of a larger room's newcomers, the stream tells only how many there are. */
 const CROWD_MEMBERS = 250;
@@ -53,7 +53,7 @@ export class RoomState {
   /** The members who are people. */
   readonly peopleCount = computed(() => {
     const creator = this.text("m.room.create", "", "creator");
-    return this.joinedCount.value - Number(creator === VENUE_ITSELF);
+    return this.joinedCount.value - Number(isVenueItself(creator));
   });
 
   constructor(

@@ -4,7 +4,10 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import harbor.cli.venue.plan.Holder;
+import harbor.cli.venue.plan.Plan;
+import harbor.cli.venue.print.BadgeSheet;
 import harbor.matrix.view.Ids;
+import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,8 +33,8 @@ record Allotment(
     Map<UserId, Replacement> replacements) {
   private static final int NAMES_SHOWN = 5;
 
-  static Allotment of(List<Holder> holders, VenueFolder venue, Consumer<String> notes)
-      throws IOException {
+  static Allotment of(Plan plan, VenueFolder venue, Consumer<String> notes) throws IOException {
+    List<Holder> holders = plan.holders();
     Register register = venue.register();
     Set<UserId> revoked = venue.revokedBadges();
     Set<Register.Entry> unclaimed = new LinkedHashSet<>();
@@ -42,23 +45,33 @@ record Allotment(
       latestFirst.computeIfAbsent(each.holder(), key -> new ArrayList<>()).add(0, each);
     }
     Map<String, Long> sharers = holders.stream().collect(groupingBy(Holder::key, counting()));
-    int nextSheet = register.sheets() + 1;
+    Map<Holder, Register.Entry> holdings = new HashMap<>();
+    List<Holder> toPrint = new ArrayList<>();
+    for (Holder holder : holders) {
+      List<Register.Entry> issued = latestFirst.getOrDefault(holder.key(), List.of());
+      Register.Entry held =
+          heldBy(holder, issued, sharers.getOrDefault(holder.key(), 0L) > 1, revoked);
+      if (held != null) holdings.put(holder, held);
+      if (holder.isPerson() && (held == null || revoked.contains(held.user()))) toPrint.add(holder);
+    }
+    Map<Holder, Integer> sheets = BadgeSheet.batches(toPrint, register.sheets() + 1);
+
     Map<Holder, Register.Entry> badges = new LinkedHashMap<>();
     List<Register.Entry> fresh = new ArrayList<>();
     Map<UserId, Replacement> replacements = new LinkedHashMap<>();
     for (Holder holder : holders) {
       List<Register.Entry> issued = latestFirst.getOrDefault(holder.key(), List.of());
-      Register.Entry held =
-          heldBy(holder, issued, sharers.getOrDefault(holder.key(), 0L) > 1, revoked);
+      Register.Entry held = holdings.get(holder);
+      Role role = held == null || plan.givesRoles() ? holder.role() : held.role();
       unclaimed.remove(held);
       Register.Entry entry;
       if (held != null && !revoked.contains(held.user())) {
-        compare(holder, held, notes);
+        compare(holder, role, held, notes);
         entry = held;
       } else {
         UserId user = register.numberAfter(fresh.size());
-        int sheet = holder.isPerson() ? nextSheet : 0;
-        entry = new Register.Entry(user, holder.role(), holder.name(), holder.key(), sheet);
+        int sheet = sheets.getOrDefault(holder, 0);
+        entry = new Register.Entry(user, role, holder.name(), holder.key(), sheet);
         if (held != null) {
           notes.accept(
               "%s gets %s, since %s is revoked.".formatted(holder.name(), user, held.user()));
@@ -112,10 +125,11 @@ record Allotment(
     return Objects.requireNonNull(badges.get(holder)).user();
   }
 
-  private static void compare(Holder holder, Register.Entry held, Consumer<String> notes)
+  private static void compare(Holder holder, Role role, Register.Entry held, Consumer<String> notes)
       throws IOException {
-    if (held.role() != holder.role()) {
-      String complaint = "%s has the %s's badge %s: revoke that to issue one with another role";
+    if (held.role() != role) {
+      String complaint =
+          "%s has the %s's badge %s: give them that role in the files, or revoke it to issue one with another";
       throw holder
           .place()
           .mistake(complaint.formatted(holder.name(), Ids.word(held.role()), held.user()));

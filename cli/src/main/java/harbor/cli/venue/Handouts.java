@@ -1,6 +1,7 @@
 package harbor.cli.venue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.HostNames;
@@ -18,22 +19,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The files that leave a venue's folder. Each run writes them all afresh. */
+/** The files that leave a venue's folder. Each run brings them all up to date. */
 record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) {
   void write(PrintWriter out) throws IOException {
     Map<Integer, List<BadgeSheet.Card>> sheets = new TreeMap<>();
     for (int sheet = 1; sheet <= venue.register().sheets(); sheet++) {
       sheets.put(sheet, new ArrayList<>());
     }
+    Map<Register.Entry, PrintedBadge> minted =
+        allotment.badges().values().parallelStream()
+            .collect(Collectors.toMap(each -> each, venue.mint()::badge));
     StringBuilder table = new StringBuilder("badge,name,email,role,code\n");
     for (Map.Entry<Holder, Register.Entry> each : allotment.badges().entrySet()) {
       Holder holder = each.getKey();
-      PrintedBadge badge = venue.mint().badge(each.getValue());
+      PrintedBadge badge = requireNonNull(minted.get(each.getValue()));
       if (holder.isPerson()) {
         sheets
             .computeIfAbsent(each.getValue().sheet(), unused -> new ArrayList<>())
@@ -46,8 +52,9 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
         }
       }
     }
+    BadgeSheet layout = new BadgeSheet(plan);
     for (Map.Entry<Integer, List<BadgeSheet.Card>> sheet : sheets.entrySet()) {
-      print(sheet.getKey(), sheet.getValue(), out);
+      print(layout, sheet.getKey(), sheet.getValue(), out);
     }
     mention(out, write(folder.resolve("badges.csv"), table.toString()), "the same codes, to send");
     HostNames names = new HostNames(plan);
@@ -68,16 +75,28 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     else mention(out, write(file, String.join("\n", lines) + "\n"), purpose);
   }
 
-  /** One sheet for each run that added people, so that only the last needs printing. */
-  private void print(int sheet, List<BadgeSheet.Card> badges, PrintWriter out) throws IOException {
+  /** A run that adds people adds sheets, so that only those need printing. */
+  private void print(BadgeSheet layout, int sheet, List<BadgeSheet.Card> badges, PrintWriter out)
+      throws IOException {
     Path file = folder.resolve("badges-" + sheet + ".html");
     if (badges.isEmpty()) {
       Files.deleteIfExists(file);
       return;
     }
     boolean isNew = allotment.fresh().stream().anyMatch(each -> each.sheet() == sheet);
-    write(file, new BadgeSheet(plan).html(badges));
-    mention(out, file, badges.size() + (isNew ? " new, to print" : " from an earlier run"));
+    badges.sort(Comparator.comparing(BadgeSheet.Card::holder, BadgeSheet.bySurname()));
+    layout.write(file, badges);
+    mention(
+        out,
+        file,
+        "%d %s: %s to %s (sheet %d of %d)"
+            .formatted(
+                badges.size(),
+                isNew ? "new, to print" : "from an earlier run",
+                badges.get(0).holder().surname(),
+                badges.get(badges.size() - 1).holder().surname(),
+                sheet,
+                venue.register().sheets()));
   }
 
   private void setUp(Path setup, Holder server, PrintedBadge badge) throws IOException {
@@ -117,7 +136,7 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
             badge.badge().user(),
             cell(badge.badge().name()),
             cell(holder.email()),
-            Ids.word(holder.role()),
+            Ids.word(badge.badge().role()),
             plan.link(badge));
   }
 
@@ -135,5 +154,6 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
 
   private static void mention(PrintWriter out, Object file, String purpose) {
     out.printf("  %-32s %s%n", file, purpose);
+    out.flush();
   }
 }

@@ -1,9 +1,14 @@
 package harbor.cli.venue;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Plan;
+import harbor.node.folder.PrivateFiles;
 import harbor.room.Refused;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +24,15 @@ import picocli.CommandLine.Parameters;
       "Run it again when they change: it adds only what is new."
     })
 final class Make extends Chore {
+  private static final int NOTES_SHOWN = 50;
+
   @Parameters(index = "1", paramLabel = "VENUE_FILE", description = "Like examples/venue.conf.")
   Path venueFile;
 
-  @Parameters(index = "2", paramLabel = "CSV", description = "Like examples/attendees.csv.")
+  @Parameters(
+      index = "2",
+      paramLabel = "CSV",
+      description = "Like examples/attendees.csv, or a ticket shop's export as CSV or XLSX.")
   Path csv;
 
   // Shows what was done in the app where no node on this machine uses the venue's folder. It is off
@@ -50,10 +60,14 @@ final class Make extends Chore {
   void run(PrintWriter out) throws IOException, Refused {
     List<String> notes = new ArrayList<>();
     Plan plan = Plan.read(venueFile, csv, notes::add);
+    out.printf(
+        "Read %d people and %d rooms.%n",
+        plan.holders().stream().filter(Holder::isPerson).count(), plan.rooms().size());
+    out.flush();
     if (!VenueFolder.exists(path)) VenueFolder.create(path, VenueFolder.USUAL_FOUNDER_NAME);
     try (VenueFolder venue = new VenueFolder(path);
         LiveVenue live = LiveVenue.open(path, venue, data, notes::add)) {
-      Allotment allotment = Allotment.of(plan.holders(), venue, notes::add);
+      Allotment allotment = Allotment.of(plan, venue, notes::add);
       venue.enter(allotment.fresh());
       RoomKeeper keeper = new RoomKeeper(venue, live, allotment, notes::add);
       int newRooms = keeper.follow(plan);
@@ -71,10 +85,26 @@ final class Make extends Chore {
           allotment.fresh().size());
       new Handouts(path, plan, venue, allotment).write(out);
       if (venue.organisers().isEmpty()) {
-        notes.add("Nobody can post announcements: give someone the role organiser in " + csv + ".");
+        notes.add(
+            "Nobody can post announcements: write organisers = NAME OR EMAIL in "
+                + venueFile
+                + ".");
       }
-      notes.forEach(note -> out.println("Note: " + note));
+      show(notes, out);
       out.println("Keep " + path + " secret, and back it up: it can issue any badge.");
     }
+  }
+
+  /** The last are about the venue, and those before them about single rows. */
+  private void show(List<String> notes, PrintWriter out) throws IOException {
+    Path file = path.resolve("notes.txt");
+    int hidden = Math.max(0, notes.size() - NOTES_SHOWN);
+    notes.subList(hidden, notes.size()).forEach(note -> out.println("Note: " + note));
+    if (hidden == 0) {
+      Files.deleteIfExists(file);
+      return;
+    }
+    PrivateFiles.write(file, (String.join("\n", notes) + "\n").getBytes(UTF_8));
+    out.printf("Note: There are %d more notes. %s has them all.%n", hidden, file);
   }
 }

@@ -72,7 +72,9 @@ record Register(List<Entry> entries) {
     return entries.stream().mapToInt(Entry::sheet).max().orElse(0);
   }
 
-  Register with(List<Entry> more) {
+  Register with(List<Entry> more) throws IOException {
+    if (entries.size() + more.size() > UserId.RESERVED_FROM)
+      throw new IOException("this venue has numbers for only " + UserId.RESERVED_FROM + " badges");
     return new Register(Stream.concat(entries.stream(), more.stream()).toList());
   }
 

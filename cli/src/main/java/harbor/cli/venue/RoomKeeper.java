@@ -6,15 +6,18 @@ import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
 import harbor.room.event.Body.Setting;
+import harbor.room.event.EventId;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,25 +26,35 @@ import org.jspecify.annotations.Nullable;
  * has applied, so an unchanged line never undoes what was done in the app.
  */
 record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consumer<String> notes) {
-  /** Levels can be changed in the app too, so they leave this much for new rooms and settings. */
-  private static final long RESERVED_WEIGHT = 4 << 20;
+
+  /** Stands for that room, whatever it is called. No name in a venue file has a line break. */
+  private static final String ANNOUNCEMENTS = "\n";
 
   /** Returns how many rooms are new. Nothing is kept before the venue is saved. */
   int follow(Plan whole) throws IOException {
-    List<Room> unlisted = new ArrayList<>(venue.rooms());
+    Map<EventId, Room> unlisted = new LinkedHashMap<>();
+    Map<String, Room> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Room room : venue.rooms()) {
+      unlisted.put(room.id(), room);
+      byName.putIfAbsent(
+          room.setting(Setting.ANNOUNCEMENTS) != null
+              ? ANNOUNCEMENTS
+              : String.valueOf(room.setting(Setting.NAME)),
+          room);
+    }
     int before = unlisted.size();
     for (RoomPlan plan : whole.rooms()) {
       try {
-        Room room = unlisted.stream().filter(each -> is(each, plan)).findFirst().orElse(null);
-        unlisted.remove(room);
-        if (room == null) room = create(plan);
+        Room known = byName.get(plan.isAnnouncements() ? ANNOUNCEMENTS : plan.name());
+        Room room = known == null ? create(plan) : known;
+        unlisted.remove(room.id());
         update(room, plan);
         if (plan.isAnnouncements()) describeVenue(room, whole);
       } catch (Refused | Malformed e) {
         throw plan.place().mistake("this room cannot be made or changed: " + reasonFor(e));
       }
     }
-    for (Room room : unlisted) {
+    for (Room room : unlisted.values()) {
       notes.accept("The room '" + room.setting(Setting.NAME) + "' is not listed, but it stays.");
     }
     venue.events().forEach(live.history()::add);
@@ -53,7 +66,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     for (Room own : venue.rooms()) {
       for (String key : List.of(Setting.NAME, Setting.TOPIC)) {
         Placed inForce = inForce(own, key);
-        if (inForce == null || inForce.roomEvent().sender().equals(VenueFolder.FOUNDER)) continue;
+        if (inForce == null || inForce.roomEvent().sender().isVenue()) continue;
         notes.accept(
             "'%s' keeps the %s that was set in the app, until you change the file's."
                 .formatted(own.setting(Setting.NAME), key));
@@ -98,11 +111,14 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     List<UserId> newcomers = new ArrayList<>(moderators);
     newcomers.removeIf(user -> wasPromotedWithEarlierBadge(user, room));
     PowerLevels levels = RoomKind.raise(room.levels(), newcomers, RoomKind.MODERATOR_LEVEL);
-    if (!levels.equals(room.levels())) setLevels(room, plan, levels);
-    Set<UserId> revoked = venue.revokedBadges();
+    if (!levels.equals(room.levels())) {
+      venue.act(room.id(), new Action.SetPower(levels));
+      notes.accept("'" + plan.name() + "' has new levels.");
+    }
+
     for (UserId user : levels.users().keySet()) {
       if (levels.of(user) != RoomKind.MODERATOR_LEVEL) continue;
-      if (moderators.contains(user) || revoked.contains(user)) continue;
+      if (moderators.contains(user) || venue.revokedBadges().contains(user)) continue;
       notes.accept(user + " still moderates '" + plan.name() + "': demote them in the app.");
     }
   }
@@ -113,18 +129,6 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     return replacement != null
         && replacement.earlier().stream()
             .anyMatch(each -> room.levels().of(each.user()) == RoomKind.MODERATOR_LEVEL);
-  }
-
-  private void setLevels(Room room, RoomPlan plan, PowerLevels levels) throws Refused {
-    if (venue.allowanceLeft() < RESERVED_WEIGHT) {
-      notes.accept(
-          ("'%s' keeps its levels, since the venue's folder has changed as many as it may."
-                  + " Promote the newcomers in the app.")
-              .formatted(plan.name()));
-      return;
-    }
-    venue.act(room.id(), new Action.SetPower(levels));
-    notes.accept("'" + plan.name() + "' has new levels.");
   }
 
   private void set(Room room, String key, String value) throws Refused {

@@ -22,8 +22,6 @@ import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
-import harbor.room.limit.Accounts;
-import harbor.room.limit.Allowance;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +37,8 @@ import java.util.Set;
 
 /**
  * The organiser's folder: the venue's key, the register of badges, and all the events made here.
- * Rooms are created by badge 0, whose keys never leave this folder, so nobody can fork its chains.
+ * Rooms are created by the {@link Founders}, whose keys never leave this folder, so nobody can fork
+ * their chains.
  */
 final class VenueFolder implements Closeable {
   static final UserId FOUNDER = new UserId(0);
@@ -117,7 +116,8 @@ final class VenueFolder implements Closeable {
   }
 
   private static boolean isMadeHere(Event event) {
-    return event instanceof Revocation || FOUNDER.equals(event.author());
+    UserId author = event.author();
+    return author == null || author.isVenue();
   }
 
   Venue venue() {
@@ -139,11 +139,6 @@ final class VenueFolder implements Closeable {
 
   History history() {
     return history;
-  }
-
-  /** The {@link Event#weight} that the founder may still sign. */
-  long allowanceLeft() {
-    return new Accounts(Allowance.USUAL, store).honestShareLeft(FOUNDER);
   }
 
   Path eventsFile() {
@@ -198,12 +193,12 @@ final class VenueFolder implements Closeable {
   }
 
   /** No badge may be handed out before {@link #save}, or a crash could reuse its number. */
-  void enter(List<Register.Entry> entries) {
+  void enter(List<Register.Entry> entries) throws IOException {
     register = register.with(entries);
   }
 
   /**
-   * As the founder. Nothing is kept before {@link #save}. What sets up a new room comes first in it
+   * As a founder. Nothing is kept before {@link #save}. What sets up a new room comes first in it
    * anyway, so it is not ordered by this machine's clock, which nobody has checked.
    */
   EventId act(EventId room, Action action) throws Refused {
@@ -214,11 +209,16 @@ final class VenueFolder implements Closeable {
   EventId act(EventId room, Action action, long timeMin) throws Refused {
     long now = System.currentTimeMillis();
     long time = newRooms.contains(room) ? timeMin : Math.max(timeMin, now);
-    Event event = history.compose(device, room, action, now, time, null);
+    Device signer = new Founders(device, mint(), history, this::keep).signerIn(room);
+    Event event = history.compose(signer, room, action, now, time, null);
     if (event.kind() == Kind.CREATE) newRooms.add(event.id());
+    keep(event);
+    return event.id();
+  }
+
+  private void keep(Event event) {
     history.add(event);
     events.add(event);
-    return event.id();
   }
 
   /** For an event that the folder's own chains and rooms do not build on. */

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryApi {
   private static final int PAGE_MAX = 100;
 
-  private static final UserId VENUE_ITSELF = new UserId(0);
-
   private record Listing(
       EventId id,
       @Nullable String name,
@@ -108,7 +106,7 @@ final class DirectoryApi {
               topic,
               room.joinedCount(),
               RoomView.isOfficial(room, replica),
-              room.creation().roomEvent().sender().equals(VENUE_ITSELF),
+              room.creation().roomEvent().sender().isVenue(),
               "true".equals(room.setting(Body.Setting.ARCHIVED))));
     }
     return listings;

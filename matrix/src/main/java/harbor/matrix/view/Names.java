@@ -91,12 +91,11 @@ public final class Names implements Listener {
         .collect(Collectors.toList());
   }
 
-  /** Badge 0 is the venue itself. */
   private boolean isReachablePerson(UserId user) {
     Badge badge = replica.history().badgeOf(user);
     return badge != null
         && (badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER)
-        && user.number() != 0
+        && !user.isVenue()
         && !replica.history().isBadgeRevoked(user);
   }
 

@@ -28,9 +28,8 @@ final class Attendance {
     if (badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER) enter(badge.user());
   }
 
-  /** Badge 0 is the venue's folder, and no person. */
   void enter(UserId user) {
-    if (user.number() != 0) people.add(user);
+    if (!user.isVenue()) people.add(user);
   }
 
   void wrote(Event message) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A user is a badge, known by the number that the organiser gave it. */
 public record UserId(int number) implements Comparable<UserId> {
+  /** The first of the numbers at the top that the venue keeps for itself. */
+  public static final int RESERVED_FROM = 65_500;
+
   public UserId {
     Malformed.unless(number >= 0, Flaw.OUT_OF_RANGE);
   }
@@ -18,6 +21,11 @@ public record UserId(int number) implements Comparable<UserId> {
 
   public void write(WireWriter out) {
     out.varint(number);
+  }
+
+  /** Whether it is the venue itself, which makes the official rooms and is no person. */
+  public boolean isVenue() {
+    return number == 0 || number >= RESERVED_FROM;
   }
 
   @Override

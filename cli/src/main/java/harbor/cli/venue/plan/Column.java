@@ -1,56 +1,47 @@
 package harbor.cli.venue.plan;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
-/**
- * What Harbor reads from a list of attendees, and the headings that it goes by. A ticket shop may
- * list the buyer beside the attendee, so a heading that says whose it is comes before a plain one.
- */
-final class Column {
-  static final Column NAME =
-      new Column("attendee name", "attendee full name", "ticket full name", "full name", "name");
-  static final Column FIRST_NAME =
-      new Column(
-          "attendee first name",
-          "attendee name: given name",
-          "ticket first name",
-          "first name",
-          "given name");
-  static final Column LAST_NAME =
-      new Column(
-          "attendee last name",
-          "attendee surname",
-          "attendee name: family name",
-          "ticket last name",
-          "last name",
-          "surname",
-          "family name");
-  static final Column EMAIL =
-      new Column("attendee email", "ticket email", "email", "email address");
-  static final Column ROLE = new Column("role");
+/** What Harbor reads from a list of attendees. */
+enum Column {
+  NAME("name"),
+  FIRST_NAME("first-name"),
+  LAST_NAME("last-name"),
+  EMAIL("email"),
+  ROLE("role"),
+  STATUS("status");
 
-  private final List<String> headings;
+  /** In the venue file, and in the {@link Vocabulary}. */
+  final String key;
 
-  private Column(String... headings) {
-    this.headings = Stream.of(headings).map(Column::letters).toList();
+  private final Pattern plain;
+  private final Pattern attendees;
+
+  Column(String key) {
+    this.key = key;
+    String word = Vocabulary.anyOf(key);
+    plain = Pattern.compile(word);
+    // The second form is pretix's, as in "Attendee name: Given name".
+    attendees = Pattern.compile(owned(word) + "|" + owned(Vocabulary.anyOf("name")) + word);
   }
 
-  /** The first of its cells in the row that is not empty, or else "". */
-  String in(Csv.Row row, Csv.Row heading) {
-    List<String> columns = heading.cells().stream().map(Column::letters).toList();
-    return headings.stream()
-        .map(each -> row.cell(columns.indexOf(each)))
-        .filter(cell -> !cell.isEmpty())
-        .findFirst()
-        .orElse("");
+  private static String owned(String word) {
+    return "(?:%1$s%2$s?%3$s|%3$s%2$s?%1$s)"
+        .formatted(Vocabulary.anyOf("attendee"), Vocabulary.anyOf("of"), word);
   }
 
-  boolean isIn(Csv.Row heading) {
-    return !in(heading, heading).isEmpty();
-  }
-
-  private static String letters(String heading) {
-    return Holder.folded(heading).replaceAll("\\P{L}", "");
+  /**
+   * Where it is among these headings, the best first. A ticket shop may list the buyer beside the
+   * attendee, so a heading that says whose it is comes before a plain one.
+   */
+  List<Integer> among(List<String> headings) {
+    List<Integer> found = new ArrayList<>();
+    for (Pattern form : List.of(attendees, plain)) {
+      for (int i = 0; i < headings.size(); i++)
+        if (form.matcher(headings.get(i)).matches()) found.add(i);
+    }
+    return found;
   }
 }

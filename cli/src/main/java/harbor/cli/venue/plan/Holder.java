@@ -45,8 +45,8 @@ public record Holder(Place place, Role role, String name, String surname, String
     return role == Role.ATTENDEE || role == Role.ORGANISER;
   }
 
-  boolean answersTo(String word) {
-    return folded(word).equals(folded(name)) || folded(word).equals(folded(email));
+  Holder as(Role other) {
+    return new Holder(place, other, name, surname, email);
   }
 
   static String folded(String text) {

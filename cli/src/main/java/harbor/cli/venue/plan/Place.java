@@ -3,6 +3,7 @@ package harbor.cli.venue.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -12,16 +13,24 @@ import java.util.List;
 /** A line of one of the organiser's files, to blame for a mistake. */
 public record Place(Path file, int line) {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final int FILE_MEGABYTES_MAX = 100;
   private static final char UNDECODABLE = '\uFFFD';
 
-  /** The file's lines, however a spreadsheet or an editor chose to begin and end them. */
-  static List<String> linesOf(Path file) throws IOException {
+  static byte[] bytesOf(Path file) throws IOException {
     if (Files.isDirectory(file)) throw new IOException(file + " is a folder, not a file");
-    String text = new String(Files.readAllBytes(file), UTF_8);
+    if (Files.size(file) > FILE_MEGABYTES_MAX * 1_000_000L)
+      throw new IOException(file + " is larger than " + FILE_MEGABYTES_MAX + " MB");
+    return Files.readAllBytes(file);
+  }
+
+  /** The file's lines, however a spreadsheet or an editor chose to begin and end them. */
+  static List<String> linesOf(Path file, byte[] bytes, Charset charset) throws IOException {
+    String text = new String(bytes, charset);
     List<String> lines = new ArrayList<>();
     for (String line : text.replace(BYTE_ORDER_MARK, "").lines().toList()) {
       if (line.indexOf(UNDECODABLE) >= 0) {
-        throw new Place(file, lines.size() + 1).mistake("this is not UTF-8: save the file as that");
+        throw new Place(file, lines.size() + 1)
+            .mistake("this is not " + charset + ": save the file as UTF-8");
       }
       lines.add(Normalizer.normalize(line, Normalizer.Form.NFC));
     }
@@ -33,7 +42,7 @@ public record Place(Path file, int line) {
   }
 
   String text(String what, String text, int bytesMax) throws IOException {
-    if (text.isEmpty()) throw mistake(what + " is empty");
+    if (Row.tidy(text).isEmpty()) throw mistake(what + " is empty");
     if (text.chars().anyMatch(Character::isISOControl)) {
       throw mistake(what + " holds a line break or another control character");
     }

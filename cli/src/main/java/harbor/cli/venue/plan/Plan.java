@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param home the HOST:PORT that gateways dial, and after commas those of its standbys
  * @param gatewayAddresses the IPv4 addresses of the first gateways, on the venue's network
  * @param holders the machines, then the people
+ * @param givesRoles whether the files say who organises. If not, all keep the role that they have
  * @param rooms the announcements first
  */
 public record Plan(
@@ -32,7 +34,11 @@ public record Plan(
     @Nullable String home,
     List<String> gatewayAddresses,
     List<Holder> holders,
+    boolean givesRoles,
     List<RoomPlan> rooms) {
+  /** As in Matrix. */
+  static final int ROOM_NAME_BYTES_MAX = 255;
+
   private static final int NAME_BYTES_MAX = 100;
   private static final int WIFI_BYTES_MAX = 32;
   private static final int PORT_MAX = 65_535;
@@ -45,7 +51,7 @@ public record Plan(
   public static Plan read(Path venueFile, Path csv, Consumer<String> notes) throws IOException {
     List<Section> sections = Section.read(venueFile);
     Section top = sections.get(0);
-    top.allowOnly("name", "wifi", "address", "home", "gateways", "gateway-addresses");
+    top.allowOnly("name", "wifi", "address", "home", "gateways", "gateway-addresses", "organisers");
     String name = top.text("name", NAME_BYTES_MAX, "");
     if (name.isEmpty()) throw top.place().mistake("the venue needs a name, like: name = DevFest");
     URI address = address(top.get("address"));
@@ -54,7 +60,7 @@ public record Plan(
     if (home != null)
       holders.add(Holder.machine(top.get("home").place(), Role.HOME, "Home server"));
     holders.addAll(gateways(top.get("gateways")));
-    Attendees attendees = Attendees.read(csv, notes);
+    Attendees attendees = new Attendees(csv, takeFormat(sections), top.get("organisers"), notes);
     holders.addAll(attendees.people());
     return new Plan(
         name,
@@ -63,7 +69,16 @@ public record Plan(
         home,
         gatewayAddresses(top),
         holders,
-        rooms(sections, attendees));
+        attendees.givesRoles(),
+        rooms(sections, attendees, notes));
+  }
+
+  /** Removes and returns the section on the list of attendees. */
+  private static Section takeFormat(List<Section> sections) {
+    for (int i = 0; i < sections.size(); i++) {
+      if (sections.get(i).heading().equalsIgnoreCase("attendees")) return sections.remove(i);
+    }
+    return new Section(sections.get(0).place(), "attendees", Map.of());
   }
 
   /** What a badge's QR code holds: a link if there can be one, since any camera opens that. */
@@ -146,11 +161,11 @@ public record Plan(
     return gateways;
   }
 
-  private static List<RoomPlan> rooms(List<Section> sections, Attendees attendees)
-      throws IOException {
+  private static List<RoomPlan> rooms(
+      List<Section> sections, Attendees attendees, Consumer<String> notes) throws IOException {
     List<RoomPlan> rooms = new ArrayList<>();
     for (Section section : sections.subList(1, sections.size())) {
-      RoomPlan room = room(section, attendees);
+      RoomPlan room = room(section, attendees, notes);
       requireNew(room, rooms);
       rooms.add(room.isAnnouncements() ? 0 : rooms.size(), room);
     }
@@ -174,7 +189,8 @@ public record Plan(
     }
   }
 
-  private static RoomPlan room(Section section, Attendees attendees) throws IOException {
+  private static RoomPlan room(Section section, Attendees attendees, Consumer<String> notes)
+      throws IOException {
     String[] words = section.heading().split("\\s+", 2);
     boolean isAnnouncements = section.heading().equalsIgnoreCase("announcements");
     String name;
@@ -183,9 +199,17 @@ public record Plan(
       name = section.text("name", NAME_BYTES_MAX, "Announcements");
     } else if (words.length == 2 && words[0].equalsIgnoreCase("room")) {
       section.allowOnly("topic", "moderators");
-      name = section.place().text("the room's name", words[1], NAME_BYTES_MAX);
+      name =
+          section
+              .place()
+              .text(
+                  "the room's name",
+                  Shortening.to(ROOM_NAME_BYTES_MAX, words[1], section.place(), notes),
+                  ROOM_NAME_BYTES_MAX);
     } else {
-      throw section.place().mistake("a heading is [announcements], or like [room Lobby]");
+      throw section
+          .place()
+          .mistake("a heading is [announcements], [attendees], or like [room Lobby]");
     }
     List<Holder> moderators = new ArrayList<>();
     Section.Value named = section.get("moderators");

@@ -1,5 +1,7 @@
 package harbor.cli.venue.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ record Section(Place place, String heading, Map<String, Value> values) {
   static List<Section> read(Path file) throws IOException {
     Section section = new Section(new Place(file, 1), "", new LinkedHashMap<>());
     List<Section> sections = new ArrayList<>(List.of(section));
-    List<String> lines = Place.linesOf(file);
+    List<String> lines = Place.linesOf(file, Place.bytesOf(file), UTF_8);
     for (int i = 0; i < lines.size(); i++) {
       Place place = new Place(file, i + 1);
       String line = lines.get(i).strip();

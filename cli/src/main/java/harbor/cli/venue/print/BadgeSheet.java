@@ -1,54 +1,93 @@
 package harbor.cli.venue.print;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import harbor.cli.venue.plan.Holder;
 import harbor.cli.venue.plan.Plan;
+import harbor.node.folder.PrivateFiles;
+import harbor.room.event.EventId;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import java.io.IOException;
 import java.io.InputStream;
-import java.text.CollationKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.text.Collator;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Badges to print, cut and fold. The name is on the front and the code on the back, since whoever
  * photographs the code can speak as its owner.
  */
-public record BadgeSheet(Plan plan) {
+public final class BadgeSheet {
   private static final int BADGES_A_PAGE = 4;
+
+  /** A quarter of a ream, and a file that a browser prints without a struggle. */
+  private static final int BADGES_A_SHEET = 500;
+
   private static final int LONG_NAME = 24;
 
   public record Card(Holder holder, PrintedBadge printed) {}
 
-  /** By surname, as the desk hands them out. */
-  public String html(List<Card> badges) throws IOException {
+  private final Plan plan;
+  private final Set<Holder> namesakes = new HashSet<>();
+
+  public BadgeSheet(Plan plan) {
+    this.plan = plan;
+    Collator alphabet = alphabet();
+    for (List<Holder> bearers :
+        plan.holders().stream()
+            .collect(groupingBy(each -> alphabet.getCollationKey(each.name())))
+            .values()) {
+      if (bearers.size() > 1) namesakes.addAll(bearers);
+    }
+  }
+
+  /** The sheet of each of these people, so that the sheets follow one another by surname. */
+  public static Map<Holder, Integer> batches(List<Holder> people, int firstSheet) {
+    Map<Holder, Integer> sheets = new HashMap<>();
+    for (Holder each : people.stream().sorted(bySurname()).toList())
+      sheets.put(each, firstSheet + sheets.size() / BADGES_A_SHEET);
+    return sheets;
+  }
+
+  /** As the desk hands them out. */
+  public static Comparator<Holder> bySurname() {
+    Collator alphabet = alphabet();
+    return Comparator.comparing(Holder::surname, alphabet).thenComparing(Holder::name, alphabet);
+  }
+
+  private static Collator alphabet() {
     Collator alphabet = Collator.getInstance(Locale.ROOT);
     alphabet.setStrength(Collator.PRIMARY);
-    Map<CollationKey, Long> bearers =
-        plan.holders().stream()
-            .collect(groupingBy(each -> alphabet.getCollationKey(each.name()), counting()));
-    List<Card> sorted = new ArrayList<>(badges);
-    sorted.sort(
-        Comparator.comparing((Card each) -> each.holder().surname(), alphabet)
-            .thenComparing(each -> each.holder().name(), alphabet));
-    List<String> cards =
-        sorted.parallelStream()
-            .map(
-                each ->
-                    card(
-                        each,
-                        bearers.getOrDefault(alphabet.getCollationKey(each.holder().name()), 0L)
-                            > 1))
-            .toList();
+    return alphabet;
+  }
+
+  /**
+   * Drawing the codes takes most of a run, so a file that would come out the same is left alone.
+   */
+  public void write(Path file, List<Card> badges) throws IOException {
+    String mark = "<!-- " + EventId.hashOf(html(badges, link -> link).getBytes(UTF_8)) + " -->";
+    if (Files.exists(file)) {
+      try (InputStream old = Files.newInputStream(file)) {
+        old.skipNBytes(Math.max(0, Files.size(file) - mark.length()));
+        if (mark.equals(new String(old.readAllBytes(), UTF_8))) return;
+      }
+    }
+    PrivateFiles.write(file, (html(badges, QrCode::svg) + mark).getBytes(UTF_8));
+  }
+
+  private String html(List<Card> badges, UnaryOperator<String> drawing) throws IOException {
+    List<String> cards = badges.parallelStream().map(each -> card(each, drawing)).toList();
     StringBuilder pages = new StringBuilder();
     for (int i = 0; i < cards.size(); i += BADGES_A_PAGE) {
       pages.append("<section>\n");
@@ -72,7 +111,7 @@ public record BadgeSheet(Plan plan) {
   }
 
   /** The desk tells namesakes apart by their emails, which go on the hidden side. */
-  private String card(Card card, boolean hasNamesake) {
+  private String card(Card card, UnaryOperator<String> drawing) {
     PrintedBadge printed = card.printed();
     String name = printed.badge().name();
     return """
@@ -87,10 +126,10 @@ public record BadgeSheet(Plan plan) {
             name.length() > LONG_NAME ? " class=\"long\"" : "",
             escaped(name),
             printed.badge().role() == Role.ORGANISER ? "Organiser" : "",
-            QrCode.svg(plan.link(printed)),
+            drawing.apply(plan.link(printed)),
             instructions(),
             printed.badge().user(),
-            hasNamesake ? escaped(card.holder().email()) : "");
+            namesakes.contains(card.holder()) ? escaped(card.holder().email()) : "");
   }
 
   private String instructions() {

@@ -1,13 +1,22 @@
 package harbor.cli.venue.print;
 
+import com.google.zxing.EncodeHintType;
 import com.google.zxing.WriterException;
 import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
 import com.google.zxing.qrcode.encoder.ByteMatrix;
 import com.google.zxing.qrcode.encoder.Encoder;
+import java.util.Map;
 
 /** A QR code as SVG, which stays sharp on any printer. */
 final class QrCode {
   private static final int QUIET_MODULES = 4;
+
+  /**
+   * A badge is mostly keys, which look random under any mask. Trying all eight takes most of the
+   * time.
+   */
+  private static final Map<EncodeHintType, Integer> ONE_MASK =
+      Map.of(EncodeHintType.QR_MASK_PATTERN, 2);
 
   private QrCode() {}
 
@@ -34,7 +43,7 @@ final class QrCode {
 
   private static ByteMatrix encode(String text) {
     try {
-      return Encoder.encode(text, ErrorCorrectionLevel.M).getMatrix();
+      return Encoder.encode(text, ErrorCorrectionLevel.M, ONE_MASK).getMatrix();
     } catch (WriterException e) {
       throw new IllegalStateException("a badge's link is far below a QR code's limit", e);
     }
