@@ -1,6 +1,7 @@
 import { Gist } from "../conversation/Text";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { ProgrammeLink } from "../programme/Programme";
 import { Lock } from "../sealing/Privacy";
 import { shortened } from "../text/scripts";
 import { Blank, IconLink } from "../ui/Pane";
@@ -23,6 +24,7 @@ export function RoomList({ session }: { session: Session }) {
         <IconLink icon="person" label="Settings" href={hrefOf("settings")} />
       </div>
       <div class="scroll">
+        <ProgrammeLink session={session} />
         <Rows rooms={present} />
         {session.ready.value && present.length === 0 && (
           <Blank icon="compass" title="No rooms yet">

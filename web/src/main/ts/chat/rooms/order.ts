@@ -1,8 +1,8 @@
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 
-/** What `venue make` has written into the announcements: the event's name, or the app's address. */
-export const venueSetting = (session: Session, key: "event" | "address") =>
+/** What `venue make` has written into the announcements: the event's name, the app's address or the programme. */
+export const venueSetting = (session: Session, key: "event" | "address" | "programme") =>
   session.rooms.value.find(isAnnouncements)?.state.setting(key) || undefined;
 
 /** Invitations, the announcements, and then the other rooms by their latest message. */

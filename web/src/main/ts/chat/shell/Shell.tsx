@@ -1,6 +1,8 @@
 import { useEffect, useLayoutEffect } from "preact/hooks";
 import type { Session } from "../model/Session";
 import { People } from "../people/People";
+import { Programme } from "../programme/Programme";
+import { useOpeningOnProgramme } from "../programme/useProgramme";
 import { loadWhatCountsNeed } from "../rooms/counts";
 import { Directory } from "../rooms/Directory";
 import { RoomList } from "../rooms/RoomList";
@@ -29,6 +31,7 @@ export function Shell({ session, signOut }: Props) {
   useEffect(() => followKeys(session), [session]);
   useEffect(() => notify(session), [session]);
   useEffect(() => loadWhatCountsNeed(session), [session]);
+  useOpeningOnProgramme(session);
   const leave = () => {
     replaceRoute(hrefOf());
     signOut();
@@ -51,6 +54,7 @@ function Page({ session, signOut }: Props) {
   if (page === "settings") return <Settings session={session} signOut={signOut} />;
   if (!session.ready.value) return null;
   if (page === "browse") return <Directory session={session} />;
+  if (page === "programme") return <Programme session={session} />;
   if (page === "people") return <People session={session} />;
   if (page === "search") return <Search session={session} />;
   if (page === "room" && id) return <RoomPane key={id} session={session} id={id} rest={rest} />;

@@ -1,7 +1,11 @@
 package harbor.cli.venue;
 
+import static java.util.Objects.requireNonNull;
+
 import harbor.cli.venue.plan.Plan;
 import harbor.cli.venue.plan.RoomPlan;
+import harbor.cli.venue.plan.Talk;
+import harbor.matrix.view.Schedule;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
@@ -13,10 +17,12 @@ import harbor.room.identity.UserId;
 import harbor.room.wire.Malformed;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,34 +37,53 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
   private static final String ANNOUNCEMENTS = "\n";
 
   /** Returns how many rooms are new. Nothing is kept before the venue is saved. */
-  int follow(Plan whole) throws IOException {
+  int follow(Plan whole) throws IOException, Refused {
+    ProgrammeKeeper programme = new ProgrammeKeeper(venue);
     Map<EventId, Room> unlisted = new LinkedHashMap<>();
-    Map<String, Room> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    for (Room room : venue.rooms()) {
-      unlisted.put(room.id(), room);
-      byName.putIfAbsent(
-          room.setting(Setting.ANNOUNCEMENTS) != null
-              ? ANNOUNCEMENTS
-              : String.valueOf(room.setting(Setting.NAME)),
-          room);
-    }
-    int before = unlisted.size();
+    for (Room room : venue.rooms())
+      if (!ProgrammeKeeper.holdsSchedule(room)) unlisted.put(room.id(), room);
+    Map<String, Room> known = claim(whole.rooms(), programme.successors(whole.rooms()), unlisted);
+    Map<Talk, EventId> talks = new HashMap<>();
+    List<Room> rooms = new ArrayList<>();
     for (RoomPlan plan : whole.rooms()) {
       try {
-        Room known = byName.get(plan.isAnnouncements() ? ANNOUNCEMENTS : plan.name());
-        Room room = known == null ? create(plan) : known;
-        unlisted.remove(room.id());
+        Room room = known.containsKey(plan.name()) ? known.get(plan.name()) : create(plan);
         update(room, plan);
         if (plan.isAnnouncements()) describeVenue(room, whole);
+        for (Talk each : plan.talks()) talks.put(each, room.id());
+        rooms.add(room);
       } catch (Refused | Malformed e) {
         throw plan.place().mistake("this room cannot be made or changed: " + reasonFor(e));
       }
     }
+    set(rooms.get(0), Schedule.POINTER, programme.publish(talks));
+    Set<EventId> hadTalks = programme.earlierRooms().keySet();
     for (Room room : unlisted.values()) {
+      if (hadTalks.contains(room.id()) && !talks.isEmpty())
+        set(room, Setting.TOPIC, "No longer in the programme");
       notes.accept("The room '" + room.setting(Setting.NAME) + "' is not listed, but it stays.");
     }
     venue.events().forEach(live.history()::add);
-    return venue.rooms().size() - before;
+    return rooms.size() - known.size();
+  }
+
+  /** Takes the room of each plan out of the unclaimed ones: by its talks, or else by its name. */
+  private static Map<String, Room> claim(
+      List<RoomPlan> plans, Map<String, EventId> byTalks, Map<EventId, Room> unclaimed) {
+    Map<String, Room> claimed = new HashMap<>();
+    byTalks.forEach((name, id) -> claimed.put(name, requireNonNull(unclaimed.remove(id))));
+    Map<String, Room> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Room room : unclaimed.values()) {
+      boolean isAnnouncements = room.setting(Setting.ANNOUNCEMENTS) != null;
+      byName.putIfAbsent(
+          isAnnouncements ? ANNOUNCEMENTS : String.valueOf(room.setting(Setting.NAME)), room);
+    }
+    for (RoomPlan plan : plans) {
+      Room room = byName.get(plan.isAnnouncements() ? ANNOUNCEMENTS : plan.name());
+      if (room != null && claimed.putIfAbsent(plan.name(), room) == null)
+        unclaimed.remove(room.id());
+    }
+    return claimed;
   }
 
   /** Says where the app's name or topic is in force, and not the file's. */
@@ -93,10 +118,7 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     set(announcements, Setting.ADDRESS, Objects.toString(plan.address(), ""));
   }
 
-  private static boolean is(Room room, RoomPlan plan) {
-    if (room.setting(Setting.ANNOUNCEMENTS) != null) return plan.isAnnouncements();
-    return !plan.isAnnouncements() && plan.name().equalsIgnoreCase(room.setting(Setting.NAME));
-  }
+  
 
   private Room create(RoomPlan plan) throws Refused {
     RoomKind kind = plan.isAnnouncements() ? RoomKind.ANNOUNCEMENTS : RoomKind.PUBLIC;

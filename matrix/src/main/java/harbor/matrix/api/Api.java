@@ -72,6 +72,7 @@ public final class Api {
     SealingApi.addTo(api);
     UserDirectoryApi.addTo(api);
     ProfileApi.addTo(api);
+    new ProgrammeApi().addTo(api);
     DirectoryApi.addTo(api);
     CreationApi.addTo(api);
     StateChanges changes = new StateChanges();

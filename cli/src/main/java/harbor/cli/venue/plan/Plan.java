@@ -51,7 +51,17 @@ public record Plan(
   public static Plan read(Path venueFile, Path csv, Consumer<String> notes) throws IOException {
     List<Section> sections = Section.read(venueFile);
     Section top = sections.get(0);
-    top.allowOnly("name", "wifi", "address", "home", "gateways", "gateway-addresses", "organisers");
+    top.allowOnly(
+        "name",
+        "wifi",
+        "address",
+        "home",
+        "gateways",
+        "gateway-addresses",
+        "organisers",
+        "programme",
+        "programme-rooms",
+        "time-zone");
     String name = top.text("name", NAME_BYTES_MAX, "");
     if (name.isEmpty()) throw top.place().mistake("the venue needs a name, like: name = DevFest");
     URI address = address(top.get("address"));
@@ -70,7 +80,7 @@ public record Plan(
         gatewayAddresses(top),
         holders,
         attendees.givesRoles(),
-        rooms(sections, attendees, notes));
+        Programme.addTo(rooms(sections, attendees, notes), top, notes));
   }
 
   /** Removes and returns the section on the list of attendees. */

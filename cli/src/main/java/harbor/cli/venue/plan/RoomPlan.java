@@ -3,9 +3,25 @@ package harbor.cli.venue.plan;
 import java.util.List;
 
 /**
- * A room of the venue file.
+ * A room of the venue file, or of its programme.
  *
  * @param topic may be empty
+ * @param talks those that are discussed in it
  */
 public record RoomPlan(
-    Place place, boolean isAnnouncements, String name, String topic, List<Holder> moderators) {}
+    Place place,
+    boolean isAnnouncements,
+    String name,
+    String topic,
+    List<Holder> moderators,
+    List<Talk> talks) {
+  RoomPlan(
+      Place place, boolean isAnnouncements, String name, String topic, List<Holder> moderators) {
+    this(place, isAnnouncements, name, topic, moderators, List.of());
+  }
+
+  RoomPlan holding(List<Talk> held, String usualTopic) {
+    return new RoomPlan(
+        place, isAnnouncements, name, topic.isEmpty() ? usualTopic : topic, moderators, held);
+  }
+}

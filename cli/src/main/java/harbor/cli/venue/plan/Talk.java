@@ -1,0 +1,19 @@
+package harbor.cli.venue.plan;
+
+import java.time.OffsetDateTime;
+
+/**
+ * One slot of the programme, in the venue's time zone.
+ *
+ * @param id stays the same from one version of the schedule to the next
+ * @param track may be empty
+ * @param people the speakers, with commas between
+ */
+public record Talk(
+    String id,
+    String title,
+    OffsetDateTime start,
+    OffsetDateTime end,
+    String hall,
+    String track,
+    String people) {}

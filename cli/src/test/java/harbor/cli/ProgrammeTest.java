@@ -1,0 +1,193 @@
+package harbor.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import harbor.cli.venue.plan.Plan;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.Schedule;
+import harbor.node.folder.Bundle;
+import harbor.room.Room;
+import harbor.room.event.EventId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProgrammeTest {
+  private static final String XML = "name = Fest\nprogramme = schedule.xml\n";
+  private static final String BY_TALK = XML + "programme-rooms = talks\n";
+
+  private Organiser organiser;
+  private Path list;
+  private String example;
+
+  @BeforeEach
+  void sitDown(@TempDir Path folder) throws IOException {
+    organiser = new Organiser(folder);
+    list = organiser.write("list.csv", "name,role\nMara,organiser\nTom,");
+    example = Files.readString(Path.of("../examples/schedule.xml"));
+  }
+
+  @Test
+  void eachTrackGetsARoomWhichTheVenueFileCanGiveModerators() throws IOException {
+    make(
+        0,
+        XML + "[room keynotes]\nmoderators = Tom",
+        example.replace("<track>Workshops</track>", ""));
+
+    assertThat(organiser.rooms())
+        .containsOnlyKeys("Announcements", "keynotes", "Networks", "West hall", "Programme data");
+    assertThat(room("keynotes").levels().users()).hasSize(1);
+    assertThat(talk("Closing").path("room").asText()).isEqualTo(Ids.room(room("keynotes").id()));
+    assertThat(room("Networks").setting("topic"))
+        .isEqualTo("Sat 8 May 11:00 · East hall · Ana Souza");
+  }
+
+  @Test
+  void aChangedScheduleChangesJustThoseRoomsAndTalks() throws IOException {
+    make(0, BY_TALK, example);
+    EventId opening = room("Opening").id();
+    int events = eventCount();
+    assertThat(make(0, BY_TALK, example)).doesNotContain("Note");
+    assertThat(eventCount()).isEqualTo(events);
+
+    make(
+        0,
+        BY_TALK,
+        example
+            .replace("Opening", "Welcome")
+            .replace("T10:00", "T09:30")
+            .replaceAll("(?s)<day index=\"2\".*</day>", ""));
+
+    assertThat(room("Welcome").id()).isEqualTo(opening);
+    assertThat(room("Welcome").setting("topic")).contains("09:30");
+    assertThat(room("Closing").setting("topic")).isEqualTo("No longer in the programme");
+    assertThat(talks()).containsOnlyKeys("Welcome", "Networks without a centre", "Soldering café");
+    assertThat(eventCount() - events)
+        .as("a name, two topics, two talks and the version")
+        .isEqualTo(6);
+  }
+
+  @Test
+  void aRenamedTrackKeepsItsRoomButNoSingleTalkTakesItOver() throws IOException {
+    make(0, XML, example);
+    EventId keynotes = room("Keynotes").id();
+
+    make(0, XML, example.replace("Keynotes", "Plenary"));
+    assertThat(room("Plenary").id()).isEqualTo(keynotes);
+
+    make(0, BY_TALK, example.replace("Closing", "Opening"));
+    assertThat(organiser.rooms())
+        .containsKeys(
+            "Plenary",
+            "Opening (East hall, Sat 8 May 10:00)",
+            "Opening (East hall, Sun 9 May 16:00)");
+  }
+
+  @Test
+  void jsonIsReadAndShownInTheVenuesZoneAcrossAChangeOfTheClocks() throws IOException {
+    organiser.write(
+        "schedule.json",
+        """
+        {"schedule": {"conference": {"time_zone_name": "Europe/Berlin", "days": [{"date": "2027-03-27", "rooms": {"Cellar": [
+          {"guid": "a", "date": "2027-03-28T00:30:00Z", "duration": "01:00", "title": "Night <b>", "track": null,
+           "persons": [{"public_name": "Mara"}, {"name": "Tom"}]},
+          {"guid": "b", "title": "Not yet placed"}]}}]}}}
+        """);
+
+    assertThat(organiser.make(0, "name = Fest\nprogramme = schedule.json", list))
+        .contains("skipped", "Not yet placed");
+
+    assertThat(talk("Night <b>").toString())
+        .contains(
+            "2027-03-28T01:30+01:00",
+            "2027-03-28T03:30+02:00",
+            "Mara, Tom",
+            Ids.room(room("Cellar").id()));
+  }
+
+  @Test
+  void aScheduleWithoutOffsetsNeedsATimeZone() throws IOException {
+    String bare =
+        example
+            .replaceAll("<date>.*T(..:..).*</date>", "<start>$1</start>")
+            .replace("16:00", "00:30")
+            .replaceAll("<time_zone_name>.*", "<day_change>09:00:00</day_change>");
+
+    assertThat(make(1, XML, bare)).contains("time-zone = ");
+    make(0, XML + "time-zone = Asia/Kolkata", bare);
+
+    assertThat(talk("Opening").path("start").asText()).isEqualTo("2027-05-08T10:00+05:30");
+    assertThat(talk("Closing").path("start").asText()).isEqualTo("2027-05-10T00:30+05:30");
+  }
+
+  @Test
+  void aScheduleCannotReadTheOrganisersFiles() throws IOException {
+    String entity = "<!DOCTYPE s [<!ENTITY x SYSTEM \"" + list.toUri() + "\">]><schedule>";
+
+    assertThat(make(1, XML, example.replace("<schedule>", entity).replace("Opening", "&x;")))
+        .contains("this is not XML");
+    assertThat(organiser.fest()).doesNotExist();
+  }
+
+  @Test
+  void aDamagedScheduleIsReadOrRefusedInOneLine() throws IOException {
+    Random random = new Random(1);
+    Path venue = organiser.write("venue.conf", BY_TALK);
+    int refused = 0;
+    for (int run = 0; run < 500; run++) {
+      StringBuilder damaged = new StringBuilder(example);
+      int at = random.nextInt(example.length());
+      damaged.replace(
+          at, at + random.nextInt(6), List.of("", "9", "-", ":", " ", "<").get(random.nextInt(6)));
+      organiser.write("schedule.xml", damaged.toString());
+      try {
+        assertThat(Plan.read(venue, list, note -> {}).rooms())
+            .allMatch(room -> !room.name().isBlank());
+      } catch (IOException e) {
+        assertThat(e.getMessage()).hasLineCount(1).contains("schedule.xml");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(100, 450);
+  }
+
+  private String make(int exitCode, String venue, String schedule) throws IOException {
+    organiser.write("schedule.xml", schedule);
+    return organiser.make(exitCode, venue, list);
+  }
+
+  private int eventCount() throws IOException {
+    return Bundle.read(organiser.fest().resolve("venue.events")).events().size();
+  }
+
+  private Room room(String name) throws IOException {
+    return requireNonNull(organiser.rooms().get(name));
+  }
+
+  private JsonNode talk(String title) throws IOException {
+    return requireNonNull(talks().get(title));
+  }
+
+  private Map<String, JsonNode> talks() throws IOException {
+    Room holder = room("Programme data");
+    Schedule schedule = Schedule.of(holder);
+    assertThat(room("Announcements").setting(Schedule.POINTER))
+        .isEqualTo(Ids.room(holder.id()) + " " + schedule.version());
+    Map<String, JsonNode> talks = new HashMap<>();
+    for (String each : schedule.talks().values()) {
+      JsonNode talk = new ObjectMapper().readTree(each);
+      talks.put(talk.path("title").asText(), talk);
+    }
+    return talks;
+  }
+}

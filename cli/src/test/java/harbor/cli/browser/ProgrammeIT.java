@@ -1,0 +1,88 @@
+package harbor.cli.browser;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.REGION;
+
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.AriaRole;
+import harbor.cli.Organiser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+class ProgrammeIT extends BrowserTest {
+  private static final String GATEWAY =
+      "gateway --data hall --badge fest/setup/gateway-hall/badge --import fest/venue.events";
+
+  @Test
+  void theAppOpensOnNowAndNextAndFollowsAChangeWithNoInternet() throws Exception {
+    String schedule = Files.readString(Path.of("../examples/schedule.xml"));
+    Tab tab = arriveAt(make("tracks", schedule));
+
+    assertThat(tab.find(REGION, "^Now$").getByRole(AriaRole.LISTITEM))
+        .containsText(
+            new String[] {"10:00 10:45OpeningEast hall · KeynotesOlga", "Soldering café"});
+    assertThat(tab.find(REGION, "^Next$").getByRole(AriaRole.LISTITEM))
+        .containsText("11:00 11:50Networks");
+    tab.audit("programme");
+    tab.page()
+        .getByLabel("Hall", new Page.GetByLabelOptions().setExact(true))
+        .selectOption("West hall");
+    assertThat(tab.button("^Join the room")).hasCount(1);
+
+    make("tracks", schedule.replace("T10:30", "T14:15").replace("Soldering", "&lt;i>Knitting"));
+    assertThat(tab.find(REGION, "^Next$")).containsText("14:15 15:45<i>Knitting café");
+
+    tab.button("^Join the room of <i>Knitting").click();
+    assertThat(tab.find(AriaRole.HEADING, "^Workshops$")).isVisible();
+    assertThat(new Chat(tab).composer()).isVisible();
+  }
+
+  @Test
+  void aThousandRoomsAreSearchedAtOnce() throws Exception {
+    StringBuilder schedule = new StringBuilder("<schedule><day date='2027-05-08'>");
+    for (int i = 0; i < 1_100; i++) {
+      schedule.append(
+          "<room name='Hall %d'><event id='%d'><date>2027-05-08T%02d:%02d:00+02:00</date><duration>00:25</duration><title>Café number %2$d, and what we learned from running it</title><track>Track %1$d</track></event></room>"
+              .formatted(i % 50, i, 9 + i / 100, i / 50 % 2 * 30));
+    }
+    Tab tab = arriveAt(make("talks", schedule + "</day></schedule>"));
+    assertThat(tab.find(REGION, "^Now$").getByRole(AriaRole.LISTITEM)).hasCount(50);
+
+    Locator search = tab.page().getByLabel("Find a talk or a speaker");
+    search.fill("cafe");
+    assertThat(tab.page().getByText("1,100 talks.")).isVisible();
+    search.fill("1099 CAFE");
+    assertThat(tab.button("^Join the room")).hasCount(1);
+    tab.audit("programme-search");
+    tab.page().reload();
+    assertThat(tab.find(REGION, "^Now$")).isVisible();
+    Assertions.assertThat(tab.requests())
+        .as("the copy is kept")
+        .filteredOn(each -> each.url().contains("/programme?"))
+        .hasSize(1);
+  }
+
+  private Organiser make(String rooms, String schedule) throws IOException {
+    Organiser organiser = new Organiser(folder);
+    organiser.write("schedule.xml", schedule);
+    organiser.make(
+        0,
+        "name = Fest\ngateways = Hall\nprogramme = schedule.xml\nprogramme-rooms = " + rooms,
+        organiser.write("list.csv", "name\nMara"));
+    return organiser;
+  }
+
+  /** At 10:40 in the venue, with a browser in another time zone. */
+  private Tab arriveAt(Organiser organiser) throws Exception {
+    Host gateway = startKnowingNothing(GATEWAY);
+    Tab tab =
+        browsers.open(gateway.publicAddress() + "/#badge=" + organiser.badges().get(0).code());
+    tab.page().clock().setSystemTime("2027-05-08T08:40:00Z");
+    tab.button("Start chatting").click();
+    return tab;
+  }
+}

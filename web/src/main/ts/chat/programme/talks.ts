@@ -1,0 +1,85 @@
+import { plain } from "../ui/SearchBox";
+
+export interface Talk {
+  title: string;
+  /** With the venue's offset, as in 2027-02-01T10:00+01:00. */
+  start: string;
+  end: string;
+  hall: string;
+  track: string;
+  people: string;
+  room: string;
+}
+
+export interface Group {
+  heading: string;
+  talks: Talk[];
+}
+
+export const alphabetically = new Intl.Collator([], { numeric: true }).compare;
+
+export const inOrder = (talks: Talk[]) =>
+  talks.sort((a, b) => Date.parse(a.start) - Date.parse(b.start) || alphabetically(a.hall, b.hall));
+
+/** As the venue's clocks show it, wherever this device thinks it is. */
+export const clockOf = (time: string) => time.slice(11, 16);
+
+const DAY = new Intl.DateTimeFormat([], {
+  weekday: "long",
+  day: "numeric",
+  month: "long",
+  timeZone: "UTC",
+});
+
+const dateOf = ({ start }: Talk) => start.slice(0, 10);
+const dayOf = (talk: Talk) => DAY.format(Date.parse(dateOf(talk)));
+
+/** How far the venue's clocks are ahead of UTC at a talk. */
+export const offsetMinutesAt = ({ start }: Talk) =>
+  Math.ceil((Date.parse(`${start.slice(0, 16)}Z`) - Date.parse(start)) / 60_000);
+
+/** What is on, and what follows in each hall on the day of the next talk. The talks are in order. */
+export function nowAndNext(talks: Talk[], now: number): Group[] {
+  const running = talks.filter(
+    ({ start, end }) => Date.parse(start) <= now && now < Date.parse(end),
+  );
+  const coming = talks.filter(({ start }) => Date.parse(start) > now);
+  const groups = [
+    { heading: "Now", talks: running.sort((a, b) => alphabetically(a.hall, b.hall)) },
+  ];
+  const [first] = coming;
+  if (first) {
+    const today = new Date(now + offsetMinutesAt(first) * 60_000).toISOString();
+    const halls = new Set<string>();
+    groups.push({
+      heading: today.startsWith(dateOf(first)) ? "Next" : `Next, on ${dayOf(first)}`,
+      talks: coming.filter(
+        (talk) => dateOf(talk) === dateOf(first) && !halls.has(talk.hall) && halls.add(talk.hall),
+      ),
+    });
+  }
+  return groups.filter((group) => group.talks.length > 0);
+}
+
+export function byDay(talks: Talk[]): Group[] {
+  const groups: Group[] = [];
+  for (const talk of talks) {
+    const [heading, last] = [dayOf(talk), groups[groups.length - 1]];
+    if (last?.heading === heading) last.talks.push(talk);
+    else groups.push({ heading, talks: [talk] });
+  }
+  return groups;
+}
+
+const searched = new WeakMap<Talk, string>();
+
+/** Those that have each word in their title, speakers, hall or track. */
+export function matching(talks: Talk[], term: string): Talk[] {
+  const words = plain(term).split(/\s+/).filter(Boolean);
+  const textOf = (talk: Talk) => {
+    if (!searched.has(talk))
+      searched.set(talk, plain([talk.title, talk.people, talk.hall, talk.track].join(" ")));
+    return searched.get(talk)!;
+  };
+  return talks.filter((talk) => words.every((word) => textOf(talk).includes(word)));
+}
