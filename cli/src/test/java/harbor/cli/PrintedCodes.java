@@ -26,8 +26,12 @@ public final class PrintedCodes {
   private PrintedCodes() {}
 
   static List<String> scan(Path sheet) throws IOException, ReaderException {
+    return scan(Files.readString(sheet));
+  }
+
+  public static List<String> scan(String html) throws ReaderException {
     List<String> texts = new ArrayList<>();
-    for (Matcher drawing = DRAWING.matcher(Files.readString(sheet)); drawing.find(); ) {
+    for (Matcher drawing = DRAWING.matcher(html); drawing.find(); ) {
       int side = SCALE * number(drawing, 2);
       int[] pixels = paint(drawing.group(3), number(drawing, 1), side);
       texts.add(read(side, pixels));

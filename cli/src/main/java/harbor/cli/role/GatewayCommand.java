@@ -1,5 +1,6 @@
 package harbor.cli.role;
 
+import harbor.cli.desk.DeskApi;
 import harbor.matrix.http.Routes;
 import harbor.room.identity.Role;
 import harbor.web.AppOffer;
@@ -27,9 +28,21 @@ public final class GatewayCommand extends ServerCommand {
       description = "The Android app to offer. Default: the release's, or what scripts/apk built.")
   @Nullable Path apk;
 
+  // Makes this gateway a desk. It is off because that takes a key which can issue badges. The start
+  // script gives it for each of the venue file's desks. There is no figure. See journal/desk.md.
+  @Option(
+      names = "--desk",
+      paramLabel = "FILE",
+      description = "Serve /desk, with the file that 'harbor venue make' wrote.")
+  @Nullable Path desk;
+
   @Override
-  Consumer<Routes> offers() throws IOException {
-    return apk == null ? super.offers() : new AppOffer(apk)::addTo;
+  Consumer<Routes> offers(Assembly assembly) throws IOException {
+    Consumer<Routes> app = apk == null ? super.offers(assembly) : new AppOffer(apk)::addTo;
+    if (desk == null) return app;
+    return app.andThen(
+        new DeskApi(desk, data, assembly.device().venue(), assembly.node(), certificate != null)
+            ::addTo);
   }
 
   @Override

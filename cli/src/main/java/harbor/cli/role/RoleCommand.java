@@ -119,8 +119,8 @@ abstract class RoleCommand implements Callable<Integer> {
     return List.of();
   }
 
-  /** What it has for download. */
-  Consumer<Routes> offers() throws IOException {
+  /** What only this role serves. */
+  Consumer<Routes> offers(Assembly assembly) throws IOException {
     return routes -> {};
   }
 
@@ -230,7 +230,8 @@ abstract class RoleCommand implements Callable<Integer> {
         isServer() ? new Metrics(assembly.monitor(), folder)::addTo : routes -> {};
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
     assembly.setOtherHosts(otherHosts());
-    int port = assembly.serve(asked, launch.https(), password, pages.andThen(offers())).getPort();
+    int port =
+        assembly.serve(asked, launch.https(), password, pages.andThen(offers(assembly))).getPort();
     return (launch.https() == null ? "http://" : "https://")
         + Network.name(new InetSocketAddress(apiHost(), port));
   }

@@ -50,7 +50,7 @@ final class CreateRoom extends Chore {
       Set<UserId> invited = new TreeSet<>(guests);
       if (kind == RoomKind.INVITE) invited.addAll(venue.organisers());
       for (UserId guest : invited) {
-        venue.register().requireIssued(guest);
+        venue.requireIssued(guest);
         venue.act(room, new Action.Invite(guest));
       }
       venue.save();

@@ -49,6 +49,7 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
         for (Path setup : setupsOf(holder)) {
           setUp(setup, holder, badge);
           mention(out, setup + "/", "copy to " + holder.name() + ", and ./start");
+          if (plan.desks().contains(holder.key())) equipDesk(setup, badge.badge().user(), out);
         }
       }
     }
@@ -106,6 +107,15 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
   }
 
+  private void equipDesk(Path setup, UserId desk, PrintWriter out) throws IOException {
+    DeskFile file = DeskFile.of(desk, plan, venue, allotment);
+    file.write(setup.resolve(StartScript.DESK));
+    mention(
+        out,
+        write(setup.resolve("desk-password"), file.password() + "\n"),
+        "for its volunteers, at /desk");
+  }
+
   /**
    * Earlier builds put letters beyond ASCII into a folder's name, and a server may be running from
    * that one. Not every locale can spell such a name, so it is known by the badge in it.
@@ -126,7 +136,7 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
     BadgeLink link = Files.exists(file) ? BadgeLink.find(Files.readString(file)) : null;
     if (link == null) return null;
     UserId user = link.printed().badge().user();
-    venue.register().requireIssued(user);
+    venue.requireIssued(user);
     return venue.register().entries().get(user.number()).holder();
   }
 

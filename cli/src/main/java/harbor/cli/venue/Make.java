@@ -75,6 +75,8 @@ final class Make extends Chore {
       new Handover(venue, live, notes::add)
           .toAll(List.copyOf(allotment.replacements().values()), force);
       GatewayRoll.complete(venue, allotment.badges().values());
+      for (Holder each : plan.holders())
+        if (plan.desks().contains(each.key())) venue.desks().add(allotment.userOf(each));
       venue.save();
       out.printf(
           "%s: %d rooms (%d new), %d badges (%d new).%n",

@@ -72,14 +72,8 @@ record Register(List<Entry> entries) {
     return entries.stream().mapToInt(Entry::sheet).max().orElse(0);
   }
 
-  Register with(List<Entry> more) throws IOException {
-    if (entries.size() + more.size() > UserId.RESERVED_FROM)
-      throw new IOException("this venue has numbers for only " + UserId.RESERVED_FROM + " badges");
+  Register with(List<Entry> more) {
     return new Register(Stream.concat(entries.stream(), more.stream()).toList());
-  }
-
-  void requireIssued(UserId user) throws IOException {
-    if (user.number() >= entries.size()) throw new IOException("there is no badge " + user);
   }
 
   List<UserId> organisers() {

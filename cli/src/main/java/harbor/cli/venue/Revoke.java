@@ -11,6 +11,7 @@ import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Revocation;
 import harbor.room.event.Revocation.Reason;
+import harbor.room.identity.BadgeRange;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
@@ -94,7 +95,12 @@ final class Revoke extends Chore {
     DeviceId device =
         parts.group(2) == null ? null : new DeviceId(user, Integer.parseInt(parts.group(2), 16));
     try (VenueFolder venue = new VenueFolder(path)) {
-      venue.register().requireIssued(user);
+      venue.requireIssued(user);
+      BadgeRange deskRange = device == null ? venue.desks().of(user) : null;
+      require(
+          deskRange == null || givenReason != null,
+          target
+              + " is a desk. Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
       if (data != null) nameUnheardGateways(data, venue, reason, out);
       Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
       long now = System.currentTimeMillis();
@@ -102,6 +108,8 @@ final class Revoke extends Chore {
           device == null
               ? Revocation.ofBadge(venue.organiser(), user, reason, cut, now)
               : Revocation.ofDevice(venue.organiser(), device, reason, cut, now));
+      if (deskRange != null && reason != Reason.ENDED)
+        DeskRecall.revoke(venue, deskRange, data, out);
       if (data != null) KnownNodes.remember(path, data);
       venue.save();
       out.printf(

@@ -118,8 +118,6 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
     set(announcements, Setting.ADDRESS, Objects.toString(plan.address(), ""));
   }
 
-  
-
   private Room create(RoomPlan plan) throws Refused {
     RoomKind kind = plan.isAnnouncements() ? RoomKind.ANNOUNCEMENTS : RoomKind.PUBLIC;
     return Objects.requireNonNull(

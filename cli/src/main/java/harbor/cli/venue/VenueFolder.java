@@ -46,6 +46,7 @@ final class VenueFolder implements Closeable {
   private static final String ORGANISER_KEY = "keys/organiser";
   private static final String DEVICE = "keys/device";
   private static final String REGISTER = "register";
+  private static final String DESKS = "desks";
   private static final String EVENTS = "venue.events";
 
   private final Path path;
@@ -56,6 +57,7 @@ final class VenueFolder implements Closeable {
   private final Set<EventId> newRooms = new HashSet<>();
   private final MemoryEventStore store = new MemoryEventStore();
   private final History history;
+  private final DeskRanges desks;
   private Register register;
 
   static boolean exists(Path path) {
@@ -106,6 +108,7 @@ final class VenueFolder implements Closeable {
         throw new IOException("the key file " + path.resolve(ORGANISER_KEY) + " is damaged");
       }
       register = Register.read(path.resolve(REGISTER));
+      desks = DeskRanges.read(path.resolve(DESKS));
       events = new ArrayList<>(Bundle.read(eventsFile()).events());
     } catch (IOException e) {
       lock.close();
@@ -130,6 +133,22 @@ final class VenueFolder implements Closeable {
 
   Register register() {
     return register;
+  }
+
+  DeskRanges desks() {
+    return desks;
+  }
+
+  /** Of a desk's numbers, this folder cannot know which are in use. */
+  void requireIssued(UserId user) throws IOException {
+    if (user.number() >= register.entries().size() && !desks.contain(user))
+      throw new IOException("there is no badge " + user);
+  }
+
+  String nameOf(UserId issued) {
+    return desks.contain(issued)
+        ? "a badge from a desk"
+        : register.entries().get(issued.number()).name();
   }
 
   /** Those that were made here, and not the ones that it only {@link #carry carries}. */
@@ -193,7 +212,7 @@ final class VenueFolder implements Closeable {
   }
 
   /** No badge may be handed out before {@link #save}, or a crash could reuse its number. */
-  void enter(List<Register.Entry> entries) throws IOException {
+  void enter(List<Register.Entry> entries) {
     register = register.with(entries);
   }
 
@@ -245,7 +264,11 @@ final class VenueFolder implements Closeable {
 
   /** The register goes first, since events may name its badges. */
   void save() throws IOException {
+    if (register.entries().size() > desks.lowest())
+      throw new IOException(
+          "a venue has " + UserId.RESERVED_FROM + " badges at most, and each desk takes 1,000");
     register.write(path.resolve(REGISTER));
+    desks.write(path.resolve(DESKS));
     new Bundle(venue(), events).write(eventsFile());
   }
 

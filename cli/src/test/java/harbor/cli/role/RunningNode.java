@@ -113,7 +113,8 @@ public final class RunningNode {
     return callAs(password(), method, path, body);
   }
 
-  JsonNode callAs(String accessToken, String method, String path, String body) throws Exception {
+  public JsonNode callAs(String accessToken, String method, String path, String body)
+      throws Exception {
     String url = url() + "/_matrix/client/" + path;
     String token = "Authorization: Bearer " + accessToken;
     return JSON.readTree(

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The node's reasons for saying no, as Matrix errors. */
-final class Refusals {
+public final class Refusals {
   private static final long RETRY_MILLIS = 1_000;
 
   private static final String TOO_LONG = "That is too long. Make it shorter, and try again.";
@@ -19,7 +19,7 @@ final class Refusals {
   private Refusals() {}
 
   /** A failure that is none of the node's reasons is returned as it is. */
-  static Throwable translate(Throwable failure) {
+  public static Throwable translate(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
       return translate(failure.getCause());
     }

@@ -26,16 +26,16 @@ public final class DeskCertificate {
     return new DeskCertificate(range, desk, signature);
   }
 
-  static DeskCertificate read(WireReader in) {
+  public static DeskCertificate read(WireReader in) {
     return new DeskCertificate(
         BadgeRange.read(in), VerifyingKey.read(in), in.bytes(VerifyingKey.SIGNATURE_BYTES));
   }
 
-  void write(WireWriter out) {
+  public void write(WireWriter out) {
     out.bytes(claims(range, key)).bytes(signature);
   }
 
-  boolean isIssuedBy(Venue venue) {
+  public boolean isIssuedBy(Venue venue) {
     return venue.key().verifies(venue.statement(PURPOSE, claims(range, key)), signature);
   }
 

@@ -49,6 +49,11 @@ public record Holder(Place place, Role role, String name, String surname, String
     return new Holder(place, other, name, surname, email);
   }
 
+  /** A name or an email that was typed, as one line without stray spaces. */
+  public static String tidy(String text) {
+    return Row.tidy(text);
+  }
+
   static String folded(String text) {
     return text.toLowerCase(Locale.ROOT);
   }

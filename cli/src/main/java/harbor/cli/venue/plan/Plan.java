@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param home the HOST:PORT that gateways dial, and after commas those of its standbys
  * @param gatewayAddresses the IPv4 addresses of the first gateways, on the venue's network
  * @param holders the machines, then the people
+ * @param desks the keys of the gateways that also issue badges
  * @param givesRoles whether the files say who organises. If not, all keep the role that they have
  * @param rooms the announcements first
  */
@@ -34,6 +35,7 @@ public record Plan(
     @Nullable String home,
     List<String> gatewayAddresses,
     List<Holder> holders,
+    List<String> desks,
     boolean givesRoles,
     List<RoomPlan> rooms) {
   /** As in Matrix. */
@@ -58,6 +60,7 @@ public record Plan(
         "home",
         "gateways",
         "gateway-addresses",
+        "desks",
         "organisers",
         "programme",
         "programme-rooms",
@@ -70,6 +73,9 @@ public record Plan(
     if (home != null)
       holders.add(Holder.machine(top.get("home").place(), Role.HOME, "Home server"));
     holders.addAll(gateways(top.get("gateways")));
+    List<Holder> desks = gateways(top.get("desks"));
+    for (Holder desk : desks)
+      if (holders.stream().noneMatch(each -> each.key().equals(desk.key()))) holders.add(desk);
     Attendees attendees = new Attendees(csv, takeFormat(sections), top.get("organisers"), notes);
     holders.addAll(attendees.people());
     return new Plan(
@@ -79,6 +85,7 @@ public record Plan(
         home,
         gatewayAddresses(top),
         holders,
+        desks.stream().map(Holder::key).toList(),
         attendees.givesRoles(),
         Programme.addTo(rooms(sections, attendees, notes), top, notes));
   }

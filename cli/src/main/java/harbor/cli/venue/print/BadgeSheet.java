@@ -110,9 +110,18 @@ public final class BadgeSheet {
         .formatted(escaped(plan.name()), style(), pages);
   }
 
+  /** One badge, to be shown with the {@link #style}. */
+  public static String single(Plan plan, PrintedBadge badge) {
+    return new BadgeSheet(plan).card(badge, "", QrCode::svg);
+  }
+
   /** The desk tells namesakes apart by their emails, which go on the hidden side. */
   private String card(Card card, UnaryOperator<String> drawing) {
-    PrintedBadge printed = card.printed();
+    return card(
+        card.printed(), namesakes.contains(card.holder()) ? card.holder().email() : "", drawing);
+  }
+
+  private String card(PrintedBadge printed, String email, UnaryOperator<String> drawing) {
     String name = printed.badge().name();
     return """
         <article>
@@ -129,7 +138,7 @@ public final class BadgeSheet {
             drawing.apply(plan.link(printed)),
             instructions(),
             printed.badge().user(),
-            namesakes.contains(card.holder()) ? escaped(card.holder().email()) : "");
+            escaped(email));
   }
 
   private String instructions() {
@@ -139,7 +148,7 @@ public final class BadgeSheet {
         + "Open Harbor, and scan this code.";
   }
 
-  private static String style() throws IOException {
+  public static String style() throws IOException {
     try (InputStream file = BadgeSheet.class.getResourceAsStream("badges.css")) {
       return new String(Objects.requireNonNull(file).readAllBytes(), UTF_8);
     }

@@ -12,6 +12,7 @@ import java.util.List;
 public final class StartScript {
   public static final String BADGE = "badge";
   public static final String EVENTS = "venue.events";
+  public static final String DESK = "desk";
 
   private StartScript() {}
 
@@ -21,7 +22,7 @@ public final class StartScript {
         # Runs "%s" of %s. Options given to this script are passed on, and win.
         # It needs harbor on the PATH, or HARBOR=/path/to/harbor.
         here=$(dirname "$0")
-        exec "${HARBOR:-harbor}" %s --data "$here/data" --badge "$here/%s" --import "$here/%s" \\
+        exec "${HARBOR:-harbor}" %s --data "$here/data" --badge "$here/%s" --import "$here/%s"%s \\
           %s "$@"
         """
         .formatted(
@@ -30,6 +31,7 @@ public final class StartScript {
             server.role() == Role.HOME ? "home" : "gateway",
             BADGE,
             EVENTS,
+            plan.desks().contains(server.key()) ? " --desk \"$here/" + DESK + "\"" : "",
             String.join(" ", options(plan, server.role() == Role.HOME)));
   }
 
@@ -45,6 +47,7 @@ public final class StartScript {
     boolean isSecure = address != null && address.getScheme().equals("https");
     // Plain HTTP is for a hall's own network. It is never opened to the internet unasked.
     if (isHome && !isSecure) return options;
+
     options.add("--api-host 0.0.0.0");
     if (address != null) {
       int usualPort = isSecure ? 443 : 80;

@@ -1,0 +1,214 @@
+package harbor.cli.desk;
+
+import harbor.cli.venue.DeskFile;
+import harbor.cli.venue.DeskFile.Person;
+import harbor.cli.venue.plan.Holder;
+import harbor.cli.venue.plan.Shortening;
+import harbor.matrix.http.MatrixError;
+import harbor.node.Node;
+import harbor.node.Replica;
+import harbor.room.History;
+import harbor.room.event.JoinRule;
+import harbor.room.identity.Badge;
+import harbor.room.identity.BadgeRange;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
+import harbor.room.state.Membership;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What volunteers can do: find people, and issue badges. It needs no other node. Not thread-safe.
+ */
+final class Desk {
+  private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+  private static final int EMAIL_BYTES_MAX = 254;
+
+  /** Of a badge, as far as this node has heard. */
+  enum Standing {
+    UNUSED,
+    IN_USE,
+    REVOKED,
+    BANNED;
+
+    static Standing of(UserId user, History history) {
+      if (history.isBanned(user)) return BANNED;
+      if (history.isBadgeRevoked(user)) return REVOKED;
+      return history.badgeOf(user) == null ? UNUSED : IN_USE;
+    }
+  }
+
+  final Ledger ledger;
+  final Node node;
+  private final Path path;
+  private final Venue venue;
+  private final Random random = new SecureRandom();
+  private FileTime readAt;
+  private DeskFile file;
+  private GuestList guests = new GuestList();
+  private boolean hasTwin;
+
+  Desk(Path path, Path data, Venue venue, Node node) throws IOException {
+    this.path = path;
+    this.venue = venue;
+    this.node = node;
+    ledger = new Ledger(data.resolve("desk-ledger.json"));
+    readAt = Files.getLastModifiedTime(path);
+    file = DeskFile.read(path);
+    if (!file.certified().isIssuedBy(venue))
+      throw new IOException(path + " belongs to another venue");
+    list();
+  }
+
+  DeskFile file() {
+    return file;
+  }
+
+  <T> T ask(Function<Replica, T> question) {
+    return node.ask(question).join();
+  }
+
+  /** Takes in a new list of attendees, and the badges of other desks that have come into use. */
+  void refresh() {
+    try {
+      FileTime changedAt = Files.getLastModifiedTime(path);
+      if (!changedAt.equals(readAt)) {
+        readAt = changedAt;
+        DeskFile next = DeskFile.read(path);
+        if (!next.certificate().equals(file.certificate()))
+          throw new IOException("it is another desk's");
+        file = next;
+        list();
+      }
+    } catch (IOException e) {
+      LOG.warn("Going on with the last list, since {} cannot be used: {}", path, e.getMessage());
+    }
+    BadgeRange own = file.certified().range();
+    for (Badge each : ask(replica -> strangersIn(replica.history()))) {
+      hasTwin |= own.contains(each.user());
+      guests.put(
+          new Person(each.user().number(), each.name(), "", each.role() == Role.ORGANISER, 0));
+    }
+  }
+
+  private List<Badge> strangersIn(History history) {
+    return history.users().stream()
+        .filter(user -> !user.isVenue() && guests.get(user.number()) == null)
+        .flatMap(user -> Stream.ofNullable(history.badgeOf(user)))
+        .filter(badge -> badge.role() == Role.ATTENDEE || badge.role() == Role.ORGANISER)
+        .toList();
+  }
+
+  private void list() {
+    guests = new GuestList();
+    file.people().forEach(guests::put);
+    for (Ledger.Line each : ledger.lines()) guests.put(personOn(each));
+  }
+
+  private static Person personOn(Ledger.Line line) {
+    return new Person(line.badge(), line.name(), line.email(), false, 0);
+  }
+
+  List<Person> find(String term, int limit) {
+    return guests.find(term, limit);
+  }
+
+  /** The attendee with this badge. */
+  Person attendee(int badge) {
+    Person person = guests.get(badge);
+    if (person == null) throw MatrixError.notFound("This desk knows no such badge.");
+    if (person.organiser())
+      throw MatrixError.forbidden(
+          "An organiser's badge needs the venue's key: use harbor venue revoke.");
+    return person;
+  }
+
+  int badgesLeft() {
+    return file.certified().range().users().size() - ledger.lines().size();
+  }
+
+  /** Why no badge can be issued here, or null if one can. */
+  @Nullable String obstacle() {
+    String remedy = " Ask an organiser to add a desk with another name to the venue file.";
+    if (hasTwin)
+      return "Another copy of this desk has issued badges, so two people could get one number."
+          + remedy;
+    return badgesLeft() > 0 ? null : "This desk has issued all its badges." + remedy;
+  }
+
+  PrintedBadge admit(String name, String email) throws IOException {
+    String tidy = Holder.tidy(name);
+    if (tidy.codePoints().noneMatch(Character::isLetterOrDigit))
+      throw MatrixError.invalid("A badge needs a name.");
+    return issue(
+        Shortening.to(Badge.NAME_BYTES_MAX, tidy),
+        Shortening.to(EMAIL_BYTES_MAX, Holder.tidy(email)),
+        Ledger.NONE);
+  }
+
+  /**
+   * A new badge is a new user, so only an organiser, who can hand them on, replaces one that has
+   * sanctions.
+   */
+  PrintedBadge replace(int lost, boolean byOrganiser) throws IOException {
+    Person holder = attendee(lost);
+    UserId user = new UserId(lost);
+    if (ledger.replacementOf(lost).isPresent())
+      throw MatrixError.forbidden("That badge has been replaced already. Replace the newer one.");
+    Standing standing = ask(replica -> Standing.of(user, replica.history()));
+    if (standing == Standing.BANNED)
+      throw MatrixError.forbidden("This person is banned from the venue.");
+    if (!byOrganiser
+        && (standing == Standing.REVOKED || ask(replica -> isSanctioned(user, replica.history()))))
+      throw MatrixError.forbidden("Only an organiser can replace this badge.");
+    return issue(holder.name(), holder.email(), lost);
+  }
+
+  private static boolean isSanctioned(UserId user, History history) {
+    return history.roomsConcerning(user).stream()
+        .flatMap(id -> Stream.ofNullable(history.room(id)))
+        .filter(room -> room.joinRule() == JoinRule.PUBLIC)
+        .anyMatch(room -> room.membership(user) == Membership.BANNED || room.levels().of(user) < 0);
+  }
+
+  private PrintedBadge issue(String name, String email, int replaces) throws IOException {
+    String obstacle = obstacle();
+    if (obstacle != null) throw MatrixError.forbidden(obstacle);
+    Ledger.Line line =
+        new Ledger.Line(nextNumber(), name, email, replaces, replaces != Ledger.NONE);
+    SigningKey secret = SigningKey.generate(random);
+    Badge badge =
+        Badge.issueAtDesk(
+            venue, file.certified(), file.key(), new UserId(line.badge()), name, secret);
+    ledger.add(line);
+    guests.put(personOn(line));
+    return new PrintedBadge(venue, badge, secret);
+  }
+
+  /**
+   * It begins anywhere in the range, so a copy of this desk that it has not heard of is most likely
+   * elsewhere.
+   */
+  private int nextNumber() {
+    List<UserId> range = file.certified().range().users();
+    List<Ledger.Line> lines = ledger.lines();
+    int start =
+        lines.isEmpty()
+            ? random.nextInt(range.size())
+            : lines.get(0).badge() - range.get(0).number();
+    return range.get(Math.floorMod(start + lines.size(), range.size())).number();
+  }
+}

@@ -1,0 +1,251 @@
+package harbor.cli.desk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.cli.venue.DeskFile.Person;
+import harbor.cli.venue.plan.Shortening;
+import harbor.cli.venue.print.BadgeSheet;
+import harbor.matrix.api.Refusals;
+import harbor.matrix.http.Call;
+import harbor.matrix.http.Document;
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.http.Routes;
+import harbor.matrix.session.Secrets;
+import harbor.matrix.view.Ids;
+import harbor.node.Node;
+import harbor.room.History;
+import harbor.room.event.Event;
+import harbor.room.event.Revocation;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
+import harbor.room.wire.Malformed;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the page at /desk calls. One thread of its own does the work, and waits for the disk and the
+ * node.
+ */
+public final class DeskApi {
+  private static final Logger LOG = LoggerFactory.getLogger(DeskApi.class);
+  private static final String PATH = "/_matrix/client/unstable/chat.harbor/desk/";
+  private static final int FOUND_MAX = 20;
+
+  private interface Job {
+    JsonNode answer(Fields body) throws IOException;
+  }
+
+  private final ExecutorService clerk =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("harbor-desk", true));
+  private final Desk desk;
+  private final String password;
+  private final boolean isSecure;
+  private final Document style;
+  private @Nullable Supervisor supervisor;
+
+  /**
+   * @param isSecure whether the node serves HTTPS
+   */
+  public DeskApi(Path file, Path data, Venue venue, Node node, boolean isSecure)
+      throws IOException {
+    desk = new Desk(file, data, venue, node);
+    password = desk.file().password();
+    this.isSecure = isSecure;
+    style =
+        new Document(
+            "text/css; charset=utf-8", BadgeSheet.style().getBytes(UTF_8), false, Map.of());
+  }
+
+  public void addTo(Routes routes) {
+    routes.addDocument("/badges.css", call -> CompletableFuture.completedFuture(style));
+    Map<String, Job> jobs =
+        Map.of(
+            "state",
+            this::state,
+            "find",
+            this::find,
+            "issue",
+            this::issue,
+            "retire",
+            this::retire,
+            "challenge",
+            body -> challenge(),
+            "unlock",
+            this::unlock,
+            "lock",
+            body -> lock());
+    jobs.forEach(
+        (name, job) ->
+            routes.add(
+                "POST",
+                PATH + name,
+                call -> {
+                  admit(call);
+                  Fields body = call.body();
+                  return CompletableFuture.supplyAsync(() -> run(job, body), clerk);
+                }));
+  }
+
+  /** On plain HTTP, anyone on the Wi-Fi could read the password, the list and each new badge. */
+  private void admit(Call call) {
+    if (!isSecure && !call.peer().isLoopbackAddress())
+      throw MatrixError.forbidden(
+          "Without HTTPS, the desk opens only on its own machine, at localhost.");
+    if (!Secrets.same(password, Objects.toString(call.accessToken(), "")))
+      throw new MatrixError(401, "M_UNKNOWN_TOKEN", "That is not this desk's password.");
+  }
+
+  private JsonNode run(Job job, Fields body) {
+    if (supervisor != null && supervisor.hasExpired()) supervisor = null;
+    try {
+      return job.answer(body);
+    } catch (IOException e) {
+      LOG.warn("The desk cannot write its ledger", e);
+      throw new MatrixError(
+          507, "CHAT.HARBOR_STORAGE_FULL", "The desk's disk is full, or has failed.");
+    } catch (CompletionException | Malformed e) {
+      throw new CompletionException(Refusals.translate(e));
+    }
+  }
+
+  private JsonNode state(Fields body) {
+    desk.refresh();
+    Supervisor present = holderOf(body);
+    ObjectNode json =
+        Json.object()
+            .put("venue", desk.file().imprint().name())
+            .put("left", desk.badgesLeft())
+            .put("obstacle", desk.obstacle())
+            .put("caught_up", Supervisor.isCaughtUp(desk))
+            .put("organiser", present == null ? null : present.name());
+    ArrayNode pending = json.putArray("pending");
+    for (Ledger.Line each : desk.ledger.lines()) {
+      if (each.pending())
+        pending
+            .addObject()
+            .put("badge", each.replaces())
+            .put("name", each.name())
+            .put("replaced_by", each.badge());
+    }
+    return json;
+  }
+
+  private JsonNode find(Fields body) {
+    List<Person> found = desk.find(Shortening.to(400, body.text("term")), FOUND_MAX + 1);
+    ObjectNode json = Json.object().put("limited", found.size() > FOUND_MAX);
+    json.putArray("people")
+        .addAll(
+            desk.<List<ObjectNode>>ask(
+                replica ->
+                    found.stream()
+                        .limit(FOUND_MAX)
+                        .map(each -> describe(each, replica.history()))
+                        .toList()));
+    return json;
+  }
+
+  private ObjectNode describe(Person person, History history) {
+    return Json.object()
+        .put("badge", person.badge())
+        .put("name", person.name())
+        .put("email", person.email())
+        .put("organiser", person.organiser())
+        .put("sheet", person.sheet())
+        .put("standing", Ids.word(Desk.Standing.of(new UserId(person.badge()), history)))
+        .put(
+            "replaced_by",
+            desk.ledger.replacementOf(person.badge()).map(Ledger.Line::badge).orElse(null));
+  }
+
+  private JsonNode issue(Fields body) throws IOException {
+    desk.refresh();
+    PrintedBadge badge =
+        body.has("replaces")
+            ? replace(body)
+            : desk.admit(body.text("name"), body.text("email", ""));
+    return Json.object()
+        .put("badge", badge.badge().user().number())
+        .put("name", badge.badge().name())
+        .put("card", desk.file().imprint().card(badge));
+  }
+
+  /**
+   * With an organiser, the old badge ends first, and the new badge is shown only once it has the
+   * old one's bans.
+   */
+  private PrintedBadge replace(Fields body) throws IOException {
+    int lost = body.number("replaces", Ledger.NONE);
+    if (!body.has("reason")) return desk.replace(lost, false);
+    Supervisor organiser = organiserIn(body);
+    Revocation.Reason reason = reasonIn(body);
+    organiser.retire(lost, reason);
+    PrintedBadge badge = desk.replace(lost, true);
+    organiser.retire(lost, reason);
+    return badge;
+  }
+
+  private JsonNode retire(Fields body) throws IOException {
+    organiserIn(body).retire(body.number("badge", Ledger.NONE), reasonIn(body));
+    return Json.object();
+  }
+
+  private static Revocation.Reason reasonIn(Fields body) {
+    return switch (body.text("reason")) {
+      case "lost" -> Revocation.Reason.LOST;
+      case "stolen" -> Revocation.Reason.STOLEN;
+      default -> throw MatrixError.invalid("There is no such reason.");
+    };
+  }
+
+  private JsonNode challenge() {
+    supervisor = new Supervisor(desk);
+    return Json.object()
+        .put("organiser", supervisor.token)
+        .put("device_key", Secrets.text(supervisor.deviceKey().bytes()));
+  }
+
+  private JsonNode unlock(Fields body) {
+    Supervisor challenged = holderOf(body);
+    if (challenged == null) throw locked();
+    challenged.enrol(Event.decode(Secrets.bytes(body.text("enrolment"))));
+    return Json.object();
+  }
+
+  private JsonNode lock() {
+    supervisor = null;
+    return Json.object();
+  }
+
+  private @Nullable Supervisor holderOf(Fields body) {
+    return supervisor != null && Secrets.same(supervisor.token, body.text("organiser", ""))
+        ? supervisor
+        : null;
+  }
+
+  private Supervisor organiserIn(Fields body) {
+    Supervisor present = holderOf(body);
+    if (present == null || present.name() == null) throw locked();
+    return present;
+  }
+
+  private static MatrixError locked() {
+    return MatrixError.forbidden("This needs an organiser's badge.");
+  }
+}

@@ -1,0 +1,155 @@
+package harbor.cli.desk;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.cli.venue.Inheritance;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.session.Secrets;
+import harbor.node.Answer;
+import harbor.node.Clock;
+import harbor.node.Request;
+import harbor.node.folder.LagFile;
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Refused;
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Revocation;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import harbor.room.identity.SigningKey;
+import harbor.room.identity.UserId;
+import harbor.room.identity.Venue;
+import harbor.room.identity.VerifyingKey;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An organiser who has shown a badge at the desk. The badge enrols a key that is only in memory,
+ * and only for a while, so a stolen desk cannot speak as staff. Not thread-safe.
+ */
+final class Supervisor {
+  private static final long IDLE_MILLIS_MAX = 300_000;
+
+  /** A node that has lost its network goes on counting its neighbours for minutes. */
+  private static final long SILENT_MILLIS_MAX = 30_000;
+
+  final String token = Secrets.drawText();
+  private final SigningKey key = SigningKey.generate(new SecureRandom());
+  private final Desk desk;
+  private @Nullable Device device;
+  private long usedAt = Clock.SYSTEM.steadyMillis();
+
+  Supervisor(Desk desk) {
+    this.desk = desk;
+  }
+
+  /** A retirement withdraws whatever its node lacks. */
+  static boolean isCaughtUp(Desk desk) {
+    boolean isOnlyServer = desk.file().onlyServer();
+    return desk.ask(
+        replica -> {
+          LagFile.Lag lag = LagFile.Lag.of(replica);
+          if (isOnlyServer) return lag != LagFile.Lag.BEHIND;
+          long silentMillis = Clock.SYSTEM.steadyMillis() - replica.lastHeardAt().orElse(0);
+          return lag == LagFile.Lag.LEVEL
+              && (replica.status().online() || silentMillis < SILENT_MILLIS_MAX);
+        });
+  }
+
+  VerifyingKey deviceKey() {
+    return key.verifyingKey();
+  }
+
+  boolean hasExpired() {
+    return Clock.SYSTEM.steadyMillis() - usedAt > IDLE_MILLIS_MAX;
+  }
+
+  /** Null until a badge has enrolled the key. */
+  @Nullable String name() {
+    return device == null ? null : device.enrolment().badge().name();
+  }
+
+  void enrol(Event event) {
+    Venue venue = desk.ask(replica -> replica.device().venue());
+    if (!(event instanceof Enrolment enrolment)
+        || !enrolment.isGenuine(venue)
+        || !enrolment.deviceKey().equals(deviceKey()))
+      throw MatrixError.forbidden("That badge is not of this venue.");
+    if (enrolment.badge().role() != Role.ORGANISER)
+      throw MatrixError.forbidden("That is not an organiser's badge.");
+    if (desk.ask(replica -> replica.history().isRevoked(enrolment.device())))
+      throw MatrixError.forbidden("That badge has been revoked.");
+    CompletableFuture<@Nullable Refused> held = new CompletableFuture<>();
+    desk.node.tell(replica -> replica.host(enrolment, held::complete));
+    Refused refusal = held.join();
+    if (refusal != null) throw new CompletionException(refusal);
+    device = new Device(venue, enrolment, key);
+  }
+
+  /**
+   * Ends a badge, and hands its bans and levels on if it was replaced here. A repeat finishes what
+   * is left.
+   */
+  void retire(int badge, Revocation.Reason reason) throws IOException {
+    usedAt = Clock.SYSTEM.steadyMillis();
+    Ledger.Line replacement = desk.ledger.replacementOf(badge).orElse(null);
+    UserId user = new UserId(replacement != null ? badge : desk.attendee(badge).badge());
+    if (!isCaughtUp(desk))
+      throw new CompletionException(
+          new Refused(Refused.Reason.CATCHING_UP, "the desk may lack events"));
+    // Someone who has lost two badges gets the first one's bans by way of the second.
+    for (Ledger.Line each : desk.ledger.lines())
+      if (each.badge() == badge && each.pending()) retire(each.replaces(), reason);
+    if (!desk.ask(replica -> replica.history().isBadgeRevoked(user)))
+      sign(request(EventId.VENUE, new Action.Retire(user, reason)));
+    if (replacement == null) return;
+    handOver(user, new UserId(replacement.badge()));
+    desk.ledger.amend(
+        replacement.badge(),
+        line -> new Ledger.Line(line.badge(), line.name(), line.email(), badge, false));
+  }
+
+  /** The venue file can give a level in a room that the badge has never joined. */
+  private void handOver(UserId earlier, UserId heir) {
+    List<EventId> rooms =
+        desk.ask(
+            replica ->
+                Stream.concat(
+                        Stream.of(earlier),
+                        replica.history().users().stream().filter(UserId::isVenue))
+                    .flatMap(user -> replica.history().roomsConcerning(user).stream())
+                    .distinct()
+                    .toList());
+    for (EventId id : rooms) {
+      for (Action step : desk.ask(replica -> stepsIn(id, replica.history(), earlier, heir)))
+        sign(request(id, step));
+    }
+  }
+
+  private List<Action> stepsIn(EventId id, History history, UserId earlier, UserId heir) {
+    Room room = history.room(id);
+    if (room == null || room.joinRule() != JoinRule.PUBLIC) return List.of();
+    return Inheritance.in(room, history, heir, earlier)
+        .stepsFor(requireNonNull(device).user(), room);
+  }
+
+  private Request request(EventId room, Action action) {
+    return new Request(requireNonNull(device), room, action, null);
+  }
+
+  private void sign(Request request) {
+    CompletableFuture<RoomEvent> made = new CompletableFuture<>();
+    desk.node.tell(replica -> replica.submit(request, Answer.completing(made)));
+    made.join();
+  }
+}

@@ -1,0 +1,115 @@
+package harbor.cli.venue;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.Room;
+import harbor.room.event.Body;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.event.PowerLevels;
+import harbor.room.graph.Placed;
+import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import harbor.room.state.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * What gives replacement badges the bans and levels that the earlier ones have in a room.
+ *
+ * <p>The latest of a person's badges about which anybody has decided anything is the one that
+ * counts. So nothing is signed twice, what moderators decide about the new badge stays, and a ban
+ * that comes in late is still handed on.
+ *
+ * @param results the same in words
+ */
+public record Inheritance(List<Action> actions, List<String> results) {
+  /** Between two attendees' badges. */
+  public static Inheritance in(Room room, History history, UserId heir, UserId earlier) {
+    // Few rooms say anything of a badge, and this spares reading the others' events.
+    if (room.membership(earlier) != Membership.BANNED
+        && levelOf(earlier, room) == room.levels().of(heir))
+      return new Inheritance(List.of(), List.of());
+    Function<UserId, Register.Entry> badge = user -> Register.Entry.byHand(user, Role.ATTENDEE, "");
+    return in(
+        room,
+        history,
+        List.of(new Replacement(badge.apply(heir), List.of(badge.apply(earlier)), false)));
+  }
+
+  static Inheritance in(Room room, History history, List<Replacement> due) {
+    Decided decided = decidedIn(room, history);
+    PowerLevels levels = room.levels();
+    List<Action> actions = new ArrayList<>();
+    List<String> results = new ArrayList<>();
+    for (Replacement each : due) {
+      Register.Entry heir = each.badge();
+      if (heir.role() == Role.ORGANISER && room.joinRule() == JoinRule.PUBLIC) continue;
+      Register.Entry banned = each.decidedOnlyEarlier(decided.bans());
+      if (banned != null && room.membership(banned.user()) == Membership.BANNED) {
+        actions.add(new Action.Ban(heir.user(), banOf(banned.user(), room).reason()));
+        results.add(each + " is banned");
+      }
+      Register.Entry ranked = each.decidedOnlyEarlier(decided.levels());
+      // A badge is also replaced to take an organiser's role away.
+      if (ranked == null || (ranked.role() != heir.role() && heir.role() != Role.ORGANISER))
+        continue;
+      int level = levelOf(ranked.user(), room);
+      if (level == levels.of(heir.user())) continue;
+      levels = levels.with(heir.user(), level);
+      results.add(each + " has the level " + level);
+    }
+    if (!levels.equals(room.levels())) actions.add(new Action.SetPower(levels));
+
+    return new Inheritance(actions, results);
+  }
+
+  /** The actions, between a join and a leave if this organiser needs them. */
+  public List<Action> stepsFor(UserId signer, Room room) {
+    if (actions.isEmpty() || room.membership(signer) == Membership.JOINED) return actions;
+    // Nobody comes into such a room without an invitation, and the venue has no rights there.
+    if (room.joinRule() != JoinRule.PUBLIC) return List.of();
+    List<Action> steps = new ArrayList<>(actions);
+    steps.add(0, new Action.Join());
+    steps.add(new Action.Leave());
+    return steps;
+  }
+
+  /** The users whom a ban or unban of a room is about, and those who ever had a level there. */
+  private record Decided(Set<UserId> bans, Set<UserId> levels) {}
+
+  private static Decided decidedIn(Room room, History history) {
+    Decided decided = new Decided(new HashSet<>(), new HashSet<>());
+    for (Placed each : history.stateEvents(room.id())) {
+      if (!each.kind().governs() || !history.verdict(each).isAccepted()) continue;
+      Body body = each.roomEvent().body();
+      if (body instanceof Body.Create create) {
+        decided.levels().add(each.roomEvent().sender());
+        decided.levels().addAll(create.levels().users().keySet());
+      } else if (body instanceof Body.SetPower set) {
+        decided.levels().addAll(set.levels().users().keySet());
+      } else if (each.kind() == Kind.BAN || each.kind() == Kind.UNBAN) {
+        decided.bans().add(each.subject());
+      }
+    }
+    return decided;
+  }
+
+  private static Body banOf(UserId user, Room room) {
+    return requireNonNull(room.member(user)).since().roomEvent().body();
+  }
+
+  /** Nobody can be made a room's creator, so that badge hands on every right. */
+  private static int levelOf(UserId user, Room room) {
+    PowerLevels levels = room.levels();
+    return user.equals(room.creation().roomEvent().sender())
+        ? Collections.max(levels.needed().values())
+        : levels.of(user);
+  }
+}

@@ -1,0 +1,149 @@
+import { useSignal } from "@preact/signals";
+import { useEffect, useState } from "preact/hooks";
+import { SearchBox } from "../chat/ui/SearchBox";
+import { counted } from "../chat/ui/words";
+import { ask, change, changes, close, type Person, type State, trouble } from "./desk";
+import { dialog, Replace, Retire, Unlock, WalkIn } from "./dialogs";
+import { issued, NewBadge } from "./NewBadge";
+
+const STANDINGS = {
+  unused: "Not used yet",
+  in_use: "In use",
+  revoked: "No longer works",
+  banned: "Banned from the venue",
+};
+
+export function Counter({ state }: { state: State }) {
+  const term = useSignal("");
+  if (issued.value) return <NewBadge badge={issued.value} />;
+  const problem = trouble.value || state.obstacle;
+  return (
+    <>
+      <header>
+        <div class="lines">
+          <h1 dir="auto">{state.venue}</h1>
+          <p class="quiet">Desk · {counted(state.left, "badge")} left</p>
+        </div>
+        {state.organiser === null && (
+          <button onClick={() => (dialog.value = <Unlock />)}>Organiser</button>
+        )}
+        <button onClick={close}>Sign out</button>
+      </header>
+      <main>
+        {problem && (
+          <p class="problem" role="alert">
+            {problem}
+          </p>
+        )}
+        {state.organiser !== null && (
+          <p class="notice" role="status">
+            <span>
+              Signing as <bdi>{state.organiser}</bdi>, until five minutes pass unused.{" "}
+              {!state.caught_up &&
+                "Nothing can be retired until this desk has caught up with another server."}
+            </span>
+            <button onClick={() => change("lock").catch(close)}>Lock</button>
+          </p>
+        )}
+        <div class="tools">
+          <SearchBox label="Name, email or badge" term={term} focused />
+          <button class="primary" onClick={() => (dialog.value = <WalkIn typed={term.value} />)}>
+            New badge
+          </button>
+        </div>
+        <Results term={term.value} isOrganiser={state.organiser !== null} />
+        {state.pending.length > 0 && <Pending state={state} />}
+        {dialog.value}
+      </main>
+    </>
+  );
+}
+
+function Results({ term, isOrganiser }: { term: string; isOrganiser: boolean }) {
+  const [found, setFound] = useState<{ people: Person[]; limited: boolean }>();
+  useEffect(() => {
+    if (!term.trim()) return setFound(undefined);
+    let isWanted = true;
+    void ask<typeof found>("find", { term })
+      .catch(() => undefined)
+      .then((answer) => isWanted && setFound(answer));
+    return () => void (isWanted = false);
+  }, [term, changes.value, trouble.value]);
+  if (!found)
+    return <p class="quiet hint">Find someone to see where their badge is, or to replace it.</p>;
+  return (
+    <section aria-label="People">
+      <ul class="rows">
+        {found.people.map((each) => (
+          <Row key={each.badge} person={each} isOrganiser={isOrganiser} />
+        ))}
+      </ul>
+      <p class="quiet hint" role="status">
+        {found.limited
+          ? "There are more. Type more of the name."
+          : found.people.length === 0 && "Nobody was found."}
+      </p>
+    </section>
+  );
+}
+
+function Row({ person, isOrganiser }: { person: Person; isOrganiser: boolean }) {
+  const { badge, name, email, organiser, sheet, standing, replaced_by } = person;
+  const works = standing === "unused" || standing === "in_use";
+  const facts = [
+    `u${badge}`,
+    organiser && "Organiser",
+    sheet && `Sheet ${sheet}`,
+    STANDINGS[standing],
+    replaced_by && `Replaced by u${replaced_by}`,
+  ];
+  return (
+    <li class="card person">
+      <div class="lines">
+        <strong>
+          <bdi>{name}</bdi>
+        </strong>
+        <span class="quiet">
+          <bdi>{email}</bdi>
+        </span>
+        <span class={works ? "quiet" : "ended"}>{facts.filter(Boolean).join(" · ")}</span>
+      </div>
+      {!organiser && (
+        <div class="deeds">
+          {!replaced_by && standing !== "banned" && (
+            <button onClick={() => (dialog.value = <Replace person={person} />)}>Replace</button>
+          )}
+          {isOrganiser && works && !replaced_by && (
+            <button onClick={() => (dialog.value = <Retire holder={person} />)}>Revoke</button>
+          )}
+        </div>
+      )}
+    </li>
+  );
+}
+
+function Pending({ state }: { state: State }) {
+  return (
+    <section aria-labelledby="pending">
+      <h2 id="pending">Waiting for an organiser</h2>
+      <p class="quiet">These badges were replaced, but work until an organiser retires them.</p>
+      <ul class="rows">
+        {state.pending.map((holder) => (
+          <li key={holder.badge} class="card person">
+            <div class="lines">
+              <strong>
+                <bdi>{holder.name}</bdi>
+              </strong>
+              <span class="quiet">
+                u{holder.badge} · Replaced by u{holder.replaced_by}
+              </span>
+            </div>
+            {state.organiser !== null && (
+              <button onClick={() => (dialog.value = <Retire holder={holder} />)}>Retire</button>
+            )}
+          </li>
+        ))}
+      </ul>
+    </section>
+  );
+}
