@@ -42,6 +42,6 @@ export function Dashboard({ watch, span, setSpan, signOut }: Props) {
   );
 }
 
-function describe({ role, started_at, at }: Overview): string {
-  return `${ROLES[role]}, running ${lasting(started_at, at)}`;
+function describe({ role, version, started_at, at }: Overview): string {
+  return `${[ROLES[role], version].filter(Boolean).join(" ")}, running ${lasting(started_at, at)}`;
 }

@@ -1,31 +1,35 @@
+import { isUp } from "./Gateways";
 import type { Overview } from "./overview";
 import { bytes, count, lasting, rate, wait } from "./units";
 
 /** The present, at a glance. */
 export function Figures({ overview: now }: { overview: Overview }) {
   const atHome = now.role === "home";
+  const isServer = atHome || now.role === "gateway";
   return (
     <dl class="figures">
-      {atHome ? (
+      {isServer && (
         <Figure
           name="Gateways"
-          value={`${now.gateways_connected} of ${now.gateways.length}`}
-          note="connected"
+          value={`${now.gateways.filter((each) => isUp(now, each)).length} of ${now.gateways.length}`}
+          note={atHome ? "connected" : "in reach"}
         />
-      ) : (
+      )}
+      {isServer && (
+        <Figure
+          name="Badges in use"
+          value={count(now.people)}
+          note={`in the venue; ${count(now.people_active)} wrote in the last 15 minutes`}
+        />
+      )}
+      {!atHome && (
         <Figure
           name="Home server"
           value={now.online ? "Connected" : "Cut off"}
           note={lasting(now.online_changed_at, now.at)}
         />
       )}
-      {atHome ? (
-        <Figure
-          name="People"
-          value={count(now.people)}
-          note={`in the venue; ${count(now.people_active)} wrote in the last 15 minutes`}
-        />
-      ) : (
+      {!atHome && (
         <Figure name="Neighbours" value={count(now.neighbours)} note="nodes heard lately" />
       )}
       <Figure

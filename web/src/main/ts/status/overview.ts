@@ -30,6 +30,16 @@ export interface Gateway {
   connected: boolean;
   /** Null if it has never connected. */
   since: number | null;
+  /** What it has said of itself in the last half minute. */
+  report?: Report;
+}
+
+export interface Report {
+  version: string;
+  browsers: number;
+  phones: number;
+  events_missing: number;
+  wait_p90: number | null;
 }
 
 export interface Link {
@@ -47,13 +57,14 @@ export interface Link {
 export interface Overview extends Point {
   name: string;
   role: "attendee" | "organiser" | "gateway" | "home";
+  version: string | null;
   started_at: number;
   online_changed_at: number;
   events_held: number;
   storage_used: number;
   storage_free: number | null;
   connections_max: number;
-  /** Of the whole venue. Only the home server counts them. */
+  /** Of the whole venue. A phone does not count them. */
   people: number;
   people_active: number;
   findings: Finding[];

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import harbor.cli.backup.BackupCommand;
 import harbor.cli.backup.RestoreCommand;
+import harbor.cli.export.ArchiveCommand;
 import harbor.cli.export.ExportCommand;
 import harbor.cli.role.GatewayCommand;
 import harbor.cli.role.HomeCommand;
 import harbor.cli.role.PhoneCommand;
+import harbor.cli.role.Version;
 import harbor.cli.venue.VenueCommand;
 import java.util.List;
 import picocli.CommandLine;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Spec;
       GatewayCommand.class,
       HomeCommand.class,
       ExportCommand.class,
+      ArchiveCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
     })

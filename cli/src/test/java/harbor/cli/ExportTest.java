@@ -45,6 +45,7 @@ class ExportTest {
   private final History history =
       new History(ana.venue(), new MemoryEventStore(), Notary.PLAIN, new History.Observer() {});
   private final List<Event> events = new ArrayList<>();
+  private Device owner = ana;
   private long nowMillis;
   private EventId room = EventId.VENUE;
 
@@ -167,6 +168,43 @@ class ExportTest {
     assertThat(export(1, room.toString(), "a.txt")).contains("already exists");
   }
 
+  @Test
+  void theArchiveHasEveryPublicMessageAsTextAndNothingElse() throws Exception {
+    EventId first = act(ana, new Action.Post("<script>alert(1)</script> %s", null));
+    EventId regretted = act(ben, new Action.Post("my secret", null));
+    act(ana, new Action.Post("What?", regretted));
+    act(ben, new Action.Redact(regretted));
+    for (int i = 0; i < 1_000; i++) act(ben, new Action.Post("Number " + i, null));
+    act(ben, new Action.Post("A late answer", first));
+    String lobby = "room-" + room;
+    room = EventId.VENUE;
+    room = act(ana, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL));
+    act(ana, new Action.Post("our secret", null));
+    owner =
+        Device.enrol(
+            PrintedBadge.issue(organiser, new UserId(3), Role.GATEWAY, "Hall", random),
+            SigningKey.generate(random));
+    fillANode();
+    Path pages = desk.resolve("pages");
+    String[] command = {
+      "archive", desk.resolve("data").toString(), pages.toString(), "--time-zone=Asia/Kolkata"
+    };
+
+    assertThat(Organiser.harbor(0, command)).contains("1,003 messages in 1 public room.");
+
+    assertThat(pages.toFile().list())
+        .containsOnly("index.html", "archive.css", lobby + "-1.html", lobby + "-2.html");
+    assertThat(pages.resolve("index.html")).content().contains(lobby + "-1.html\">Lobby<");
+    assertThat(pages.resolve(lobby + "-1.html"))
+        .content()
+        .contains("&lt;script&gt;alert(1)&lt;/script&gt; %s", ">05:30<", lobby + "-2.html")
+        .doesNotContain("<script", "secret");
+    assertThat(pages.resolve(lobby + "-2.html"))
+        .content()
+        .containsSubsequence("Number 999", lobby + "-1.html#m1\"", "A late answer");
+    assertThat(Organiser.harbor(1, command)).contains("already exists");
+  }
+
   private void createLobby() throws Refused {
     room = EventId.VENUE;
     room = act(ana, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
@@ -195,7 +233,7 @@ class ExportTest {
     Collections.shuffle(events.subList(2, events.size()), random);
     try (DataFolder folder = new DataFolder(desk.resolve("data"));
         Store store = folder.openStore(Sqlite.NO_QUOTA)) {
-      folder.enrol(ana);
+      folder.enrol(owner);
       History node =
           new History(ana.venue(), store.events(), Notary.PLAIN, new History.Observer() {});
       events.forEach(node::add);

@@ -59,18 +59,7 @@ public final class ExportCommand implements Callable<Integer> {
                   .toList());
       if (room.isSealed())
         throw new IOException("that room is end-to-end encrypted, so only its members can read it");
-      List<String> warnings = new ArrayList<>();
-      boolean isStopped = lag == LagFile.Lag.STOPPED;
-      if (lag == LagFile.Lag.BEHIND || (isStopped && node.wasRecovering())) {
-        warnings.add("This node is still catching up, so messages may be missing.");
-      } else if (isStopped && DataFolder.databaseUrl(data) != null) {
-        warnings.add(
-            "This folder's server is not in charge of the database, so it cannot tell whether messages are missing.");
-      }
-      int waiting = node.waitingCount();
-      if (waiting > 0) {
-        warnings.add(waiting + " events, of any room, wait for others that this node lacks.");
-      }
+      List<String> warnings = doubtsAbout(node, data, lag);
       List<Item> items = new Transcript(history, node.store(), room).items();
       Format format = file.toString().endsWith(".jsonl") ? new JsonLines() : new PlainText();
       try (Writer out = Files.newBufferedWriter(file, UTF_8, StandardOpenOption.CREATE_NEW)) {
@@ -83,6 +72,23 @@ public final class ExportCommand implements Callable<Integer> {
       warnings.forEach(warning -> spec.commandLine().getErr().println("Warning: " + warning));
     }
     return ExitCode.OK;
+  }
+
+  /** Why the history may be incomplete. */
+  static List<String> doubtsAbout(NodeHistory node, Path data, LagFile.Lag lag) throws IOException {
+    List<String> warnings = new ArrayList<>();
+    boolean isStopped = lag == LagFile.Lag.STOPPED;
+    if (lag == LagFile.Lag.BEHIND || (isStopped && node.wasRecovering())) {
+      warnings.add("This node is still catching up, so messages may be missing.");
+    } else if (isStopped && DataFolder.databaseUrl(data) != null) {
+      warnings.add(
+          "This folder's server is not in charge of the database, so it cannot tell whether messages are missing.");
+    }
+    int waiting = node.waitingCount();
+    if (waiting > 0) {
+      warnings.add(waiting + " events, of any room, wait for others that this node lacks.");
+    }
+    return warnings;
   }
 
   /** Anyone can make a room of any name, so an id comes first, and a name must be unique. */

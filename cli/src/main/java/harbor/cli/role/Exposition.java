@@ -4,6 +4,7 @@ import harbor.matrix.view.Ids;
 import harbor.node.monitor.Durations;
 import harbor.node.monitor.Reading;
 import harbor.node.store.Space;
+import harbor.room.identity.Role;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -65,6 +66,7 @@ final class Exposition {
         Map.of(Labels.EMPTY, (double) reading.readerFaults()));
     Function<Reading.Gateway, Labels> named =
         gateway -> Labels.of("user", Ids.user(gateway.user()), "name", gateway.name());
+    if (reading.status().role() != Role.HOME) return;
     gauges(
         "gateway_connected",
         "1 while the gateway has a stream to this home server.",

@@ -13,12 +13,14 @@ import harbor.node.folder.HeardFile;
 import harbor.node.folder.LagFile;
 import harbor.node.link.Network;
 import harbor.node.link.badge.BadgeLink;
+import harbor.node.monitor.Monitor;
 import harbor.node.store.Sqlite;
 import harbor.node.store.StorageException;
 import harbor.node.store.Tenure;
 import harbor.room.event.Device;
 import harbor.room.identity.Role;
 import harbor.web.assembly.Assembly;
+import harbor.web.monitor.ServerReport;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -184,7 +186,7 @@ abstract class RoleCommand implements Callable<Integer> {
       openLinks(assembly, facts::add);
       launch.folder().noteRun();
       assembly.start();
-      if (isServer()) assembly.monitor().sample(assembly.network());
+      if (isServer()) watch(assembly);
       Node node = assembly.node();
       CompletableFuture<?> end =
           CompletableFuture.anyOf(launch.stop(), node.stopped(), tenure.lost());
@@ -216,6 +218,13 @@ abstract class RoleCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private static void watch(Assembly assembly) throws Exception {
+    String name = assembly.device().enrolment().badge().name();
+    String version = Version.ofThisBuild();
+    Monitor monitor = assembly.monitor();
+    monitor.sample(assembly.network(), now -> ServerReport.of(name, version, monitor, now));
   }
 
   /** Returns its URL. */

@@ -6,7 +6,10 @@ import static harbor.cli.role.SmallVenue.GATEWAY;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.options.AriaRole;
+import harbor.cli.Organiser;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,63 @@ class StatusIT extends BrowserTest {
     assertThat(findings(atHome)).containsText("This node does not answer.");
     assertThat(findings(atHome)).not().containsText("All is well.");
     atHome.audit("status-silent");
+  }
+
+  @Test
+  void anyServersPageShowsTheWholeVenueAndOneCommandArchivesIt() throws Exception {
+    Organiser organiser = new Organiser(folder);
+    organiser.make(
+        0,
+        "name = Fest\nhome = localhost\ngateways = East, West, Cellar\n[room Hall]\ntopic = Say hello",
+        organiser.write("list.csv", "name\nMara\nTom"));
+    UnaryOperator<String> setUp =
+        name ->
+            " --data %s --badge fest/setup/%1$s/badge --import fest/venue.events".formatted(name);
+    Host home = startKnowingNothing("home --listen 127.0.0.1:0" + setUp.apply("home"));
+    home.dropRadio();
+    Cable internet = internetTo(home);
+    String gateway = "gateway --home 127.0.0.1:" + internet.port();
+    Host east = startKnowingNothing(gateway + setUp.apply("gateway-east"));
+    Host west = startKnowingNothing(gateway + setUp.apply("gateway-west") + " --quota 50M");
+    west.dropRadio();
+    organiser.write("tom.badge", organiser.badges().get(1).code());
+    startKnowingNothing("phone --data tom --badge tom.badge");
+    Tab mara = browsers.open(west.publicAddress() + "/#badge=" + organiser.badges().get(0).code());
+    mara.button("Start chatting").click();
+    mara.button("Join Hall").click();
+    new Chat(mara).send("Is <this> thing on?");
+
+    Tab inHall = openStatus(east);
+    Tab atHome = openStatus(home);
+    String version = venue.shell.runHarbor("--version").replace("harbor ", "");
+    for (Tab tab : List.of(inHall, atHome)) {
+      Locator cards = tab.find(AriaRole.REGION, "Gateways").getByRole(AriaRole.LISTITEM);
+      assertThat(cards)
+          .containsText(
+              new String[] {"Cellar", "0 in browsers, 1 phone", "1 in browsers, 0 phones"});
+      assertThat(cards.nth(1)).containsText(Pattern.compile("Messages come within .*" + version));
+      assertThat(findings(tab)).containsText("The gateway “Cellar” has never connected.");
+      assertThat(findings(tab)).containsText("West: Less than 100 MB of storage is left.Make room");
+      assertThat(tab.page().locator(".figures"))
+          .containsText(Pattern.compile("Gateways2 of 3.*Badges in use2in"));
+    }
+    inHall.audit("status-venue");
+    atHome.audit("status-venue-home");
+
+    internet.cut();
+    assertThat(inHall.find(AriaRole.REGION, "Gateways")).containsText("WestNot heard from here");
+    assertThat(findings(inHall)).not().containsText("West:");
+    west.enterHall();
+    assertThat(inHall.find(AriaRole.REGION, "Gateways")).containsText("WestIn reach");
+
+    venue.shell.runHarbor("archive gateway-east pages");
+    Tab reader = browsers.open(folder.resolve("pages/index.html").toUri().toString());
+    assertThat(reader.find(AriaRole.HEADING, "^Fest$")).isVisible();
+    reader.audit("archive-index");
+    reader.find(AriaRole.LINK, "^Hall$").click();
+    assertThat(reader.page().getByRole(AriaRole.ARTICLE).last())
+        .containsText("Is <this> thing on?");
+    reader.audit("archive-room");
   }
 
   @Test

@@ -17,9 +17,11 @@ final class MeteredInbox implements Inbox {
   private final Node node;
   private final Inbox inbox;
   private final Streams streams;
+  private final Reports reports;
   private final Map<Link, MeteredLink> meters = Collections.synchronizedMap(new LinkedHashMap<>());
 
-  MeteredInbox(Node node, Streams streams) {
+  MeteredInbox(Node node, Streams streams, Reports reports) {
+    this.reports = reports;
     this.node = node;
     this.inbox = Inbox.of(node);
     this.streams = streams;
@@ -42,6 +44,7 @@ final class MeteredInbox implements Inbox {
 
   @Override
   public void streamOpened(Link link, long peer, DeviceId device) {
+    node.tell(replica -> reports.opened(meterOf(link), peer, device.user()));
     inbox.streamOpened(meterOf(link), peer, device);
     node.tell(replica -> streams.opened(peer, device, replica.history()));
   }
@@ -53,6 +56,8 @@ final class MeteredInbox implements Inbox {
 
   @Override
   public void peerLeft(Link link, long peer) {
+    if (link.medium() == Link.Medium.INTERNET)
+      node.tell(replica -> reports.closed(meterOf(link), peer));
     inbox.peerLeft(meterOf(link), peer);
     if (link.medium() == Link.Medium.INTERNET) node.tell(replica -> streams.closed(peer));
   }
@@ -68,7 +73,17 @@ final class MeteredInbox implements Inbox {
   public void streamed(Link link, long peer, byte[] frame, Runnable whenTaken) {
     MeteredLink meter = meterOf(link);
     meter.heard(frame);
-    inbox.streamed(meter, peer, frame, whenTaken);
+    if (link.medium() != Link.Medium.INTERNET || !Reports.isReport(frame)) {
+      inbox.streamed(meter, peer, frame, whenTaken);
+      return;
+    }
+    node.tell(
+        meter,
+        peer,
+        replica -> {
+          whenTaken.run();
+          reports.heard(meter, peer, frame, Reports.rolesIn(replica.history()));
+        });
   }
 
   private MeteredLink meterOf(Link link) {

@@ -22,14 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Measures a running node from outside: it sends nothing, and the protocol never reads it. However
- * often it is asked, it asks the node one question at a time and at most two a second.
+ * Measures a running node from outside: it sends only {@link Reports}, and the protocol never reads
+ * it. However often it is asked, it asks the node one question at a time and at most two a second.
  */
 public final class Monitor {
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
@@ -42,18 +43,20 @@ public final class Monitor {
   private final Roster roster;
   private final Attendance attendance;
   private final Streams streams;
+  private final Reports reports;
   private final MeteredInbox inbox;
   private final Trail trail = new Trail();
   private final long startedAt;
   private volatile Supplier<Reading.Clients> clients = () -> new Reading.Clients(0, 0, 0, Map.of());
 
+  private volatile @Nullable Function<Reading, String> report;
   private volatile boolean starting = true;
 
   /** On the node's thread. */
   private Waits waits = Waits.NONE;
 
   private final Set<DeviceId> refused = new HashSet<>();
-  private boolean atHome;
+  private boolean isServer;
 
   private @Nullable CompletableFuture<Reading> latest;
   private long askedAt;
@@ -66,7 +69,8 @@ public final class Monitor {
     this.space = space;
     roster = new Roster(clock);
     streams = new Streams(clock, roster);
-    inbox = new MeteredInbox(node, streams);
+    reports = new Reports(clock);
+    inbox = new MeteredInbox(node, streams, reports);
     startedAt = clock.wallMillis();
     attendance = new Attendance(clock);
     node.tell(this::load);
@@ -87,14 +91,23 @@ public final class Monitor {
     this.clients = clients;
   }
 
-  /** Reads from now on without being asked, which a phone's battery is spared. */
-  public void sample(Network network) {
+  /**
+   * Reads from now on without being asked, which a phone's battery is spared.
+   *
+   * @param report what to tell the other servers of a reading
+   */
+  public void sample(Network network, Function<Reading, String> report) {
+    this.report = report;
     // Twice a step, so that no step is missed.
     network.every(
         Trail.Span.QUARTER_HOUR.stepMillis / 2,
         () -> {
           var unused = read();
         });
+  }
+
+  public Reports reports() {
+    return reports;
   }
 
   public Trail trail() {
@@ -132,8 +145,8 @@ public final class Monitor {
 
   private void load(Replica replica) {
     roster.load(replica);
-    atHome = replica.device().enrolment().badge().role() == Role.HOME;
-    if (!atHome) return;
+    isServer = Roster.isServers(replica.device().enrolment());
+    if (!isServer) return;
     for (UserId user : replica.history().users())
       if (!roster.has(user) && !user.equals(replica.device().user())) attendance.enter(user);
   }
@@ -144,6 +157,8 @@ public final class Monitor {
     for (MeteredLink link : inbox.links()) links.add(link.traffic(replica.neighboursOn(link)));
     Status status = replica.status();
     lastStatus = status;
+    if (status.role() == Role.GATEWAY)
+      roster.markOnly(replica.gatewaysNear(), replica.device().user());
     Reading reading =
         new Reading(
             clock.steadyMillis(),
@@ -164,6 +179,10 @@ public final class Monitor {
             replica.hasSpentItsReceipts(),
             outdatedNear(replica));
     trail.add(reading);
+    Function<Reading, String> words = report;
+    if (words != null)
+      reports.offer(
+          replica.device().user(), () -> words.apply(reading), Reports.rolesIn(replica.history()));
     if (reading.canStore()) roster.save(replica);
     return reading;
   }
@@ -188,7 +207,7 @@ public final class Monitor {
         Event event = arrival.event();
         if (event instanceof Enrolment enrolment) {
           streams.enrolled(enrolment);
-          if (atHome) attendance.enter(enrolment.badge());
+          if (isServer) attendance.enter(enrolment.badge());
         }
         if (event.kind() != Kind.MESSAGE) continue;
         streams.messageStored();

@@ -14,10 +14,10 @@ import java.util.Map;
  * two readings.
  *
  * @param onlineChangedAt since when {@link Status#online} has been as it is: Unix time
- * @param gateways empty but on the home server
+ * @param gateways none on a phone. To a gateway, those that it hears are connected
  * @param messagesSinceCut anyone's, stored here since the node was last online, or else its start
  * @param unknownItems items of frames that were skipped, being of a later version
- * @param people none but on the home server
+ * @param people none on a phone
  * @param receiptsSpent this is the home server, and its badge may sign no more receipts
  * @param outdated the names of the nodes that were lately refused, being of an old release
  * @param readerFaults failures of listeners and the like, which the node has survived

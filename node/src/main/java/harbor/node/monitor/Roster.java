@@ -4,19 +4,21 @@ import harbor.node.Clock;
 import harbor.node.Replica;
 import harbor.room.History;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
- * The gateways whose enrolments the home server holds, and since when each is connected or cut off.
- * It is kept in a note, or a gateway that is down would drop off the list at a restart. On the
- * node's thread.
+ * The servers whose enrolments this one holds, and since when each is connected or cut off. It is
+ * kept in a note, or a gateway that is down would drop off the list at a restart. On the node's
+ * thread.
  */
 final class Roster {
   private static final String NOTE = "monitor.gateways";
@@ -25,7 +27,7 @@ final class Roster {
 
   private final Clock clock;
   private final Map<UserId, Entry> entries = new TreeMap<>();
-  private boolean atHome;
+  private boolean isServer;
   private String saved = "";
 
   Roster(Clock clock) {
@@ -33,8 +35,9 @@ final class Roster {
   }
 
   void load(Replica replica) {
-    atHome = replica.device().enrolment().badge().role() == Role.HOME;
+    isServer = isServers(replica.device().enrolment());
     String note = replica.note(NOTE);
+    if (note == null && isServer) findServers(replica.history());
     if (note == null || note.isEmpty()) return;
     saved = note;
     for (String line : note.split("\n", -1)) {
@@ -43,6 +46,14 @@ final class Roster {
       // One that was connected to the end was lost with this server, at a time that is not known.
       long since = fields[2].isEmpty() ? clock.wallMillis() : Long.parseLong(fields[2]);
       entries.put(user, new Entry(new DeviceId(user, Integer.parseInt(fields[1])), false, since));
+    }
+  }
+
+  /** For a store that was filled before this node kept the list. */
+  private void findServers(History history) {
+    for (UserId user : history.users()) {
+      for (Event each : history.introductionsOf(List.of(user)))
+        if (each instanceof Enrolment enrolment) enter(enrolment);
     }
   }
 
@@ -66,12 +77,21 @@ final class Roster {
 
   /** Returns whether it belongs here. A gateway that is set up anew takes its badge's place. */
   boolean enter(Enrolment enrolment) {
-    if (!atHome || enrolment.badge().role() != Role.GATEWAY) return false;
+    if (!isServer || !isServers(enrolment)) return false;
     Entry known = entries.get(enrolment.author());
     if (known != null && known.connected()) return true;
     long since = known == null ? Reading.Gateway.NEVER : known.since();
     entries.put(enrolment.author(), new Entry(enrolment.device(), false, since));
     return true;
+  }
+
+  static boolean isServers(Enrolment enrolment) {
+    return enrolment.badge().role() == Role.GATEWAY || enrolment.badge().role() == Role.HOME;
+  }
+
+  /** A gateway has no streams from the others, so it goes by those that it hears. */
+  void markOnly(Set<UserId> heard, UserId own) {
+    for (UserId each : entries.keySet()) mark(each, each.equals(own) || heard.contains(each));
   }
 
   boolean has(UserId user) {
@@ -90,6 +110,7 @@ final class Roster {
     for (Entry entry : entries.values()) {
       List<Enrolment> enrolments = history.enrolments(entry.device());
       if (enrolments.isEmpty() || history.isRevoked(entry.device())) continue;
+      if (enrolments.get(0).badge().role() != Role.GATEWAY) continue;
       String name = enrolments.get(0).badge().name();
       gateways.add(
           new Reading.Gateway(entry.device().user(), name, entry.connected(), entry.since()));

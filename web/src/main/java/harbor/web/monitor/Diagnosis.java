@@ -139,6 +139,8 @@ final class Diagnosis {
     }
     List<Reading.Traffic> radios =
         now.links().stream().filter(link -> !isInternet(link)).collect(Collectors.toList());
+    // In a hall where all have only a browser, a gateway has no neighbour.
+    if (status.role() == Role.GATEWAY && status.online()) return;
     if (!radios.isEmpty() && radios.stream().allMatch(link -> link.neighbours() == 0)) {
       warn(
           "No other node has been heard nearby.",

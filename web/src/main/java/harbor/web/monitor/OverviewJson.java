@@ -11,13 +11,18 @@ import harbor.node.monitor.Trail;
 import harbor.node.monitor.Waits;
 import harbor.node.store.Space;
 import harbor.room.identity.Badge;
+import harbor.room.identity.UserId;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The overview, as web/src/main/ts/status/overview.ts declares it. */
 final class OverviewJson {
-  private static final long RECENT_MILLIS = 60_000;
+  static final long RECENT_MILLIS = 60_000;
 
   private OverviewJson() {}
 
@@ -39,25 +44,49 @@ final class OverviewJson {
             .put("people_active", now.people().active())
             .put("span_ms", span.millis())
             .put("step_ms", span.stepMillis);
-    ArrayNode findings = json.putArray("findings");
-    for (Finding each : Diagnosis.of(before, now)) {
-      findings
-          .addObject()
-          .put("severity", Ids.word(each.severity()))
-          .put("what", each.what())
-          .put("remedy", each.remedy());
-    }
-    ArrayNode gateways = json.putArray("gateways");
-    for (Reading.Gateway each : now.gateways()) {
-      gateways
-          .addObject()
-          .put("user", Ids.user(each.user()))
-          .put("name", each.name())
-          .put("connected", each.connected())
-          .put("since", each.since() == Reading.Gateway.NEVER ? null : each.since());
-    }
+    describeVenue(json, badge.user(), Diagnosis.of(before, now), now, monitor.reports().read());
     json.set("links", links(before, now));
     json.set("points", points(monitor.trail().over(span), now));
+    return json;
+  }
+
+  private static void describeVenue(
+      ObjectNode json, UserId self, List<Finding> own, Reading now, Map<UserId, String> said) {
+    Map<UserId, ServerReport> reports = new TreeMap<>();
+    said.forEach(
+        (server, text) -> {
+          ServerReport report = ServerReport.parse(text);
+          // What the others said before the line was cut says nothing of the present.
+          if (report != null && (now.status().online() || server.equals(self)))
+            reports.put(server, report);
+        });
+    ArrayNode gateways = json.putArray("gateways");
+    for (Reading.Gateway each : now.gateways())
+      gateways.add(gateway(each, reports.get(each.user())));
+
+    List<Finding> findings = new ArrayList<>(own);
+    ServerReport here = reports.remove(self);
+    if (here != null) findings.addAll(ServerReport.findingsOf(reports.values(), here.version()));
+    findings.sort(Comparator.comparing(Finding::severity));
+    json.put("version", here == null ? null : here.version())
+        .set("findings", Finding.json(findings));
+  }
+
+  private static ObjectNode gateway(Reading.Gateway gateway, @Nullable ServerReport report) {
+    ObjectNode json =
+        Json.object()
+            .put("user", Ids.user(gateway.user()))
+            .put("name", gateway.name())
+            .put("connected", gateway.connected())
+            .put("since", gateway.since() == Reading.Gateway.NEVER ? null : gateway.since());
+    if (report != null) {
+      json.putObject("report")
+          .put("version", report.version())
+          .put("browsers", report.browsers())
+          .put("phones", report.phones())
+          .put("events_missing", report.eventsMissing())
+          .put("wait_p90", report.waitMillis() < 0 ? null : report.waitMillis());
+    }
     return json;
   }
 

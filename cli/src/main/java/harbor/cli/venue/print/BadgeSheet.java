@@ -154,7 +154,8 @@ public final class BadgeSheet {
     }
   }
 
-  private static String escaped(String text) {
+  /** For between tags, and not for an attribute. */
+  public static String escaped(String text) {
     return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
   }
 }
