@@ -1,3 +1,5 @@
+import { concatBytes } from "@noble/hashes/utils.js";
+
 export const CLIENT = "/_matrix/client/v3";
 export const HARBOR = "/_matrix/client/unstable/chat.harbor";
 
@@ -39,10 +41,12 @@ export async function call<T>(method: string, path: string, options: CallOptions
     method,
     signal,
     headers: token === undefined ? {} : { Authorization: `Bearer ${token}` },
-    body: body === undefined ? undefined : JSON.stringify(body),
+    body: body instanceof Uint8Array ? new Uint8Array(body) : JSON.stringify(body),
   });
   if (onLine && response.ok) return readLines(response, onLine, onProgress);
-  const json = await jsonOf(response, onProgress);
+  const bytes = await bytesOf(response, onProgress);
+  if (response.headers.get("Content-Type") === "application/octet-stream") return bytes as T;
+  const json = JSON.parse(new TextDecoder().decode(bytes));
   if (response.ok) return json;
   const verdict = json["chat.harbor.verdict"];
   throw new Refusal(response.status, json.errcode, json.error, json.retry_after_ms, verdict, json);
@@ -66,14 +70,14 @@ async function readLines(
   }
 }
 
-async function jsonOf(response: Response, onProgress?: () => void) {
-  if (!onProgress || !response.body) return response.json();
-  const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
-  for (let text = ""; ;) {
+async function bytesOf(response: Response, onProgress?: () => void): Promise<Uint8Array> {
+  if (!onProgress || !response.body) return new Uint8Array(await response.arrayBuffer());
+  const reader = response.body.getReader();
+  for (const parts = []; ;) {
     onProgress();
     const { done, value } = await reader.read();
-    text += decoder.decode(value, { stream: !done });
-    if (done) return JSON.parse(text);
+    if (done) return concatBytes(...parts);
+    parts.push(value);
   }
 }
 
@@ -90,7 +94,9 @@ export async function callUnlessSilent<T>(
   const abort = new AbortController();
   options.signal?.addEventListener("abort", () => abort.abort());
   // A browser does not say how far a request has gone.
-  const uploadMillis = JSON.stringify(options.body ?? "").length / UPLOAD_BYTES_PER_MILLI;
+  const { body = "" } = options;
+  const uploadMillis =
+    (body instanceof Uint8Array ? body : JSON.stringify(body)).length / UPLOAD_BYTES_PER_MILLI;
   let timer = setTimeout(() => abort.abort(), millis + Math.floor(uploadMillis));
   const onProgress = () => {
     if (options.isShort) return;

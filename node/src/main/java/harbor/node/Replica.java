@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.sync.SideChannel;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
@@ -192,6 +193,10 @@ public final class Replica {
 
   public void listen(Listener listener) {
     readers.add(listener);
+  }
+
+  public SideChannel sideChannel() {
+    return sync().sideChannel();
   }
 
   public Readers readers() {

@@ -10,6 +10,11 @@ final class Exchanges {
   @Nullable RoomTimeExchange roomTimeExchange;
   @Nullable RoomTimePoll roomTimePoll;
   @Nullable BadgeCheck badgeCheck;
+  final SideChannel side;
+
+  Exchanges(SideChannel side) {
+    this.side = side;
+  }
 
   /** For every frame. */
   void heard(Neighbour from) {

@@ -106,8 +106,8 @@ final class Reception {
     allowance.open(bytes.length);
     for (Item item : frame.items()) {
       if (!allowance.admits(item)) break;
-      if (item instanceof Item.Extension) {
-        outlook.noteUnknownItem();
+      if (item instanceof Item.Extension extension) {
+        if (!exchanges.side.take(extension, from)) outlook.noteUnknownItem();
         continue;
       }
       station.lane.budget.open(item);

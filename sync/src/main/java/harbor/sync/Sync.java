@@ -52,12 +52,13 @@ public final class Sync {
   private final Census census;
   private final Outlook outlook;
   private final QueueLimit queueLimit = new QueueLimit();
-  private final Exchanges exchanges = new Exchanges();
+  private final Exchanges exchanges;
   private final Reception reception;
 
   public Sync(Device device, Holdings holdings, Notary notary, Random random, long nowMillis) {
     local = new Local(device, holdings, new Timers(nowMillis), random);
     ports = new Ports(this::isLevel);
+    exchanges = new Exchanges(new SideChannel(ports, local.timers));
     SpareAir air = new SpareAir(ports);
     appetites = new Appetites(local, air);
     Bearings bearings = new Bearings(local, ports);
@@ -96,6 +97,10 @@ public final class Sync {
   public RoomTimePoll pollRoomTimes(RoomTimePoll.Source times) {
     exchanges.roomTimePoll = new RoomTimePoll(local, this::lanes, times);
     return exchanges.roomTimePoll;
+  }
+
+  public SideChannel sideChannel() {
+    return exchanges.side;
   }
 
   /** Sets the time for the calls that follow. */

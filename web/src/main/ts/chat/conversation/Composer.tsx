@@ -1,10 +1,12 @@
+import { useSignal } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { lettersTooMany } from "../model/Draft";
-import { isReadable } from "../model/messages";
 import { whyNotStored } from "../model/requests";
 import type { Room } from "../model/Room";
 import { Icon, IconButton } from "../ui/Icon";
+import { isEditable } from "./MessageMenu";
 import { Quote } from "./Quote";
+import { useAttach } from "./useAttach";
 import { keepFocus, useCompletion } from "./useCompletion";
 import { useSlowMode } from "./useSlowMode";
 import { counted } from "./words";
@@ -20,6 +22,14 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
   const slow = room.state.slowModeSeconds.value;
   const wait = useSlowMode(room);
   const mention = useCompletion(room, () => field.current!);
+  const chosen = useSignal<File[]>([]);
+  const attach = useAttach(room, chosen, onSent);
+  const takeFiles = (event: Event, data: DataTransfer | null) => {
+    // A spreadsheet copies a picture of its cells beside their text.
+    if (!data?.files.length || (data.getData("text/plain") && data.getData("text/html"))) return;
+    event.preventDefault();
+    chosen.value = [...data.files];
+  };
 
   useLayoutEffect(() => grow(field.current!), [text]);
   useEffect(() => {
@@ -38,7 +48,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     if (outcome === "sent" && !editing) onSent();
   };
   const editLast = () => {
-    const own = room.messages.value.filter((m) => m.sender === room.session.user && isReadable(m));
+    const own = room.messages.value.filter((m) => m.sender === room.session.user && isEditable(m));
     if (own.length > 0 && room.outgoing.value.length === 0) draft.edit(own.pop()!);
   };
   const onKeyDown = (event: KeyboardEvent) => {
@@ -52,7 +62,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
     else if (event.key === "ArrowUp" && !text) editLast();
   };
 
-  return (
+  const form = (
     <form class="composer" onSubmit={submit}>
       {mention.list}
       {problem && (
@@ -82,6 +92,7 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
         </div>
       )}
       <div class="composer-line">
+        {!editing && attach.button}
         <textarea
           ref={field}
           rows={1}
@@ -91,6 +102,8 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
           enterkeyhint={isPhone() ? "enter" : "send"}
           value={text}
           onKeyDown={onKeyDown}
+          onPaste={(event) => takeFiles(event, event.clipboardData)}
+          onDrop={(event) => takeFiles(event, event.dataTransfer)}
           onBlur={mention.close}
           onClick={mention.look}
           onInput={(event) => {
@@ -110,6 +123,12 @@ export function Composer({ room, onSent }: { room: Room; onSent(): void }) {
         </button>
       </div>
     </form>
+  );
+  return (
+    <>
+      {form}
+      {attach.dialogs}
+    </>
   );
 }
 

@@ -1,4 +1,8 @@
-import type { Message } from "../model/messages";
+import { useState } from "preact/hooks";
+import { pollIn } from "../stage/polls";
+import { EmojiPicker } from "./EmojiPicker";
+import { Icon } from "../ui/Icon";
+import { isReadable, type Message } from "../model/messages";
 import type { Room } from "../model/Room";
 import { FormDialog, reasonOf } from "../ui/FormDialog";
 import { Menu } from "../ui/Menu";
@@ -8,6 +12,9 @@ import { toast } from "../ui/Toasts";
 import { mayBanFromVenue } from "../members/VenueBan";
 
 const REACTIONS = ["👍", "❤️", "😂", "🎉", "😮", "🙏"];
+
+export const isEditable = (message: Message) =>
+  isReadable(message) && !message.isLocked && !message.file && !pollIn(message);
 
 interface Props {
   room: Room;
@@ -34,6 +41,9 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, 
     onClose();
     action();
   };
+  const [isPicking, setPicking] = useState(false);
+  if (isPicking)
+    return <EmojiPicker onPick={(key) => toggleReaction(room, message, key)} onClose={onClose} />;
   return (
     <Menu
       label="Message actions"
@@ -43,7 +53,7 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, 
         mayPost && { label: "Reply", icon: "reply", onSelect: () => room.draft.reply(message.id) },
         mayPost &&
           own &&
-          !message.isLocked && {
+          isEditable(message) && {
             label: "Edit",
             icon: "edit",
             onSelect: () => room.draft.edit(message),
@@ -71,6 +81,9 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, 
           {REACTIONS.map((key) => (
             <button onClick={then(() => toggleReaction(room, message, key))}>{key}</button>
           ))}
+          <button aria-label="Another emoji" onClick={() => setPicking(true)}>
+            <Icon name="plus" />
+          </button>
         </div>
       )}
     </Menu>

@@ -1,3 +1,6 @@
+import { FileMark, FileView } from "../files/FileView";
+import { PollView } from "../stage/Poll";
+import { pollIn } from "../stage/polls";
 import { isReadable, type Message } from "../model/messages";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
@@ -23,7 +26,8 @@ interface Props {
 }
 
 export function MessageRow({ room, message, continued, last, late, onMenu, onPerson }: Props) {
-  const { id, sender, edit, deletion, replyTo } = message;
+  const { id, sender, edit, deletion, replyTo, file } = message;
+  const poll = pollIn(message);
   const { session } = room;
   const own = sender === session.user;
   const name = room.state.nameOf(sender);
@@ -34,7 +38,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
   const readable = isReadable(message);
   const openMenu = (anchor: EventTarget | null) => readable && onMenu(id, anchor as Element);
   const onTap = (event: MouseEvent) => {
-    const onControl = (event.target as Element).closest("a, button, .person");
+    const onControl = (event.target as Element).closest("a, button, dialog, .person");
     const selecting = getSelection()?.isCollapsed === false;
     if (matchMedia("(hover: none)").matches && !onControl && !selecting)
       openMenu(event.currentTarget);
@@ -87,8 +91,11 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
               <Quote room={room} id={replyTo} />
             </button>
           )}
+          {file && <FileView key={file.hash} session={session} file={file} text={message.text} />}
+          {file && own && <FileMark session={session} file={file} eventId={id} />}
+          {poll && <PollView room={room} message={message} poll={poll} />}
           <div class="words">
-            <Content room={room} message={message} />
+            {!poll && file?.name !== "" && <Content room={room} message={message} />}
             <span class="meta">
               {late && !message.isRestored && <span class="late">Arrived late</span>}
               {message.isAbsent && <AbsentMark room={room} id={id} />}

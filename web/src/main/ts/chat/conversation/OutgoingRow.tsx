@@ -1,4 +1,5 @@
-import type { Deed, Outgoing } from "../model/Outbox";
+import { FileView } from "../files/FileView";
+import { type Deed, fileOf, type Outgoing } from "../model/Outbox";
 import type { Room } from "../model/Room";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
@@ -17,6 +18,7 @@ function textOf(deed: Deed): string {
 export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
   const { id, deed, refusal, isSigned } = entry;
   const { outbox } = room.session;
+  const file = fileOf(deed);
   const queue = outbox.queueOf(entry);
   const blocked = room.outgoing.value.some(
     (other) => other.refusal && other.id < id && outbox.queueOf(other) === queue,
@@ -24,7 +26,7 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
   const waiting = !entry.eventId && (blocked || outbox.delayed.value.has(queue));
   const obstacle = waiting && !refusal ? outbox.obstacles.value.get(id) : undefined;
   // Without a composer, the text would have nowhere to go. A signed one could show twice.
-  const editable = "text" in deed && room.mayPost.value && !isSigned;
+  const editable = "text" in deed && !file && room.mayPost.value && !isSigned;
   const takeBack = () => {
     room.draft.restore(deed);
     outbox.discard(id);
@@ -41,8 +43,9 @@ export function OutgoingRow({ room, entry }: { room: Room; entry: Outgoing }) {
         <div class="bubble">
           <span class="unseen">You</span>
           {deed.kind === "post" && deed.replyTo && <Quote room={room} id={deed.replyTo} />}
+          {file && <FileView session={room.session} file={file} text={textOf(deed)} />}
           <div class="words">
-            <Text room={room} text={textOf(deed)} />
+            {file?.name !== "" && <Text room={room} text={textOf(deed)} />}
             <span class="meta">
               <span class="delivery" role={refusal ? "alert" : undefined}>
                 <Icon name={refusal || waiting ? "warning" : "clock"} size={15} />

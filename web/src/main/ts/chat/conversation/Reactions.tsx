@@ -1,3 +1,4 @@
+import { choiceOf, pollIn } from "../stage/polls";
 import type { RoomEvent } from "../model/events";
 import type { Message } from "../model/messages";
 import type { Deed } from "../model/Outbox";
@@ -24,7 +25,9 @@ export function toggleReaction(room: Room, message: Message, key: string) {
 
 export function Reactions({ room, message }: { room: Room; message: Message }) {
   const senders = new Map<string, Set<string>>();
+  const isPoll = pollIn(message) !== undefined;
   for (const reaction of message.reactions ?? []) {
+    if (isPoll && choiceOf(keyOf(reaction)) >= 0) continue;
     senders.set(
       keyOf(reaction),
       (senders.get(keyOf(reaction)) ?? new Set<string>()).add(reaction.sender),

@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import { roomPath, Unconfirmed } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
+import { setMuted } from "../roaming/sharedSettings";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { WhoCanRead } from "../sealing/Privacy";
@@ -22,6 +23,7 @@ export function RoomDetails({ room }: { room: Room }) {
   const { state, session } = room;
   const open = useSignal<typeof Leave | undefined>(undefined);
   const Open = open.value;
+  const isMuted = session.muted.value.includes(room.id);
   const offer = (dialog: typeof Leave, icon: IconName, label: string) => (
     <button type="button" onClick={() => (open.value = dialog)}>
       <Icon name={icon} /> {label}
@@ -50,6 +52,9 @@ export function RoomDetails({ room }: { room: Room }) {
             {state.may(session.user, "state_default") && offer(Edit, "edit", "Edit room")}
             {linkTo(room) && offer(DoorSign, "code", "QR code")}
             {room.readers.isSealed.value && offer(WhoCanRead, "lock", "Devices")}
+            <button type="button" onClick={() => setMuted(session, room.id, !isMuted)}>
+              <Icon name={isMuted ? "bell" : "muted"} /> {isMuted ? "Unmute" : "Mute"}
+            </button>
             {offer(Leave, "leave", "Leave")}
           </div>
           <MemberList room={room} />

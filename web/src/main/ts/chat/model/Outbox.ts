@@ -1,4 +1,5 @@
 import { batch, signal } from "@preact/signals";
+import { type Attachment, contentWith } from "../files/attachment";
 import { Refusal } from "../../common/api";
 import type { Named } from "../text/names";
 import { type RoomEvent, SEALED } from "./events";
@@ -30,6 +31,7 @@ export type Deed =
       kind: "post";
       text: string;
       replyTo?: string;
+      file?: Attachment;
       /** Those who were chosen from the list of names. */
       picked?: Named[];
       /** All whom it mentions. They are looked up as it is sent, when a host can name the members. */
@@ -104,6 +106,8 @@ interface Options {
   /** Whether another node may take what this one has no room for. */
   roams?: boolean;
   sealsIn?(room: string): boolean;
+  /** The entry stays until this has succeeded. */
+  onFileSent?(file: Attachment, eventId: string): Promise<void>;
   mentionedIn?(room: string, text: string, picked?: Named[]): Promise<string[]>;
 }
 
@@ -188,6 +192,11 @@ export class Outbox {
     this.reload();
     if (obstacle && !this.isBeingTried(id))
       void this.refuse(id, obstacle).then(() => this.reload());
+  }
+
+  /** True also while it has yet to read the disk. */
+  mayHold(test: (deed: Deed) => boolean): boolean {
+    return !this.isRestored || this.stored().some(({ deed }) => test(deed));
   }
 
   /** Whether `cancel` may succeed. Without a signer, a try that got no answer may have sent it. */
@@ -303,6 +312,8 @@ export class Outbox {
           throw notStored();
         }
         const { event_id } = await this.try(entry);
+        const file = fileOf(entry.deed);
+        if (file) await this.options.onFileSent?.(file, event_id);
         if (this.shelf.get(entry.id)) this.taken.set(entry.id, { ...entry, eventId: event_id });
         this.remove(entry);
         failures = 0;
@@ -482,6 +493,8 @@ export function requestOf(room: string, id: string, deed: Deed): { path: string;
   return { path: roomPath(room, "send", type, id), body: contentOf(deed) };
 }
 
+export const fileOf = (deed: Deed) => (deed.kind === "post" ? deed.file : undefined);
+
 const isSlowed = (failure: unknown) =>
   failure instanceof Refusal && failure.status === 403 && failure.retryAfterMillis !== undefined;
 
@@ -508,6 +521,7 @@ function contentOf(deed: Exclude<Deed, { kind: "redact" }>) {
       return {
         // A node takes what begins so for a copy of what is answered, and drops one such copy.
         ...text(deed.replyTo && /^> (\* )?<@/.test(deed.text) ? `> <@\n\n${deed.text}` : deed.text),
+        ...(deed.file && contentWith(deed.file)),
         "m.relates_to": deed.replyTo && { "m.in_reply_to": { event_id: deed.replyTo } },
         ...(deed.mentioned?.length && { "m.mentions": { user_ids: deed.mentioned } }),
       };

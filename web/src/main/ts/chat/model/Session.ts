@@ -1,4 +1,5 @@
 import { batch, signal } from "@preact/signals";
+import { Files, type Unsent } from "../files/Files";
 import { Refusal, StreamEnded } from "../../common/api";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
@@ -10,7 +11,7 @@ import { Deliveries } from "./Deliveries";
 import type { RoomEvent, Status, Sync } from "./events";
 import { Mentions } from "./Mentions";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
-import { type Kept, Outbox } from "./Outbox";
+import { fileOf, type Kept, Outbox } from "./Outbox";
 import { pauseAfter, type Request } from "./requests";
 import { Roll } from "./Roll";
 import { Room } from "./Room";
@@ -43,10 +44,13 @@ export class Session {
   /** Its answers have plain text in place of what was sealed to this browser. */
   readonly request: Request;
   readonly blocked: BlockList;
+  /** The rooms of which the user is told nothing, but for urgent announcements. */
+  readonly muted = signal<readonly string[]>([]);
   readonly deliveries: Deliveries;
   /** Why the login no longer holds. */
   refusal: Refusal | undefined;
   readonly outbox: Outbox;
+  readonly files: Files;
   readonly urgent: UrgentNews;
   /** For whatever is to be kept for this user in this browser. */
   readonly shelf: Shelf;
@@ -74,10 +78,15 @@ export class Session {
     this.deliveries = hosts?.signer.log.deliveries ?? new Deliveries();
     this.shelf = shelfOf(user, storage);
     this.blocked = new BlockList(user, request, this.shelf);
+    this.muted.value = this.shelf.get("muted") ?? [];
     this.urgent = new UrgentNews(this);
+    this.files = new Files(request, tableOf<Unsent>(`harbor/${user}/files`, "hash"), (hash) =>
+      this.outbox.mayHold((deed) => fileOf(deed)?.hash === hash),
+    );
     this.outbox = new Outbox(this.shelf.within("outbox"), request, {
       durable: tableOf<Kept>(`harbor/${user}/outbox`, "id"),
       signer: hosts?.signer,
+      onFileSent: (file, eventId) => this.files.sentIn(file, eventId),
       roams: hosts !== undefined,
       sealsIn: (room) => hosts !== undefined && this.readersOf(room).isSealed.peek(),
       mentionedIn: (room, text, picked) => this.mentionsOf(room).listFor(text, picked),
@@ -108,6 +117,7 @@ export class Session {
   /** Follows the node until `stop`. */
   async run() {
     this.outbox.reload();
+    void this.files.deliver();
     for (let failures = 0; !this.stopped;) {
       const { signal } = (this.stream = new AbortController());
       try {
@@ -163,6 +173,7 @@ export class Session {
     this.stopped = true;
     this.stream.abort();
     this.outbox.stop();
+    this.files.stop();
     this.hosts?.stop();
   }
 
@@ -185,6 +196,7 @@ export class Session {
   /** Another tab has changed the storage. */
   reload() {
     this.blocked.reload();
+    this.muted.value = this.shelf.get("muted") ?? [];
     this.urgent.reload();
     for (const readers of this.readers.values()) readers.reload();
     this.outbox.reload();
@@ -225,6 +237,8 @@ export class Session {
       const room = this.open(id);
       if (saved?.rooms[id]) room.timeline.remember(saved.rooms[id]["chat.harbor.superseded"]);
       for (const event of room.apply(part)) {
+        if (event.redacts && this.files.unsent.value.size > 0)
+          this.files.forget(event.redacts).catch(() => {});
         if (!isMessage(event) || event.sender === this.user || this.blocked.has(event.sender))
           continue;
         const message = loneMessage(event);

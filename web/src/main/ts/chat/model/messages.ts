@@ -1,3 +1,4 @@
+import { type Attachment, attachmentIn } from "../files/attachment";
 import { isEdit, orderOf, UNREADABLE, verdictOf, type RoomEvent } from "./events";
 
 /** A message as it reads now, after its edits, reactions and deletion. */
@@ -8,6 +9,7 @@ export interface Message {
   time: number;
   /** Empty if it is deleted or withdrawn. */
   text: string;
+  file?: Attachment;
   replyTo?: string;
   /** The ids of those whom it mentions, if its sender has listed them. */
   mentioned?: string[];
@@ -78,6 +80,7 @@ function messageOf(event: RoomEvent, deletion: RoomEvent | undefined): Message {
     sender: event.sender,
     time: event.origin_server_ts,
     text: body,
+    file: attachmentIn(content),
     replyTo: relation?.["m.in_reply_to"]?.event_id,
     mentioned: mentions && (mentions.user_ids ?? []),
     deletion,

@@ -3,6 +3,7 @@
  * browser compares each with the request, and signs nothing else.
  */
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { attachmentIn, encodeAttachment, splitAttachment } from "../files/attachment";
 import { HARBOR } from "../../common/api";
 import { SEALED } from "../model/events";
 import { type Deed, requestOf } from "../model/Outbox";
@@ -130,6 +131,8 @@ function post(room: string, content: any): Intent {
   if (rel_type === "m.replace") return saying(room, "edit", text, event_id);
   const asked: string[] = content["m.mentions"]?.user_ids ?? [];
   const checkBody = (body: Reader) => {
+    const file = encodeAttachment(attachmentIn(content));
+    expect(body.hex(file.length) === bytesToHex(file), "file");
     const { mentioned, text: drafted } = readMessage(body.rest());
     expect(`${[...mentioned].sort()}` === `${[...asked].sort()}`, "mentions");
     expectText(drafted, text);
@@ -235,10 +238,11 @@ function expectLevels(body: Reader, levels: Levels, except?: number) {
 
 /** The request that would make a post or a deletion anew, with this target. */
 export function requestFor(event: Parsed, room: string, name: string, target: string | undefined) {
-  const { mentioned, text: bytes } = readMessage(event.body, event.version);
+  const [file, rest] = splitAttachment(event.body);
+  const { mentioned, text: bytes } = readMessage(rest, event.version);
   const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
   const deeds: Partial<Record<Kind, Deed>> = {
-    message: { kind: "post", text, replyTo: target, mentioned },
+    message: { kind: "post", text, replyTo: target, mentioned, file },
     edit: { kind: "edit", text, target: target! },
     reaction: { kind: "react", key: text, target: target! },
     redaction: { kind: "redact", target: target! },

@@ -1,4 +1,4 @@
-import { pause } from "../model/requests";
+import { keepTrying, pause } from "../model/requests";
 import type { Session } from "../model/Session";
 
 /** Each exchange that brings news is a write to the host's disk. */
@@ -7,7 +7,7 @@ const EVERY_MILLIS = 20_000;
 interface Shared {
   /** For each room, the order key up to which all was read. */
   read?: Record<string, string>;
-  notify?: { interest: string; chosenAt: number };
+  notify?: { interest?: string; muted?: readonly string[]; chosenAt: number };
 }
 
 /**
@@ -27,8 +27,25 @@ export function shareSettings(session: Session): () => void {
   return () => void (stopped = true);
 }
 
-export function chooseInterest({ shelf }: Session, interest: string) {
-  shelf.put("notify", interest);
+export function chooseInterest(session: Session, interest: string) {
+  session.shelf.put("notify", interest);
+  noteChoice(session);
+}
+
+/** The node is told at once, since a phone's notifies by itself. */
+export function setMuted(session: Session, room: string, isMuted: boolean) {
+  const others = session.muted.value.filter((each) => each !== room);
+  keepMuted(session, isMuted ? [...others, room] : others);
+  noteChoice(session);
+  keepTrying(async () => session.isStopped || merge(session));
+}
+
+function keepMuted(session: Session, rooms: readonly string[]) {
+  session.muted.value = rooms;
+  session.shelf.put("muted", rooms);
+}
+
+function noteChoice({ shelf }: Session) {
   // The later choice wins, and the clock may have been ahead at the last one.
   const last = shelf.get<number>("notifyChosenAt") ?? 0;
   shelf.put("notifyChosenAt", Math.max(Date.now(), last + 1));
@@ -48,9 +65,14 @@ async function merge(session: Session) {
   let { notify } = theirs;
   const chosenAt = session.shelf.get<number>("notifyChosenAt") ?? 0;
   if (chosenAt > (notify?.chosenAt ?? 0)) {
-    notify = { interest: session.shelf.get<string>("notify")!, chosenAt };
+    notify = {
+      interest: session.shelf.get<string>("notify"),
+      muted: session.muted.value,
+      chosenAt,
+    };
   } else if (notify && notify.chosenAt > chosenAt) {
-    session.shelf.put("notify", notify.interest);
+    if (notify.interest) session.shelf.put("notify", notify.interest);
+    keepMuted(session, notify.muted ?? []);
     session.shelf.put("notifyChosenAt", notify.chosenAt);
   }
   const same =

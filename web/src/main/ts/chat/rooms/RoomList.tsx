@@ -67,7 +67,8 @@ function Rows({ rooms }: { rooms: Room[] }) {
 function Row({ room }: { room: Room }) {
   const joined = room.membership.value === "join";
   const latest = joined ? room.latest.value : undefined;
-  const unread = joined ? room.reading.unread.value : 0;
+  const isMuted = room.session.muted.value.includes(room.id);
+  const unread = joined && !isMuted ? room.reading.unread.value : 0;
   const mentions = joined ? room.reading.mentions.value : 0;
   const unsent = unsentIn(room);
   return (
@@ -86,6 +87,11 @@ function Row({ room }: { room: Room }) {
           </span>
           <span class="line">
             <span class="preview">{previewOf(room)}</span>
+            {isMuted && (
+              <span class="quiet" role="img" aria-label="Muted">
+                <Icon name="muted" size={16} />
+              </span>
+            )}
             {unsent > 0 && (
               <span class="count unsent" role="img" aria-label={`${unsent} not passed on yet`}>
                 <Icon name="phone" size={13} />

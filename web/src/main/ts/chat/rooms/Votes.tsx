@@ -1,34 +1,30 @@
-import { useEffect } from "preact/hooks";
-import { toggleReaction } from "../conversation/Reactions";
+import { attempt, toggleReaction } from "../conversation/Reactions";
 import { Text } from "../conversation/Text";
-import { keepTrying } from "../model/requests";
+import type { Message } from "../model/messages";
 import type { Room } from "../model/Room";
+import { ANSWERED, leads, marksOn, PAGE, useQuestions } from "../stage/questions";
 import { ActionButton } from "../ui/ActionButton";
-import { Bar, Blank } from "../ui/Pane";
+import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf } from "../ui/route";
 import { briefTime } from "../ui/words";
-import { byVotes, VOTE } from "./ranking";
+import { VOTE } from "./ranking";
 
 const SHOWN_MAX = 100;
-/** A vote follows its message, so the counts of all that is loaded are whole. */
-const PAGE = 1_000;
 
 /** A room's messages with the most votes first, as questions for a speaker. */
 export function Votes({ room }: { room: Room }) {
   const { timeline, session, state } = room;
-  const live = session.connection.value === "live";
-  useEffect(() => {
-    const load = async () => {
-      await timeline.refresh();
-      if (timeline.events.value.length < PAGE) await timeline.loadEarlier(PAGE);
-    };
-    return live ? keepTrying(load) : undefined;
-  }, [live, timeline.stale.value]);
-  const ranked = byVotes(room.messages.value).slice(0, SHOWN_MAX);
+  const ranked = useQuestions(room).slice(0, SHOWN_MAX);
+  const toggleAnswered = (message: Message) => {
+    const marks = marksOn(room, message);
+    if (marks.length === 0) attempt(room, { kind: "react", key: ANSWERED, target: message.id });
+    for (const { event_id } of marks) attempt(room, { kind: "redact", target: event_id });
+  };
   return (
     <section class="pane" aria-label="By votes">
       <Bar up={hrefOf("room", room.id)}>
-        <h1>By votes</h1>
+        <h1 class="lines">By votes</h1>
+        <IconLink icon="screen" label="Projector" href={hrefOf("room", room.id, "projector")} />
       </Bar>
       <div class="scroll">
         <div class="column">
@@ -38,8 +34,8 @@ export function Votes({ room }: { room: Room }) {
             </Blank>
           )}
           <ol class="rows" aria-label="Questions">
-            {ranked.map(({ message, voters }) => (
-              <li key={message.id} class="row question">
+            {ranked.map(({ message, voters, answered }) => (
+              <li key={message.id} class={answered ? "row question answered" : "row question"}>
                 <button
                   type="button"
                   class={voters.has(session.user) ? "pill primary" : "pill"}
@@ -54,8 +50,14 @@ export function Votes({ room }: { room: Room }) {
                   <Text room={room} {...message} />
                   <span class="preview">
                     <bdi>{state.nameOf(message.sender)}</bdi> · {briefTime(message.time)}
+                    {answered && " · Answered"}
                   </span>
                 </div>
+                {leads(room, session.user) && room.mayPost.value && (
+                  <button type="button" class="pill" onClick={() => toggleAnswered(message)}>
+                    {answered ? "Reopen" : "Answered"}
+                  </button>
+                )}
               </li>
             ))}
           </ol>

@@ -3,6 +3,7 @@ import { gcmsiv } from "@noble/ciphers/aes.js";
 import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { splitPrefix } from "../files/attachment";
 import { ID_BYTES, type Parsed, Reader, varint } from "../roaming/drafts";
 import { hexOf } from "../roaming/intents";
 import { join, sized } from "../roaming/signing";
@@ -47,7 +48,8 @@ export function readShare(body: Uint8Array): KeyShare | undefined {
 
 /** The id of a sealed post's key share. Undefined for any other event. */
 export function shareOf({ body, after }: Parsed): string | undefined {
-  const id = body[0] === POST ? after[body[1]!] : undefined;
+  const [, [marker, index]] = splitPrefix(body);
+  const id = marker === POST ? after[index!] : undefined;
   return id && `$${id}`;
 }
 
@@ -95,12 +97,15 @@ export class Epoch {
 
   /** The body for a post whose `after` names this share. */
   seal({ head, after }: Parsed, share: string, plain: Uint8Array): Uint8Array {
-    return join([POST, after.indexOf(hexOf(share))], this.cipherFor(head).encrypt(plain));
+    const [prefix, rest] = splitPrefix(plain);
+    return join(prefix, [POST, after.indexOf(hexOf(share))], this.cipherFor(head).encrypt(rest));
   }
 
   /** Undefined if it is damaged, or was sealed for another envelope. */
   open({ head, body }: Parsed): Uint8Array | undefined {
-    return unlessDamaged(() => this.cipherFor(head).decrypt(body.subarray(2)));
+    const [prefix, rest] = splitPrefix(body);
+    const plain = unlessDamaged(() => this.cipherFor(head).decrypt(rest.subarray(2)));
+    return plain && prefix.length > 0 ? join(prefix, plain) : plain;
   }
 
   private cipherFor(head: Uint8Array) {

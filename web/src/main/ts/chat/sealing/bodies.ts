@@ -1,5 +1,6 @@
 /** Between a post's plain body (docs/protocol.md, 2.4) and its Matrix content. */
 import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { attachmentIn, contentWith, encodeAttachment, splitAttachment } from "../files/attachment";
 import { Refusal } from "../../common/api";
 import type { RoomEvent } from "../model/events";
 import { type Kind, Reader, varint } from "../roaming/drafts";
@@ -19,19 +20,22 @@ export function bodyOf(kind: Kind, content: Content): Uint8Array {
   const mentioned = [...new Set(content["m.mentions"]?.user_ids)].map(numberOf);
   if (text.length > bytesMaxOf(kind) || mentioned.length > MENTIONS_MAX)
     throw new Refusal(413, "M_TOO_LARGE", "That is too long. Make it shorter, and try again.");
-  if (mentioned.length === 0) return text;
+  const file = encodeAttachment(attachmentIn(content));
+  if (mentioned.length === 0) return join(file, text);
   const users = mentioned.sort((a, b) => a - b).flatMap(varint);
-  return join([HAS_OPTIONS, 0, mentioned.length], users, [0], text);
+  return join(file, [HAS_OPTIONS, 0, mentioned.length], users, [0], text);
 }
 
 /** Completes a content that has only its relation. As on a node, nonsense reads as U+FFFD. */
-export function fillContent(content: Content, kind: Kind, body: Uint8Array) {
+export function fillContent(content: Content, kind: Kind, whole: Uint8Array) {
   try {
-    const hasOptions = body[0] === HAS_OPTIONS && kind !== "edit" && kind !== "reaction";
+    const isMessage = kind !== "edit" && kind !== "reaction";
+    const [file, body] = isMessage ? splitAttachment(whole) : [undefined, whole];
+    const hasOptions = isMessage && body[0] === HAS_OPTIONS;
     const [options, text] = hasOptions ? splitOptions(body) : [undefined, body];
     if (text.length > bytesMaxOf(kind)) throw new RangeError();
     putWords(content, kind, utf8.decode(text));
-    Object.assign(content, options);
+    Object.assign(content, options, file && contentWith(file));
   } catch {
     putWords(content, kind, "\ufffd");
   }

@@ -6,6 +6,7 @@ import { roomPath } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { ENCRYPTED, NOT_ENCRYPTED, PrivacyNotes } from "../sealing/Privacy";
+import { Projector } from "../stage/Projector";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
@@ -53,6 +54,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
         </section>
       )}
       {aside}
+      {part === "projector" && <Projector room={room} />}
     </>
   );
 }

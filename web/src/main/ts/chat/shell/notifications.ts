@@ -32,6 +32,7 @@ export function notify(session: Session): () => void {
   const toldAt = new Map<string, number>();
   const stopTelling = session.onMessage((room, message) => {
     if (!document.hidden && openRoomId() === room.id) return;
+    if (session.muted.value.includes(room.id)) return;
     if (!isWanted(interestOf(session), room, message)) return;
     const matter = `${room.id} ${room.mentionsUser(message)}`;
     if (performance.now() - (toldAt.get(matter) ?? -Infinity) < GAP_MILLIS) return;
@@ -125,8 +126,9 @@ export function notifyUrgently({
 
 function titleOf(session: Session): string {
   let count = 0;
-  for (const { membership, reading, unwanted } of session.rooms.value) {
-    if (membership.value === "join") count += reading.unread.value;
+  for (const { id, membership, reading, unwanted } of session.rooms.value) {
+    if (membership.value === "join" && !session.muted.value.includes(id))
+      count += reading.unread.value;
     if (membership.value === "invite" && !unwanted.value) count++;
   }
   const open = session.room(openRoomId() ?? "")?.state.name.value;

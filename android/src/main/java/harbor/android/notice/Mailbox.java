@@ -1,5 +1,7 @@
 package harbor.android.notice;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import harbor.matrix.session.AccountData;
 import harbor.android.Preferences;
 import harbor.android.notice.MessageNotices.Importance;
 import harbor.matrix.account.IgnoreList;
@@ -93,7 +95,7 @@ public final class Mailbox implements harbor.node.Listener {
     UserId sender = placed.roomEvent().sender();
     String interest = preferences.interest();
     if (sender.equals(owner) || interest.equals("nothing") || !isNews(placed, room)) return;
-    if (IgnoreList.of(replica, owner).contains(Ids.user(sender))) return;
+    if (IgnoreList.of(replica, owner).contains(Ids.user(sender)) || isMuted(room)) return;
     Entry message =
         Sealing.of(replica.history()).opener.open(replica.device(), room, room.entry(placed));
     boolean isDirect = room.isSealed() && room.setting(RoomView.DIRECT) != null;
@@ -113,6 +115,14 @@ public final class Mailbox implements harbor.node.Listener {
             nameOf(message.placed().roomEvent().sender()),
             Mentions.textOf(message),
             importance));
+  }
+
+  private boolean isMuted(Room room) {
+    JsonNode app =
+        AccountData.find(AccountData.of(replica, owner), AccountData.GLOBAL, "chat.harbor.app");
+    for (JsonNode muted : app.path("notify").path("muted"))
+      if (muted.asText().equals(Ids.room(room.id()))) return true;
+    return false;
   }
 
   /** What was said before the owner joined is history, whenever it arrives. */

@@ -53,11 +53,11 @@ final class Asking {
           () -> answer.accept(false));
   }
 
-  void forPhoto(ValueCallback<Uri[]> answer) {
+  void forFile(boolean isPhoto, ValueCallback<Uri[]> answer) {
     photoAnswer = answer;
     Intent pick =
         new Intent(Intent.ACTION_GET_CONTENT)
-            .setType("image/*")
+            .setType(isPhoto ? "image/*" : "*/*")
             .addCategory(Intent.CATEGORY_OPENABLE);
     activity.startActivityForResult(Intent.createChooser(pick, null), PHOTO);
   }

@@ -128,7 +128,7 @@ final class WebPage {
     @Override
     public boolean onShowFileChooser(
         WebView unused, ValueCallback<Uri[]> chosen, FileChooserParams parameters) {
-      asking.forPhoto(chosen);
+      asking.forFile(Arrays.asList(parameters.getAcceptTypes()).contains("image/*"), chosen);
       return true;
     }
   }

@@ -1,5 +1,6 @@
 package harbor.cli.backup;
 
+import harbor.node.media.BlobStore;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
@@ -23,7 +24,7 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
- * A node's keys and store in one zip file. The store is checked, row by row, both when the file is
+ * A node's keys, store and files in one zip file. The store is checked, row by row, both when the file is
  * made and when it is unpacked: a backup that cannot be restored must fail on the day it is made.
  */
 final class Backup {
@@ -47,6 +48,8 @@ final class Backup {
               if (Files.exists(data.resolve(key))) add(zip, data, key);
             }
             add(zip, copy, DataFolder.DATABASE);
+            for (String name : BlobStore.pinnedFilesIn(data.resolve(DataFolder.FILES)))
+              add(zip, data, DataFolder.FILES + "/" + name);
             zip.finish();
           });
       return events;
@@ -60,6 +63,8 @@ final class Backup {
       // Only the names that we know are read, so no entry can lead out of the folder.
       for (String key : DataFolder.KEYS) extract(zip, key, data);
       extract(zip, DataFolder.DATABASE, data);
+      for (String name : zip.stream().map(ZipEntry::getName).toList())
+        if (name.matches(DataFolder.FILES + "/[0-9a-f][-.0-9a-f]+")) extract(zip, name, data);
     } catch (ZipException | EOFException | IllegalArgumentException e) {
       // The last is how a name that is not UTF-8 is reported.
       throw new IOException(file + " is not a backup, or is damaged", e);

@@ -1,5 +1,6 @@
 package harbor.matrix.api;
 
+import harbor.node.media.Media;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,6 +30,7 @@ import java.util.function.LongSupplier;
 /** The table of endpoints. None is reached without a session, but for those added as open. */
 public final class Api {
   private static final String CLIENT = "/_matrix/client";
+  static final String EXTENSIONS = CLIENT + "/unstable/chat.harbor";
   private static final List<String> VERSIONS = List.of("/r0", "/v3");
 
   interface Endpoint {
@@ -85,6 +87,8 @@ public final class Api {
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
     AlertsApi.addTo(api);
+    Media media = node.media();
+    if (media != null) new MediaApi(media).addTo(api);
     return api.routes;
   }
 
@@ -102,13 +106,31 @@ public final class Api {
     routes.add(method, CLIENT + "/v1" + path, translated(authenticated(endpoint)));
   }
 
+  /** With the whole path. */
+  void addAt(String method, String path, Endpoint endpoint) {
+    routes.add(method, path, translated(authenticated(endpoint)));
+  }
+
+  void addDocument(String path, Routes.DocumentHandler handler) {
+    addOpenDocument(
+        path,
+        call ->
+            sessions
+                .authenticate(call.accessToken())
+                .thenComposeAsync(session -> handler.handle(call), call.loop()));
+  }
+
+  void addOpenDocument(String path, Routes.DocumentHandler handler) {
+    routes.addDocument(path, handler);
+  }
+
   /** What Matrix does not have. */
   void addExtension(String method, String path, Endpoint endpoint) {
     addOpenExtension(method, path, authenticated(endpoint));
   }
 
   void addOpenExtension(String method, String path, Routes.Handler handler) {
-    routes.add(method, CLIENT + "/unstable/chat.harbor" + path, translated(handler));
+    routes.add(method, EXTENSIONS + path, translated(handler));
   }
 
   private Routes.Handler authenticated(Endpoint endpoint) {

@@ -1,5 +1,6 @@
 package harbor.matrix.api;
 
+import harbor.room.event.Attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,6 +61,8 @@ final class TimelineApi {
     shedder.admit(session.user(), session.device().enrolment().badge().role());
     String type = exchange.call().path("type");
     Action action = Actions.ofTalk(type, exchange.call().body());
+    Attachment file = action instanceof Action.Post post ? post.options().attachment() : null;
+    if (file != null) MediaApi.requireRoomFor(file, exchange);
     EventId root = action instanceof Action.Post post ? post.options().thread() : null;
     if (root == null) return submitOnce(exchange, type, action);
     return exchange

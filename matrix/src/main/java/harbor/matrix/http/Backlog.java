@@ -1,5 +1,6 @@
 package harbor.matrix.http;
 
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
@@ -52,12 +53,14 @@ final class Backlog {
     // Apart, since a client may send half of its next request before this one is answered.
     private long arrivingBytes;
     private long underwayBytes;
+    private int arrivingBytesMax = HttpLimits.BODY_BYTES_MAX;
     private boolean listed;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpRequest head) arrivingBytesMax = HttpLimits.bodyBytesMax(head);
       // What is too much for a body is dropped as it comes.
-      arrivingBytes = Math.min(arrivingBytes + sizeOf(message), HttpLimits.BODY_BYTES_MAX);
+      arrivingBytes = Math.min(arrivingBytes + sizeOf(message), arrivingBytesMax);
       if (message instanceof LastHttpContent) {
         underwayBytes += arrivingBytes;
         arrivingBytes = 0;

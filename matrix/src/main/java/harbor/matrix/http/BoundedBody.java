@@ -46,7 +46,7 @@ final class BoundedBody extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    if (HttpUtil.getContentLength(head, 0L) > HttpLimits.BODY_BYTES_MAX) {
+    if (HttpUtil.getContentLength(head, 0L) > HttpLimits.bodyBytesMax(head)) {
       // A client that asked first will not send the body, so nothing after it could be read.
       refuse(context, HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head));
       return;
@@ -63,7 +63,7 @@ final class BoundedBody extends SimpleChannelInboundHandler<HttpObject> {
 
   private void append(ChannelHandlerContext context, Partial request, HttpContent content) {
     HttpRequest head = request.head();
-    if (request.body().size() + content.content().readableBytes() > HttpLimits.BODY_BYTES_MAX) {
+    if (request.body().size() + content.content().readableBytes() > HttpLimits.bodyBytesMax(head)) {
       refuse(context, HttpUtil.isKeepAlive(head));
       return;
     }

@@ -1,5 +1,8 @@
 package harbor.matrix.http;
 
+import java.util.regex.Pattern;
+import harbor.room.event.BlobId;
+import io.netty.handler.codec.http.HttpRequest;
 /**
  * What strangers may cost.
  *
@@ -40,6 +43,16 @@ public record HttpLimits(
 
   /** The launcher says how many the process may open. The store and the links need some too. */
   private static final long FILES_MAX = Long.getLong("harbor.files", 16_384);
+
+  private static final Pattern UPLOAD =
+      Pattern.compile("/_matrix/(media/(r0|v3)/upload|client/unstable/chat\\.harbor/files/(\\$|%24))");
+
+  /** Only a file may be larger than {@link #BODY_BYTES_MAX}. */
+  static int bodyBytesMax(HttpRequest head) {
+    return UPLOAD.matcher(head.uri()).lookingAt()
+        ? BlobId.FILE_BYTES_MAX + BlobId.TAG_BYTES
+        : BODY_BYTES_MAX;
+  }
 
   /**
    * A browser keeps one connection for its stream and one for the rest, and opens six at most. A

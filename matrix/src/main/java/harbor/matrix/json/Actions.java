@@ -1,5 +1,6 @@
 package harbor.matrix.json;
 
+import harbor.room.event.Attachment;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
@@ -56,14 +57,16 @@ public final class Actions {
     Fields mentions = content.object("m.mentions");
     Set<UserId> mentioned = new TreeSet<>();
     for (String user : mentions.texts("user_ids")) mentioned.add(Ids.parseUser(user));
+    Attachment file = AttachmentJson.read(content);
+    MessageOptions.Type type = file == null ? type(content) : MessageOptions.Type.TEXT;
     MessageOptions options =
-        new MessageOptions(type(content), root, new ArrayList<>(mentioned), mentions.flag("room"));
+        new MessageOptions(type, root, new ArrayList<>(mentioned), mentions.flag("room"), file);
     // A message in a thread that answers nothing else answers the root, so that no node shows it
     // first.
     if (!relation.has("m.in_reply_to") || (root != null && relation.flag("is_falling_back")))
-      return new Action.Post(text(content), root, options);
+      return new Action.Post(body(content), root, options);
     return new Action.Post(
-        withoutQuote(text(content)), target(relation.object("m.in_reply_to")), options);
+        withoutQuote(body(content)), target(relation.object("m.in_reply_to")), options);
   }
 
   /** Empty if none is given. */
@@ -77,7 +80,7 @@ public final class Actions {
     for (MessageOptions.Type type : MessageOptions.Type.values()) {
       if (content.text("msgtype").equals("m." + Ids.word(type))) return type;
     }
-    throw MatrixError.unsupported("Harbor carries only text.");
+    throw MatrixError.unsupported("Harbor carries only text and files, and edits only text.");
   }
 
   /**
@@ -91,6 +94,10 @@ public final class Actions {
 
   private static String text(Fields content) {
     type(content);
+    return body(content);
+  }
+
+  private static String body(Fields content) {
     String text = content.text("body");
     Limits.text(text, Body.TEXT_BYTES_MAX);
     return text;

@@ -1,5 +1,6 @@
 package harbor.matrix.json;
 
+import harbor.room.event.Attachment;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -75,6 +76,8 @@ public final class ContentJson {
   private static ObjectNode ofMessage(Body.Message message, Placed placed) {
     MessageOptions options = message.options();
     ObjectNode content = text(options.type(), message.text());
+    Attachment file = options.attachment();
+    if (file != null) AttachmentJson.write(file, content);
     EventId root = options.thread();
     EventId answered = placed.target() != null ? placed.target() : root;
     if (answered != null) {

@@ -43,6 +43,7 @@ public final class DataFolder implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
 
   public static final String STORE = "store";
+  public static final String FILES = "files";
   public static final String QUOTA = "quota";
   public static final String PASSWORD = "keys/password";
   public static final String METRICS_TOKEN = "keys/metrics";

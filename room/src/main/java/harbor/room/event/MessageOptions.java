@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param mentions ascending
  */
 public record MessageOptions(
-    Type type, @Nullable EventId thread, List<UserId> mentions, boolean mentionsRoom) {
+    Type type, @Nullable EventId thread, List<UserId> mentions, boolean mentionsRoom, @Nullable Attachment attachment) {
   public static final int MENTIONS_MAX = 32;
   public static final MessageOptions PLAIN = new MessageOptions(Type.TEXT, null, List.of(), false);
 
@@ -36,9 +36,22 @@ public record MessageOptions(
     mentions = Limits.ascending(mentions, MENTIONS_MAX);
   }
 
+  /** With no file. */
+  public MessageOptions(
+      Type type, @Nullable EventId thread, List<UserId> mentions, boolean mentionsRoom) {
+    this(type, thread, mentions, mentionsRoom, null);
+  }
+
   /** Without the thread, whose root is in the envelope so that it outlasts the body. */
   static MessageOptions read(WireReader in) {
-    return read(in, false);
+    Attachment attachment = Attachment.read(in);
+    return read(in, false).with(attachment);
+  }
+
+  private MessageOptions with(@Nullable Attachment file) {
+    return Objects.equals(file, attachment)
+        ? this
+        : new MessageOptions(type, thread, mentions, mentionsRoom, file);
   }
 
   /** As version 2 has them. */
@@ -62,11 +75,12 @@ public record MessageOptions(
   MessageOptions inThread(@Nullable EventId root) {
     return Objects.equals(root, thread)
         ? this
-        : new MessageOptions(type, root, mentions, mentionsRoom);
+        : new MessageOptions(type, root, mentions, mentionsRoom, attachment);
   }
 
   void write(WireWriter out) {
-    if (inThread(null).equals(PLAIN)) return;
+    if (attachment != null) attachment.write(out);
+    if (inThread(null).with(null).equals(PLAIN)) return;
     out.u8(MARKER).u8(type.ordinal()).list(mentions, UserId::write).bool(mentionsRoom);
   }
 }

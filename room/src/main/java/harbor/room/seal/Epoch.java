@@ -103,7 +103,7 @@ final class Epoch {
   /** The body that takes the place of a post's own. The post must name the share in its after. */
   byte[] seal(RoomEvent plain, EventId share) {
     try {
-      return SealedBody.of(plain, share, crypt(true, plain, plain.rawBody()));
+      return SealedBody.of(plain, share, crypt(true, plain, SealedBody.withoutPrefix(plain)));
     } catch (InvalidCipherTextException e) {
       throw new IllegalStateException("only opening checks a tag", e);
     }
@@ -113,7 +113,8 @@ final class Epoch {
   byte @Nullable [] open(RoomEvent sealed) {
     byte[] ciphertext = SealedBody.ciphertextOf(sealed);
     try {
-      return ciphertext.length < TAG_BITS / 8 ? null : crypt(false, sealed, ciphertext);
+      if (ciphertext.length < TAG_BITS / 8) return null;
+      return SealedBody.withPrefixOf(sealed, crypt(false, sealed, ciphertext));
     } catch (InvalidCipherTextException damaged) {
       return null;
     }

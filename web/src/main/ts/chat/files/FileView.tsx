@@ -1,0 +1,126 @@
+import { decode, isBlurhashValid } from "blurhash";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { android } from "../../common/android";
+import { whereItIs } from "../conversation/DeliveryMark";
+import type { Delivery } from "../model/events";
+import { keepTrying } from "../model/requests";
+import type { Session } from "../model/Session";
+import { Dialog } from "../ui/Dialog";
+import { Icon } from "../ui/Icon";
+import { type Attachment, isPicture, mediaIdOf } from "./attachment";
+import { type Fetched, useAddress, useFile } from "./useFile";
+
+/** A larger picture is fetched only when it is tapped, as any other file is. */
+const UNASKED_BYTES_MAX = 2 << 20;
+const BLUR_SIDE = 32;
+
+export const sizeOf = ({ size }: Attachment) =>
+  size < 999_500 ? `${Math.max(1, Math.round(size / 1e3))} kB` : `${(size / 1e6).toFixed(1)} MB`;
+
+interface Props {
+  session: Session;
+  file: Attachment;
+  /** The message's. */
+  text: string;
+}
+
+/** A picture, which is a blur until it has come; or a file to fetch and save. */
+export function FileView({ session, file, text }: Props) {
+  const [tapped, setTapped] = useState(false);
+  const [isOpen, setOpen] = useState(false);
+  const [isBroken, setBroken] = useState(false);
+  const wanted = tapped || (isPicture(file) && file.size <= UNASKED_BYTES_MAX);
+  const fetched = useFile(session.files, file, wanted, tapped);
+  const address = useAddress(fetched.blob);
+  const name = file.name || text;
+  const note = noteOn(file, fetched, wanted, tapped);
+  // Android's WebView saves nothing, but hands an address of another origin to the browser.
+  const path = `/_matrix/media/v3/download/harbor/${mediaIdOf(file)}/${encodeURIComponent(name)}`;
+  const link = android
+    ? { href: `http://localhost:${location.port}${path}` }
+    : { href: address, download: name };
+  const save = (
+    <a class="file-save" {...link}>
+      Save ({sizeOf(file)})
+    </a>
+  );
+  if (!isPicture(file) || isBroken) {
+    return (
+      <div class="file-card">
+        <Icon name="clip" />
+        <bdi>{name}</bdi>
+        {address ? save : <button onClick={() => setTapped(true)}>{note}</button>}
+      </div>
+    );
+  }
+  // Its place is kept from the start, so that nothing moves when it comes.
+  const ratio = file.width && file.height ? file.width / file.height : 4 / 3;
+  return (
+    <>
+      <button
+        class="picture"
+        style={{ aspectRatio: `${Math.min(3, Math.max(0.75, ratio))}` }}
+        onClick={() => (address ? setOpen(true) : setTapped(true))}
+      >
+        {address ? (
+          <img src={address} alt={`Picture: ${name}`} onError={() => setBroken(true)} />
+        ) : (
+          <>
+            <Blur hash={file.preview} />
+            <span class="unseen">Picture: {name}</span>
+            <span class="picture-note">{note}</span>
+          </>
+        )}
+      </button>
+      {isOpen && (
+        <Dialog title={name} onClose={() => setOpen(false)}>
+          <img class="whole-picture" src={address} alt={text} />
+          {save}
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+function noteOn(file: Attachment, state: Fetched, wanted: boolean, tapped: boolean): string {
+  if (state.isDamaged) return "Damaged, and cannot be opened";
+  if (state.received)
+    return `${Math.floor((100 * state.received) / file.size)}% of ${sizeOf(file)}`;
+  if (wanted && state.received === undefined) return "Loading";
+  return tapped ? "Looking for a device that has it" : `Fetch ${sizeOf(file)}`;
+}
+
+function Blur({ hash }: { hash: string }) {
+  const canvas = useRef<HTMLCanvasElement>(null);
+  useLayoutEffect(() => {
+    if (!isBlurhashValid(hash).result) return;
+    const pixels = new ImageData(BLUR_SIDE, BLUR_SIDE);
+    pixels.data.set(decode(hash, BLUR_SIDE, BLUR_SIDE));
+    canvas.current!.getContext("2d")!.putImageData(pixels, 0, 0);
+  }, [hash]);
+  return <canvas ref={canvas} width={BLUR_SIDE} height={BLUR_SIDE} />;
+}
+
+/** Under the user's own file: how far that has come, which may be less far than its message. */
+export function FileMark(props: { session: Session; file: Attachment; eventId: string }) {
+  const { session, file, eventId } = props;
+  const unsent = session.files.unsent.value.get(file.hash);
+  const [told, setTold] = useState<Delivery>();
+  useEffect(
+    () => (unsent ? undefined : keepTrying(() => session.files.deliveryOf(eventId).then(setTold))),
+    [!unsent],
+  );
+  const where = unsent ?? told;
+  if (!where) return null;
+  const hasLeft = where === "left_this_device" || where === "reached_home";
+  return (
+    <p class={hasLeft ? "file-mark" : "file-mark stuck"}>
+      <Icon name={hasLeft ? "check" : "warning"} size={15} />
+      {typeof where === "object"
+        ? `File: only in this browser. ${where.refusal}`
+        : where === "only_in_this_browser"
+          ? "File: only in this browser"
+          : `File: ${whereItIs(where, session).toLowerCase()}`}
+    </p>
+  );
+}

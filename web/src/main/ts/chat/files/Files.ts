@@ -1,0 +1,148 @@
+import { gcm } from "@noble/ciphers/aes.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { signal } from "@preact/signals";
+import { HARBOR } from "../../common/api";
+import type { Delivery } from "../model/events";
+import { isFinal, notStored, pause, pauseAfter, type Request } from "../model/requests";
+import type { Table } from "../model/Table";
+import { hashOf } from "../roaming/drafts";
+import { type Attachment, blobName } from "./attachment";
+
+/** The quota is asked for first, but a host that is away must not keep the user from writing. */
+const QUOTA_PATIENCE_MILLIS = 2_000;
+/** Another tab may be about to write the message of a file that is younger. */
+const ORPHAN_MILLIS = 60_000;
+
+export interface Unsent {
+  hash: string;
+  encrypted: Uint8Array;
+  keptAt: number;
+  /** Set once a node has its message. */
+  eventId?: string;
+}
+
+/** Where a file is that this browser still answers for. A text is why its host will not take it. */
+export type Whereabouts = Delivery | "only_in_this_browser" | { refusal: string };
+
+/**
+ * The user's way to files. One that is sent stays on this browser's disk, and is given to whichever
+ * host lacks it, until a second node has it.
+ */
+export class Files {
+  /** By hash. */
+  readonly unsent = signal<ReadonlyMap<string, Whereabouts>>(new Map());
+  private round = 0;
+
+  /** @param isOutgoing whether the outbox has a message with this file */
+  constructor(
+    private readonly request: Request,
+    private readonly table: Table<Unsent>,
+    private readonly isOutgoing: (hash: string) => boolean,
+  ) {}
+
+  /** To be done before its message is written. Fails if it can be neither kept nor taken. */
+  async keep({ hash, size }: Attachment, encrypted: Uint8Array) {
+    const quota = this.request("POST", `${HARBOR}/files/quota`, { size });
+    await Promise.race([quota, pause(QUOTA_PATIENCE_MILLIS)]).catch((failure) => {
+      if (isFinal(failure)) throw failure;
+    });
+    await this.table.put([{ hash, encrypted, keptAt: Date.now() }]).catch(() => {
+      throw notStored();
+    });
+    this.note(hash, "only_in_this_browser");
+  }
+
+  async sentIn({ hash }: Attachment, eventId: string) {
+    for (const each of await this.table.all(hash)) await this.table.put([{ ...each, eventId }]);
+    void this.deliver();
+  }
+
+  /** For a file whose message is deleted. */
+  async forget(eventId: string) {
+    for (const each of await this.table.all()) if (each.eventId === eventId) await this.drop(each);
+    void this.deliver();
+  }
+
+  /** Goes on until all have left, or it is begun anew. */
+  async deliver() {
+    const round = ++this.round;
+    let left = await this.table.all().catch(() => []);
+    for (const { hash } of left)
+      this.note(hash, this.unsent.value.get(hash) ?? "only_in_this_browser");
+    for (let tries = 0; left.length > 0 && round === this.round; tries++) {
+      for (const each of left)
+        if (await this.advance(each).catch(() => false)) left = left.filter((one) => one !== each);
+      await pauseAfter(undefined, tries);
+    }
+  }
+
+  stop() {
+    this.round++;
+  }
+
+  async deliveryOf(eventId: string): Promise<Delivery | undefined> {
+    return (await this.request<{ delivery?: Delivery }>("GET", pathOf(eventId))).delivery;
+  }
+
+  /** Has the node fetch it. Gives the file, or else how many of its bytes the node has so far. */
+  async fetch(file: Attachment, bluetooth: boolean): Promise<Uint8Array<ArrayBuffer> | number> {
+    const path = `${HARBOR}/blobs/${blobName(file)}`;
+    const own = this.unsent.value.has(file.hash) ? (await this.table.all(file.hash))[0] : undefined;
+    if (!own) {
+      const { received } = await this.request<{ received: number }>("POST", path, { bluetooth });
+      if (received < file.size) return received;
+    }
+    const encrypted = own?.encrypted ?? (await this.request<Uint8Array>("GET", path));
+    // Whoever has the key could make another file that it opens.
+    if (!hashOf(encrypted).startsWith(file.hash)) throw new Error("The host gave another file.");
+    try {
+      return new Uint8Array(gcm(hexToBytes(file.key), new Uint8Array(12)).decrypt(encrypted));
+    } catch {
+      throw new Damaged();
+    }
+  }
+
+  /** Returns whether nothing more can be done for it in this round. */
+  private async advance(file: Unsent): Promise<boolean> {
+    const { hash, encrypted, eventId, keptAt } = file;
+    if (!eventId) {
+      if (!this.isOutgoing(hash) && Date.now() - keptAt > ORPHAN_MILLIS)
+        await this.dropOrphan(hash);
+      return true;
+    }
+    try {
+      const upload = () => this.request<{ delivery: Delivery }>("PUT", pathOf(eventId), encrypted);
+      const delivery = (await this.deliveryOf(eventId)) ?? (await upload()).delivery;
+      if (delivery === "only_on_this_device") this.note(hash, delivery);
+      else if (delivery) await this.drop(file);
+      return !this.unsent.value.has(hash);
+    } catch (failure) {
+      // A host that lacks the message will be given it.
+      if (!isFinal(failure) || failure.status === 404) return false;
+      this.note(hash, { refusal: failure.message });
+      return true;
+    }
+  }
+
+  /** Its message may have left the outbox since the table was read. */
+  private async dropOrphan(hash: string) {
+    for (const each of await this.table.all(hash)) if (!each.eventId) await this.drop(each);
+  }
+
+  private async drop({ hash }: Unsent) {
+    await this.table.remove(hash);
+    this.note(hash, undefined);
+  }
+
+  private note(hash: string, where: Whereabouts | undefined) {
+    const all = new Map(this.unsent.value);
+    if (where) all.set(hash, where);
+    else all.delete(hash);
+    this.unsent.value = all;
+  }
+}
+
+/** Its sender's key does not open it. */
+export class Damaged extends Error {}
+
+const pathOf = (eventId: string) => `${HARBOR}/files/${encodeURIComponent(eventId)}`;

@@ -1,0 +1,61 @@
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { lettersTooMany } from "../model/Draft";
+import { notStored } from "../model/requests";
+import type { Room } from "../model/Room";
+import { FormDialog, Mistake } from "../ui/FormDialog";
+import { toast } from "../ui/Toasts";
+import { isPicture } from "./attachment";
+import { sizeOf } from "./FileView";
+import { prepare, type Prepared } from "./prepare";
+import { blobOf, useAddress } from "./useFile";
+
+interface Props {
+  room: Room;
+  chosen: File;
+  onSent(): void;
+  onClose(): void;
+}
+
+/** Shows what is about to be sent, so that no slip of a paste sends anything. */
+export function SendFile({ room, chosen, onSent, onClose }: Props) {
+  const [ready, setReady] = useState<Prepared>();
+  useEffect(() => {
+    prepare(chosen).then(setReady, (failure) => {
+      const why = failure instanceof Mistake ? failure.message : "That file could not be read.";
+      toast(why, { danger: true });
+      onClose();
+    });
+  }, []);
+  const address = useAddress(
+    useMemo(() => ready && blobOf(ready.attachment, ready.plain), [ready]),
+  );
+  if (!ready) return null;
+  const { attachment, encrypted, isStripped } = ready;
+  const send = async (fields: Record<string, string>) => {
+    const caption = fields.caption!.trim();
+    if (lettersTooMany(caption) > 0) throw new Mistake("That caption is too long.");
+    const text = caption || attachment.name;
+    const file = { ...attachment, name: text === attachment.name ? "" : attachment.name };
+    const { replyTo } = room.draft.now.value;
+    await room.session.files.keep(file, encrypted);
+    if (!(await room.send({ kind: "post", text, replyTo, file }))) throw notStored();
+    if (replyTo) room.draft.cancel();
+    onSent();
+  };
+  const title = isPicture(attachment) ? "Send this picture?" : "Send this file?";
+  return (
+    <FormDialog title={title} verb="Send" onSubmit={send} onClose={onClose}>
+      {isPicture(attachment) && <img class="whole-picture" src={address} alt="" />}
+      <p class="quiet">
+        <bdi>{attachment.name}</bdi>, {sizeOf(attachment)}.{" "}
+        {isStripped
+          ? "Where and when it was taken has been removed."
+          : "It goes as it is, with any place or name that it records."}
+      </p>
+      <label class="field">
+        Caption
+        <input name="caption" dir="auto" autocomplete="off" />
+      </label>
+    </FormDialog>
+  );
+}
