@@ -115,6 +115,11 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>com.zerodeplibs</groupId>
+        <artifactId>zerodep-web-push-java</artifactId>
+        <version>2.1.5</version>
+      </dependency>
+      <dependency>
         <groupId>io.prometheus</groupId>
         <artifactId>prometheus-metrics-exposition-textformats</artifactId>
         <version>1.10.0</version>

@@ -12,6 +12,7 @@ import { finishLogouts, logOutEverywhere } from "./roaming/logouts";
 import { keepAppOffline } from "./roaming/offline";
 import { followRoaming, hostsFor, owedLogouts } from "./roaming/setup";
 import { Shell } from "./shell/Shell";
+import { followPush } from "./shell/webPush";
 import { holdPressedControls } from "./ui/presses";
 
 function sessionOf(login: Login): Session {
@@ -36,7 +37,9 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
     void session.run();
     void arrive(login, session.request, leaving.signal);
     const stopRoaming = session.hosts && followRoaming(session, session.hosts);
+    const stopPush = login.device && followPush(session, login.device);
     return () => {
+      stopPush?.();
       removeEventListener("storage", reload);
       leaving.abort();
       stopRoaming?.();

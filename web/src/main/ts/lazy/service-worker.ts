@@ -1,6 +1,8 @@
-/** Opens the app with no network. The copy is only for that: it may be a thief's, or a broken one. */
+/** Shows pushes, and opens the app with no network. The copy is only for that: it may be a thief's, or a broken one. */
 interface WorkerEvent extends Event {
   request: Request;
+  data: { json(): { title: string; body: string; tag: string; route: string; urgent: boolean } };
+  notification: Notification;
   waitUntil(work: Promise<unknown>): void;
   respondWith(response: Promise<Response>): void;
 }
@@ -14,6 +16,8 @@ const PATIENCE_MILLIS = 2_000;
 /** For so long after a failure the copy is served at once, so that a page is of one version. */
 const OFFLINE_MILLIS = 10_000;
 
+declare const registration: ServiceWorkerRegistration;
+declare const clients: { openWindow(url: string): Promise<unknown> };
 declare function skipWaiting(): Promise<void>;
 
 let failedAt = -Infinity;
@@ -54,6 +58,17 @@ on("fetch", (event) => {
   if (FILES.includes(url.pathname)) event.respondWith(fromHostOrCopy(url.pathname));
   else if (OTHER_FILE.test(url.pathname))
     event.respondWith(fetch(event.request, { cache: "reload" }));
+});
+
+on("push", (event) => {
+  const { title, body, tag, route, urgent } = event.data.json();
+  const options = { body, tag, data: route, renotify: true, requireInteraction: urgent };
+  event.waitUntil(registration.showNotification(title, { ...options, icon: "/icon.png" }));
+});
+
+on("notificationclick", (event) => {
+  event.notification.close();
+  event.waitUntil(clients.openWindow(`/${new URL(event.notification.data, origin).hash}`));
 });
 
 export {};

@@ -283,7 +283,8 @@ class TimelineTest {
         .isEqualTo("413 M_TOO_LARGE");
     assertThat(ana.trySend(room, "m.room.message", text("\\ud800")).error())
         .isEqualTo("400 M_BAD_JSON");
-    assertThat(ana.trySend(room, "m.room.message", "{'msgtype': 'm.location', 'body': 'a'}").error())
+    assertThat(
+            ana.trySend(room, "m.room.message", "{'msgtype': 'm.location', 'body': 'a'}").error())
         .isEqualTo("400 M_UNRECOGNIZED");
     assertThat(ana.trySend(room, "m.room.message", "{'msgtype': 'm.text'}").error())
         .isEqualTo("400 M_BAD_JSON");

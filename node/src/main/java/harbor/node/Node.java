@@ -1,16 +1,5 @@
 package harbor.node;
 
-import harbor.room.graph.Placed;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import harbor.node.media.Media;
-import harbor.node.media.BlobStore;
-import harbor.room.event.Device;
-import harbor.sync.link.Power;
 import harbor.node.store.StorageException;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
@@ -47,37 +36,10 @@ public final class Node implements AutoCloseable {
   private final Thread thread = new Thread(this::run, "harbor-node");
   private volatile Runnable onInput = () -> {};
   private volatile boolean running = true;
-  private final ExecutorService files = Executors.newSingleThreadExecutor();
-  private @Nullable Media media;
 
   /** The replica must use {@link Clock#SYSTEM}, and is this node's alone from {@link #start} on. */
   public Node(Replica replica) {
     this.replica = replica;
-  }
-
-  /** Before it starts, and before it is served. */
-  public void keepFilesIn(Path folder) throws IOException {
-    Device device = replica.device();
-    long cacheBytes = Replica.usualPower(device) == Power.MAINS ? 4L << 30 : 64L << 20;
-    BlobStore store = new BlobStore(folder, cacheBytes, Clock.SYSTEM::wallMillis);
-    // Asking for the channel sets its timers to the present.
-    Executor here = task -> tell(each -> each.sideChannel().timers.alarm(task).after(0));
-    Media opened =
-        new Media(
-            device, replica.sideChannel(), replica::history, store, files, here, new SecureRandom());
-    media = opened;
-    replica.listen(
-        new Listener() {
-          @Override
-          public void placed(Placed placed) {
-            opened.placed(placed);
-          }
-        });
-  }
-
-  /** Null unless it {@linkplain #keepFilesIn keeps files}. */
-  public @Nullable Media media() {
-    return media;
   }
 
   public void start() {
@@ -196,8 +158,6 @@ public final class Node implements AutoCloseable {
     tell(each -> {});
     try {
       thread.join();
-      files.shutdown();
-      var unused = files.awaitTermination(1, TimeUnit.MINUTES);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

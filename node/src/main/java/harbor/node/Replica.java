@@ -1,6 +1,5 @@
 package harbor.node;
 
-import harbor.sync.SideChannel;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
@@ -21,6 +20,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
+import harbor.sync.SideChannel;
 import harbor.sync.Sync;
 import harbor.sync.custody.Receipted;
 import harbor.sync.held.Holdings;

@@ -50,11 +50,12 @@ export function useAttach(room: Room, chosen: Signal<File[]>, onSent: () => void
           onClose={() => setAnchor(undefined)}
           items={[
             { label: "Picture or file", icon: "clip", onSelect: () => files.current!.click() },
-            !android && matchMedia("(pointer: coarse)").matches && {
-              label: "Take a photo",
-              icon: "camera",
-              onSelect: () => camera.current!.click(),
-            },
+            !android &&
+              matchMedia("(pointer: coarse)").matches && {
+                label: "Take a photo",
+                icon: "camera",
+                onSelect: () => camera.current!.click(),
+              },
             !isAnnouncements(room) && {
               label: "Poll",
               icon: "votes",

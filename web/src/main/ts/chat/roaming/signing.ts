@@ -18,7 +18,7 @@ export interface DeviceKey {
   seed: string;
 }
 
-type Purpose = "badge" | "desk" | "event" | "login";
+type Purpose = "push" | "badge" | "desk" | "event" | "login";
 
 export function statement(purpose: Purpose, venue: Uint8Array, content: Uint8Array): Uint8Array {
   return join(sized(`harbor/1/${purpose}`), venue, content);

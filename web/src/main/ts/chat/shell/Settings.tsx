@@ -13,6 +13,7 @@ import { Blocked } from "./Blocked";
 import { SHORTCUTS } from "./keys";
 import { interestOf, setInterest, systemPermission, type Interest } from "./notifications";
 import { Bar } from "../ui/Pane";
+import { canPush, pushState, renewPush } from "./webPush";
 import { StockPassword } from "./StockPassword";
 
 const INTERESTS: [Interest, string][] = [
@@ -87,7 +88,10 @@ function Profile({ session }: { session: Session }) {
 
 function Notifications({ session }: { session: Session }) {
   const permission = useSignal(systemPermission());
-  const ask = async () => (permission.value = await Notification.requestPermission());
+  const ask = async () => {
+    permission.value = await Notification.requestPermission();
+    renewPush();
+  };
   return (
     <fieldset class="card">
       <legend>Notify me of</legend>
@@ -97,7 +101,10 @@ function Notifications({ session }: { session: Session }) {
             type="radio"
             name="interest"
             defaultChecked={interest === interestOf(session)}
-            onChange={() => setInterest(session, interest)}
+            onChange={() => {
+              setInterest(session, interest);
+              renewPush();
+            }}
           />
           {label}
         </label>
@@ -114,8 +121,23 @@ function Notifications({ session }: { session: Session }) {
           </p>
         )
       )}
+      {session.hosts && <p class="quiet">{aboutLockedScreens()}</p>}
     </fieldset>
   );
+}
+
+function aboutLockedScreens(): string {
+  const state = pushState.value;
+  if (location.protocol !== "https:")
+    return "A locked phone is told nothing, since this address has no HTTPS.";
+  if (!canPush())
+    return "A locked phone is told nothing in this browser. On an iPhone with iOS 16.4 or later, tap Share and Add to Home Screen, and sign in there.";
+  if (typeof state === "object") return `A locked phone is told nothing. ${state.refusal}`;
+  return {
+    off: "A locked phone is told nothing while notifications are off.",
+    waiting: "A locked phone is told nothing yet. Setting that up needs the internet.",
+    on: "A locked phone is told of announcements, mentions and private messages, but only while both it and the venue have the internet.",
+  }[state];
 }
 
 function Keys() {

@@ -1,12 +1,12 @@
 package harbor.android.notice;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.session.AccountData;
 import harbor.android.Preferences;
 import harbor.android.notice.MessageNotices.Importance;
 import harbor.matrix.account.IgnoreList;
 import harbor.matrix.account.Mentions;
 import harbor.matrix.account.UrgentAnnouncement;
+import harbor.matrix.session.AccountData;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Names;
 import harbor.matrix.view.Person;

@@ -1,10 +1,10 @@
 package harbor.cli.backup;
 
-import harbor.node.media.BlobStore;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.folder.Scratch;
 import harbor.node.folder.Snapshot;
+import harbor.node.media.BlobStore;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import java.io.BufferedInputStream;
@@ -24,8 +24,9 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
- * A node's keys, store and files in one zip file. The store is checked, row by row, both when the file is
- * made and when it is unpacked: a backup that cannot be restored must fail on the day it is made.
+ * A node's keys, store and files in one zip file. The store is checked, row by row, both when the
+ * file is made and when it is unpacked: a backup that cannot be restored must fail on the day it is
+ * made.
  */
 final class Backup {
   private Backup() {}

@@ -1,5 +1,7 @@
 package harbor.cli.role;
 
+import harbor.cli.push.WebPush;
+import harbor.matrix.http.Routes;
 import harbor.node.folder.DataFolder;
 import harbor.node.link.internet.HomeListener;
 import harbor.node.postgres.DatabaseUrl;
@@ -12,6 +14,8 @@ import harbor.room.identity.Role;
 import harbor.web.assembly.Assembly;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -52,6 +56,22 @@ public final class HomeCommand extends ServerCommand {
         "Further servers with a copy of DATA/keys stand by."
       })
   @Nullable DatabaseUrl database;
+
+  // Lets a browser that is not Chrome, Firefox, Safari or Edge be told while it is closed. It is
+  // off
+  // because clients can make the server call any path of such an origin. See journal/web-push.md.
+  @Option(
+      names = "--push-service",
+      paramLabel = "URL",
+      description = "The origin of a Web Push service to trust besides the browser makers' own.")
+  List<URI> pushServices = new ArrayList<>();
+
+  @Override
+  Consumer<Routes> ownPages(Assembly assembly) throws IOException {
+    WebPush push = new WebPush(assembly.device(), assembly.node(), pushServices);
+    assembly.onClose(push::close);
+    return push::addTo;
+  }
 
   @Override
   void run(Launch launch) throws Exception {

@@ -238,12 +238,18 @@ abstract class RoleCommand implements Callable<Integer> {
     }
     Consumer<Routes> pages =
         isServer() ? new Metrics(assembly.monitor(), folder)::addTo : routes -> {};
+    pages = pages.andThen(ownPages(assembly));
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
     assembly.setOtherHosts(otherHosts());
     int port =
         assembly.serve(asked, launch.https(), password, pages.andThen(offers(assembly))).getPort();
     return (launch.https() == null ? "http://" : "https://")
         + Network.name(new InetSocketAddress(apiHost(), port));
+  }
+
+  /** What only this role serves. */
+  Consumer<Routes> ownPages(Assembly assembly) throws IOException {
+    return routes -> {};
   }
 
   /** It names the password's file, because output ends up in logs. */

@@ -119,10 +119,14 @@ class FilesIT extends BrowserTest {
         "PUT",
         "rooms/" + id + "/send/m.room.message/1",
         Map.of(
-            "msgtype", "m.image",
-            "body", "trap.svg",
-            "url", uploaded.path("content_uri").asText(),
-            "info", Map.of("mimetype", "image/svg+xml")));
+            "msgtype",
+            "m.image",
+            "body",
+            "trap.svg",
+            "url",
+            uploaded.path("content_uri").asText(),
+            "info",
+            Map.of("mimetype", "image/svg+xml")));
     ben.tab().button("Fetch 1 kB").click();
     assertThat(save(ben)).isEqualTo(page);
     assertThat(ben.timeline().locator("img")).hasCount(0);
@@ -175,7 +179,8 @@ class FilesIT extends BrowserTest {
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + host.apiPort() + path))
             .header("Authorization", "Bearer " + host.node().password());
     if (body != null) request.POST(HttpRequest.BodyPublishers.ofByteArray(body));
-    return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    return HttpClient.newHttpClient()
+        .send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
   }
 
   /** As from a camera: large, grainy, and with a place in its metadata. */

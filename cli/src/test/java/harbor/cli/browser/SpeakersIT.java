@@ -105,7 +105,9 @@ class SpeakersIT extends BrowserTest {
 
     ben.tab().awaitNotice("in the hall");
     org.assertj.core.api.Assertions.assertThat(ben.page().locator(".toast").allTextContents())
-        .singleElement().asString().contains("in the hall");
+        .singleElement()
+        .asString()
+        .contains("in the hall");
     assertThat(ben.page()).hasTitle("(1) Harbor");
   }
 }

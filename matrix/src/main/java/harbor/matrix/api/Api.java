@@ -1,6 +1,5 @@
 package harbor.matrix.api;
 
-import harbor.node.media.Media;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import harbor.node.Answer;
 import harbor.node.Clock;
 import harbor.node.Node;
 import harbor.node.Request;
+import harbor.node.media.Media;
 import harbor.room.event.RoomEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -23,7 +23,9 @@ import java.util.concurrent.Semaphore;
 
 /** Matrix's media API, and the same files still encrypted, for the app. See docs/files.md. */
 final class MediaApi {
-  /** In a message's content: its sender uploads the file afterwards, so that the preview is quick. */
+  /**
+   * In a message's content: its sender uploads the file afterwards, so that the preview is quick.
+   */
   private static final String UPLOAD_FOLLOWS = "chat.harbor.upload_follows";
 
   private static final String AUTHENTICATED = "/_matrix/client/v1/media";
@@ -41,7 +43,9 @@ final class MediaApi {
 
   private final Media media;
 
-  /** Older clients download with no token. So many of their requests may be searched for at once. */
+  /**
+   * Older clients download with no token. So many of their requests may be searched for at once.
+   */
   private final Semaphore anonymousSearches = new Semaphore(16);
 
   MediaApi(Media media) {
@@ -181,7 +185,8 @@ final class MediaApi {
   private CompletableFuture<byte[]> read(BlobId blob) {
     return media
         .read(blob)
-        .thenApply(bytes -> bytes.orElseThrow(() -> MatrixError.notFound("That file is not here.")));
+        .thenApply(
+            bytes -> bytes.orElseThrow(() -> MatrixError.notFound("That file is not here.")));
   }
 
   private static Document document(byte[] bytes) {

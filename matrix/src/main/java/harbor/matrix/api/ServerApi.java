@@ -23,7 +23,9 @@ final class ServerApi {
   static JsonNode versions() {
     ObjectNode json = Json.object();
     json.putArray("versions").add("r0.6.1").add("v1.1").add("v1.2").add("v1.3").add("v1.4");
-    json.putObject("unstable_features").put("chat.harbor", true).put("org.matrix.msc3916.stable", true);
+    json.putObject("unstable_features")
+        .put("chat.harbor", true)
+        .put("org.matrix.msc3916.stable", true);
     return json;
   }
 

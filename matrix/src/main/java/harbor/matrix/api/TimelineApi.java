@@ -1,6 +1,5 @@
 package harbor.matrix.api;
 
-import harbor.room.event.Attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,6 +26,7 @@ import harbor.node.Replica;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Attachment;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;

@@ -1,8 +1,9 @@
 package harbor.matrix.http;
 
-import java.util.regex.Pattern;
 import harbor.room.event.BlobId;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.regex.Pattern;
+
 /**
  * What strangers may cost.
  *
@@ -45,7 +46,8 @@ public record HttpLimits(
   private static final long FILES_MAX = Long.getLong("harbor.files", 16_384);
 
   private static final Pattern UPLOAD =
-      Pattern.compile("/_matrix/(media/(r0|v3)/upload|client/unstable/chat\\.harbor/files/(\\$|%24))");
+      Pattern.compile(
+          "/_matrix/(media/(r0|v3)/upload|client/unstable/chat\\.harbor/files/(\\$|%24))");
 
   /** Only a file may be larger than {@link #BODY_BYTES_MAX}. */
   static int bodyBytesMax(HttpRequest head) {

@@ -1,12 +1,12 @@
 package harbor.matrix.json;
 
-import harbor.room.event.Attachment;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.Relations;
 import harbor.matrix.view.StateKey;
 import harbor.room.Action;
+import harbor.room.event.Attachment;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;

@@ -1,6 +1,5 @@
 package harbor.matrix.json;
 
-import harbor.room.event.Attachment;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,6 +11,7 @@ import harbor.matrix.view.Person;
 import harbor.matrix.view.Relations;
 import harbor.matrix.view.StateKey;
 import harbor.room.Entry;
+import harbor.room.event.Attachment;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;

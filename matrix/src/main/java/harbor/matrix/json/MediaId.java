@@ -11,7 +11,9 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.util.encoders.Hex;
 
-/** What follows {@code mxc://harbor/}: a blob's name and its key. Whoever has it can read the file. */
+/**
+ * What follows {@code mxc://harbor/}: a blob's name and its key. Whoever has it can read the file.
+ */
 public record MediaId(BlobId blob, String key) {
   private static final String PREFIX = "mxc://harbor/";
   private static final SecureRandom RANDOM = new SecureRandom();

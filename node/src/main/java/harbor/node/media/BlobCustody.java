@@ -1,18 +1,16 @@
 package harbor.node.media;
 
-import java.util.function.Supplier;
-import harbor.room.History;
-import harbor.room.graph.Placed;
-import harbor.room.identity.DeviceId;
 import harbor.node.media.BlobMessage.Kept;
 import harbor.node.media.BlobMessage.Offer;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.store.Delivery;
+import harbor.room.History;
 import harbor.room.event.BlobId;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
-import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Lane;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +109,8 @@ final class BlobCustody {
     Pin pin = store.pinOf(kept.message());
     if (pin == null) return;
     for (Enrolment keeper : trustedEnrolments(from.device)) {
-      Pin further = new Pin(pin.blob(), pin.message(), isHome() ? atHome(keeper) : deliveryAt(keeper));
+      Pin further =
+          new Pin(pin.blob(), pin.message(), isHome() ? atHome(keeper) : deliveryAt(keeper));
       if (further.delivery().compareTo(pin.delivery()) > 0
           && keeper.deviceKey().verifies(statement(pin.message()), kept.signature()))
         disk.write(() -> store.pin(further), this::changed);

@@ -1,9 +1,5 @@
 package harbor.node.media;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.Collections;
-import java.util.function.LongSupplier;
 import harbor.node.folder.PrivateFiles;
 import harbor.node.store.Delivery;
 import harbor.room.event.BlobId;
@@ -15,11 +11,15 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +159,8 @@ public final class BlobStore {
   /** Null if it is not here. A damaged copy is dropped, so that a good one can be fetched. */
   byte @Nullable [] readChecked(BlobId blob) throws IOException {
     if (!has(blob)) return null;
-    byte[] bytes = pathOf(blob).toFile().length() == blob.size() ? read(blob, 0, blob.size()) : null;
+    byte[] bytes =
+        pathOf(blob).toFile().length() == blob.size() ? read(blob, 0, blob.size()) : null;
     if (bytes != null && BlobId.of(bytes).equals(blob)) return bytes;
     for (Pin pin : pins()) if (pin.blob().equals(blob)) unpin(pin.message());
     synchronized (this) {
@@ -173,8 +174,7 @@ public final class BlobStore {
   BlobId put(byte[] bytes) throws IOException {
     BlobId blob = BlobId.of(bytes);
     if (has(blob)) return blob;
-    if (!fitsOnDisk(blob))
-      throw new Full("This device has no room for more files.");
+    if (!fitsOnDisk(blob)) throw new Full("This device has no room for more files.");
     PrivateFiles.write(pathOf(blob), bytes);
     synchronized (this) {
       cache.put(blob, wallMillis.getAsLong());

@@ -1,7 +1,5 @@
 package harbor.node.media;
 
-import java.util.function.Supplier;
-import harbor.room.History;
 import harbor.node.media.BlobMessage.Data;
 import harbor.node.media.BlobMessage.Get;
 import harbor.node.media.BlobMessage.Have;
@@ -11,10 +9,9 @@ import harbor.node.media.BlobMessage.Seek;
 import harbor.node.media.BlobStore.Pin;
 import harbor.node.media.RouteDiscovery.Route;
 import harbor.node.store.Delivery;
+import harbor.room.History;
 import harbor.room.event.BlobId;
 import harbor.room.event.Device;
-import harbor.room.event.Enrolment;
-import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
@@ -30,6 +27,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's pictures and files, as docs/files.md describes them. Any thread may call this. */
@@ -68,17 +66,23 @@ public final class Media {
     this.uploads = new Uploads(timers, store, blob -> store.has(blob) ? null : downloads.get(blob));
     this.custody =
         new BlobCustody(
-            device, channel, history, store, disk, random, (id, from) -> fetch(id, new Route(from, 0)));
+            device,
+            channel,
+            history,
+            store,
+            disk,
+            random,
+            (id, from) -> fetch(id, new Route(from, 0)));
     channel.receiveWith(this::heard);
   }
 
   /** Pins what was uploaded ahead of its message. Only on the node's thread. */
-      public void placed(Placed placed) {
-        BlobId blob = BlobId.in(placed.event());
-        if (blob == null || !store.has(blob)) return;
-        if (!custody.isServer() && !placed.id().author().equals(self.user())) return;
-        Pin pin = new Pin(blob, placed.id(), Delivery.ONLY_ON_THIS_DEVICE);
-        disk.write(() -> store.pin(pin), custody::changed);
+  public void placed(Placed placed) {
+    BlobId blob = BlobId.in(placed.event());
+    if (blob == null || !store.has(blob)) return;
+    if (!custody.isServer() && !placed.id().author().equals(self.user())) return;
+    Pin pin = new Pin(blob, placed.id(), Delivery.ONLY_ON_THIS_DEVICE);
+    disk.write(() -> store.pin(pin), custody::changed);
   }
 
   /**

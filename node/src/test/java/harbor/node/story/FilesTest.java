@@ -192,7 +192,10 @@ class FilesTest {
       case 0 -> blob.write(out).u8(random.nextInt(256)).bool(true);
       case 1 -> blob.write(out).u8(random.nextInt(256));
       case 2 -> blob.write(out).varint(1).varint(numbers[0]).varint(numbers[1]);
-      case 3 -> out.fixed(4, Integer.toUnsignedLong(blob.hash().hint())).varint(numbers[0]).bytes(draw(32));
+      case 3 ->
+          out.fixed(4, Integer.toUnsignedLong(blob.hash().hint()))
+              .varint(numbers[0])
+              .bytes(draw(32));
       default -> out.bytes(draw(20 + 32 * random.nextInt(3)));
     }
     return out.toBytes();
@@ -264,7 +267,13 @@ class FilesTest {
       media.put(
           peer,
           new Media(
-              peer.device, replica.sideChannel(), replica::history, store, Runnable::run, node, new Random(1)));
+              peer.device,
+              replica.sideChannel(),
+              replica::history,
+              store,
+              Runnable::run,
+              node,
+              new Random(1)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

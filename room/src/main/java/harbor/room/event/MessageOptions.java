@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param mentions ascending
  */
 public record MessageOptions(
-    Type type, @Nullable EventId thread, List<UserId> mentions, boolean mentionsRoom, @Nullable Attachment attachment) {
+    Type type,
+    @Nullable EventId thread,
+    List<UserId> mentions,
+    boolean mentionsRoom,
+    @Nullable Attachment attachment) {
   public static final int MENTIONS_MAX = 32;
   public static final MessageOptions PLAIN = new MessageOptions(Type.TEXT, null, List.of(), false);
 

@@ -9,7 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The body of a sealed post: the name of its file if it has one, a marker, which of its {@code after} is its key share, and ciphertext. */
+/**
+ * The body of a sealed post: the name of its file if it has one, a marker, which of its {@code
+ * after} is its key share, and ciphertext.
+ */
 final class SealedBody {
   /** No UTF-8 text begins with this byte. */
   private static final int MARKER = 0xfe;

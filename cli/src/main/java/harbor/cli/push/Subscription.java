@@ -1,0 +1,51 @@
+package harbor.cli.push;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.zerodeplibs.webpush.UserAgentMessageEncryptionKeyInfo;
+import harbor.matrix.http.Fields;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Ids;
+import harbor.room.event.EventId;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
+import java.net.URI;
+
+/** Where one browser is reached, and what its user wants to be told. */
+record Subscription(DeviceId device, Fields settings) {
+  /** Throws unless all of it can be used. */
+  void check() {
+    settings.texts("muted");
+    settings.texts("blocked");
+    if (!origin().matches("https://[\\w.:-]{1,260}") || endpoint().isEmpty())
+      throw MatrixError.invalid("Only a page with HTTPS can subscribe.");
+    try {
+      var unused = URI.create(endpoint());
+      var unusedKeys = keys();
+    } catch (RuntimeException nonsense) {
+      throw MatrixError.invalid("That is not a subscription to Web Push.");
+    }
+  }
+
+  String endpoint() {
+    return settings.text("endpoint");
+  }
+
+  /** The venue's page, which is whom a push service would contact. */
+  String origin() {
+    return settings.text("origin");
+  }
+
+  UserAgentMessageEncryptionKeyInfo keys() {
+    Fields keys = settings.object("keys");
+    return UserAgentMessageEncryptionKeyInfo.of(keys.text("p256dh"), keys.text("auth"));
+  }
+
+  boolean wants(EventId room, UserId sender) {
+    return !settings.texts("muted").contains(Ids.room(room))
+        && !settings.texts("blocked").contains(Ids.user(sender));
+  }
+
+  JsonNode json() {
+    return settings.copy();
+  }
+}
