@@ -6,6 +6,7 @@ import harbor.matrix.http.HttpServer;
 import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.node.Node;
+import harbor.node.media.Media;
 import harbor.node.monitor.Reading;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -42,6 +43,7 @@ public final class MatrixServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SslContext https,
       Node node,
+      @Nullable Media media,
       String password,
       BiConsumer<Routes, Sessions> pages,
       EventLoopGroup loops)
@@ -50,6 +52,7 @@ public final class MatrixServer implements AutoCloseable {
     Routes routes =
         Api.routes(
             node,
+            media,
             sessions,
             (millis, task) -> {
               var unused = loops.schedule(task, millis, TimeUnit.MILLISECONDS);

@@ -72,7 +72,8 @@ final class Phone implements AutoCloseable {
     agoMillis.set(0);
     try {
       InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-      server = MatrixServer.start(loopback, null, node, PASSWORD, (routes, sessions) -> {}, loops);
+      server =
+          MatrixServer.start(loopback, null, node, null, PASSWORD, (routes, sessions) -> {}, loops);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -29,11 +29,12 @@ export function followPush(session: Session, device: DeviceKey): () => void {
   const stop = effect(() => {
     void [changes.value, session.ready.value];
     const choices = {
+      urgent_only: interestOf(session) === "nothing",
       muted: session.muted.value,
       blocked: session.blocked.all().map(([user]) => user),
     };
     const renew = async () => {
-      const wanted = systemPermission() === "granted" && interestOf(session) !== "nothing";
+      const wanted = systemPermission() === "granted";
       try {
         await (wanted && !session.isStopped ? subscribe(session, device, choices) : unsubscribe());
         pushState.value = wanted ? "on" : "off";

@@ -107,7 +107,7 @@ public final class Vault implements Closeable {
       if (!hasRunBefore) PrivateFiles.write(folder.resolve(USED), new byte[0]);
       OrderFile marks = new OrderFile(folder.resolve(ORDER));
       Assembly assembly = new Assembly(device, hasRunBefore, opened, marks, Clock.SYSTEM);
-      assembly.node().keepFilesIn(storeFolder().resolve("files"));
+      assembly.keepFilesIn(storeFolder().resolve("files"));
       tenure = opened;
       return assembly;
     } catch (IOException | RuntimeException e) {

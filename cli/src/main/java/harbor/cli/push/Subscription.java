@@ -14,6 +14,7 @@ import java.net.URI;
 record Subscription(DeviceId device, Fields settings) {
   /** Throws unless all of it can be used. */
   void check() {
+    settings.flag("urgent_only");
     settings.texts("muted");
     settings.texts("blocked");
     if (!origin().matches("https://[\\w.:-]{1,260}") || endpoint().isEmpty())
@@ -41,7 +42,7 @@ record Subscription(DeviceId device, Fields settings) {
   }
 
   boolean wants(EventId room, UserId sender) {
-    return !settings.texts("muted").contains(Ids.room(room))
+    return !settings.flag("urgent_only") && !settings.texts("muted").contains(Ids.room(room))
         && !settings.texts("blocked").contains(Ids.user(sender));
   }
 

@@ -181,7 +181,7 @@ abstract class RoleCommand implements Callable<Integer> {
             tenure,
             launch.folder().orderMarks(),
             Clock.skewed(skewMillis))) {
-      assembly.node().keepFilesIn(data.resolve(DataFolder.FILES));
+      assembly.keepFilesIn(data.resolve(DataFolder.FILES));
       List<String> facts = new ArrayList<>();
       facts.add("Matrix API on " + openApi(assembly, launch));
       openLinks(assembly, facts::add);

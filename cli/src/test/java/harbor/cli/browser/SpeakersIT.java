@@ -24,7 +24,7 @@ class SpeakersIT extends BrowserTest {
     ben = arrive(startRoamingHosts(SmallVenue.GATEWAY).get(0), "u4");
     room = phone.createRoom("Talk");
     speaker = Chat.open(signIn(phone), room);
-    ben.tab().find(LINK, "Browse rooms").click();
+    ben.page().evaluate("() => { location.hash = '#/browse' }");
     ben.tab().button("Join Talk").click();
     assertThat(ben.page().locator("main h1")).hasText("Talk");
   }
@@ -94,7 +94,7 @@ class SpeakersIT extends BrowserTest {
     ben.tab().find(LINK, "Members").click();
     ben.tab().button("Mute").click();
     ben.tab().audit("muted");
-    ben.tab().find(LINK, "Browse rooms").click();
+    ben.page().evaluate("() => { location.hash = '#/' }");
     ben.page().reload();
     assertThat(ben.tab().find(IMG, "Muted")).isVisible();
     phone.node().join(venue.room);

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The table of endpoints. None is reached without a session, but for those added as open. */
 public final class Api {
@@ -51,7 +52,8 @@ public final class Api {
     this.signing = new SigningApi(reads.node);
   }
 
-  public static Routes routes(Node node, Sessions sessions, FairScheduler.Timer timer) {
+  public static Routes routes(
+      Node node, @Nullable Media media, Sessions sessions, FairScheduler.Timer timer) {
     ReadCache cache = ReadCache.of(node, IgnoreList::of);
     ReadThrottle throttle = new ReadThrottle(sessions::userCount);
     Api api =
@@ -81,13 +83,12 @@ public final class Api {
     new MembershipApi(changes).addTo(api);
     GapApi gaps = new GapApi(timer);
     gaps.addTo(api);
-    TimelineApi.addTo(api, syncs, gaps, new LoadShedder(delay, Clock.SYSTEM));
+    TimelineApi.addTo(api, media, syncs, gaps, new LoadShedder(delay, Clock.SYSTEM));
     new RelationsApi(syncs).addTo(api);
     new StateApi(changes, syncs).addTo(api);
     new RestoreApi(node).addTo(api);
     new SearchApi().addTo(api);
     AlertsApi.addTo(api);
-    Media media = node.media();
     if (media != null) new MediaApi(media).addTo(api);
     return api.routes;
   }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Matrix's media API, and the same files still encrypted, for the app. See docs/files.md. */
 final class MediaApi {
@@ -77,8 +78,7 @@ final class MediaApi {
   }
 
   /** Refuses a message whose file could not be kept. */
-  static void requireRoomFor(Attachment file, Exchange exchange) {
-    Media media = exchange.node().media();
+  static void requireRoomFor(Attachment file, @Nullable Media media, Exchange exchange) {
     if (media == null) throw MatrixError.unsupported("This node keeps no files.");
     if (exchange.call().body().flag(UPLOAD_FOLLOWS)) return;
     if (!media.store.has(file.blob()))

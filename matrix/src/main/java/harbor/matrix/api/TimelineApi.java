@@ -23,6 +23,7 @@ import harbor.matrix.view.RoomView;
 import harbor.matrix.view.StateKey;
 import harbor.node.Gap;
 import harbor.node.Replica;
+import harbor.node.media.Media;
 import harbor.room.Action;
 import harbor.room.Refused;
 import harbor.room.Room;
@@ -48,21 +49,23 @@ final class TimelineApi {
 
   private TimelineApi() {}
 
-  static void addTo(Api api, Syncs syncs, GapApi gaps, LoadShedder shedder) {
-    api.add("PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, shedder));
+  static void addTo(Api api, @Nullable Media media, Syncs syncs, GapApi gaps, LoadShedder shedder) {
+    api.add(
+        "PUT", "/rooms/:room/send/:type/:transaction", exchange -> send(exchange, media, shedder));
     api.add("PUT", "/rooms/:room/redact/:event/:transaction", TimelineApi::redact);
     api.add("GET", "/rooms/:room/messages", exchange -> messages(exchange, syncs, gaps));
     api.add("GET", "/rooms/:room/event/:event", TimelineApi::event);
     api.add("GET", "/rooms/:room/context/:event", TimelineApi::context);
   }
 
-  private static CompletableFuture<JsonNode> send(Exchange exchange, LoadShedder shedder) {
+  private static CompletableFuture<JsonNode> send(
+      Exchange exchange, @Nullable Media media, LoadShedder shedder) {
     Session session = exchange.session();
     shedder.admit(session.user(), session.device().enrolment().badge().role());
     String type = exchange.call().path("type");
     Action action = Actions.ofTalk(type, exchange.call().body());
     Attachment file = action instanceof Action.Post post ? post.options().attachment() : null;
-    if (file != null) MediaApi.requireRoomFor(file, exchange);
+    if (file != null) MediaApi.requireRoomFor(file, media, exchange);
     EventId root = action instanceof Action.Post post ? post.options().thread() : null;
     if (root == null) return submitOnce(exchange, type, action);
     return exchange

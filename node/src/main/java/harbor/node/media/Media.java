@@ -1,5 +1,9 @@
 package harbor.node.media;
 
+import harbor.node.Clock;
+import harbor.node.Listener;
+import harbor.node.Node;
+import harbor.node.Replica;
 import harbor.node.media.BlobMessage.Data;
 import harbor.node.media.BlobMessage.Get;
 import harbor.node.media.BlobMessage.Have;
@@ -18,7 +22,11 @@ import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.link.Power;
 import harbor.sync.time.Timers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +39,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's pictures and files, as docs/files.md describes them. Any thread may call this. */
-public final class Media {
+public final class Media implements Listener {
   private static final int DOWNLOADS_MAX = 1_024;
   private static final long DOWNLOAD_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
 
@@ -76,7 +84,29 @@ public final class Media {
     channel.receiveWith(this::heard);
   }
 
+  /** To be called before the node starts. */
+  public static Media open(Path folder, Node node, Replica replica, Executor writer)
+      throws IOException {
+    Device device = replica.device();
+    long cacheBytes = Replica.usualPower(device) == Power.MAINS ? 4L << 30 : 64L << 20;
+    BlobStore store = new BlobStore(folder, cacheBytes, Clock.SYSTEM::wallMillis);
+    // Asking for the channel sets its timers to the present.
+    Executor there = task -> node.tell(each -> each.sideChannel().timers.alarm(task).after(0));
+    Media media =
+        new Media(
+            device,
+            replica.sideChannel(),
+            replica::history,
+            store,
+            writer,
+            there,
+            new SecureRandom());
+    replica.listen(media);
+    return media;
+  }
+
   /** Pins what was uploaded ahead of its message. Only on the node's thread. */
+  @Override
   public void placed(Placed placed) {
     BlobId blob = BlobId.in(placed.event());
     if (blob == null || !store.has(blob)) return;

@@ -12,6 +12,7 @@ import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.node.link.internet.HomeDialler;
 import harbor.node.link.lan.LocalNetwork;
+import harbor.node.media.Media;
 import harbor.node.monitor.Monitor;
 import harbor.node.store.Tenure;
 import harbor.room.event.Device;
@@ -28,10 +29,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +61,7 @@ public final class Assembly implements AutoCloseable {
   private List<URI> otherHosts = List.of();
   private final List<Runnable> closes = new ArrayList<>();
   private @Nullable MatrixServer api;
+  private @Nullable Media media;
 
   /** For a node that is never started again: its order marks are kept in memory. */
   public Assembly(Device device, boolean hasRunBefore, Tenure tenure, Clock clock) {
@@ -135,6 +140,13 @@ public final class Assembly implements AutoCloseable {
     return dialler;
   }
 
+  /** To be said before {@link #serve}. Without it the node takes no pictures or files. */
+  public void keepFilesIn(Path folder) throws IOException {
+    EventExecutor writer = new DefaultEventExecutor(new DefaultThreadFactory("harbor-files", true));
+    onClose(() -> writer.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly());
+    media = Media.open(folder, node, replica, writer);
+  }
+
   /** Where the app goes on if this node fails. To be said before {@link #serve}. */
   public void setOtherHosts(List<URI> hosts) {
     otherHosts = List.copyOf(hosts);
@@ -171,7 +183,7 @@ public final class Assembly implements AutoCloseable {
         };
     try {
       EventLoopGroup loops = isServer ? openClientLoops() : network.loop();
-      api = MatrixServer.start(address, https, node, password, pages, loops);
+      api = MatrixServer.start(address, https, node, media, password, pages, loops);
     } catch (IOException e) {
       throw Network.cannotListen(address, e);
     }

@@ -58,6 +58,7 @@ class HealthTest implements Clock {
             new InetSocketAddress(HERE, 0),
             null,
             node,
+            null,
             "a long enough password",
             (routes, sessions) -> health.addTo(routes),
             network.loop());
