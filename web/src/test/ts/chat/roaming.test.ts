@@ -29,7 +29,8 @@ function venue(context: TestContext) {
     if (url.includes("/sync?")) return new Response(gateway.heartbeats(request.signal));
     const hasToken = "Authorization" in request.headers;
     const [status, json] = gateway.answer(url, hasToken, JSON.parse(request.body ?? "{}"));
-    return { ok: status === 200, status, json: async () => json };
+    const arrayBuffer = async () => new TextEncoder().encode(JSON.stringify(json));
+    return { ok: status === 200, status, headers: new Map(), arrayBuffer };
   });
   const shelf = new Shelf(memoryStorage(), "");
   const log = { events: memoryTable<LogRecord>("name"), needs: memoryTable<Need>("key") };

@@ -42,7 +42,8 @@ record Subscription(DeviceId device, Fields settings) {
   }
 
   boolean wants(EventId room, UserId sender) {
-    return !settings.flag("urgent_only") && !settings.texts("muted").contains(Ids.room(room))
+    return !settings.flag("urgent_only")
+        && !settings.texts("muted").contains(Ids.room(room))
         && !settings.texts("blocked").contains(Ids.user(sender));
   }
 

@@ -105,7 +105,7 @@ final class Download {
     if (!from.device.equals(route.next().device)) return;
     long end = (long) data.firstBlock() * BLOCK_BYTES + data.bytes().length;
     if (end > blob.size() || (end % BLOCK_BYTES != 0 && end != blob.size())) return;
-    if (end > blocks.nextClearBit(0) * BLOCK_BYTES + 2L * WINDOW_BYTES_MAX) return;
+    if (end > (long) blocks.nextClearBit(0) * BLOCK_BYTES + 2L * WINDOW_BYTES_MAX) return;
     int endBlock = BlobMessage.blockCount((int) end);
     if (blocks.nextClearBit(data.firstBlock()) >= endBlock) return;
     if (end > bytes.length) bytes = Arrays.copyOf(bytes, (int) Math.min(blob.size(), 2 * end));

@@ -52,7 +52,7 @@ public final class Media implements Listener {
   private final Uploads uploads;
   private final BlobCustody custody;
   private final Map<BlobId, Download> downloads = new LinkedHashMap<>();
-  private final Map<BlobId, List<CompletableFuture<Integer>>> waiters = new LinkedHashMap<>();
+  private final Map<BlobId, List<Runnable>> waiters = new LinkedHashMap<>();
 
   /**
    * @param writer one thread, which may block
@@ -154,11 +154,12 @@ public final class Media implements Listener {
     }
     Download download = downloadOf(blob, 1);
     if (download != null) download.seek(overBluetooth);
-    List<CompletableFuture<Integer>> all = waiters.computeIfAbsent(blob, id -> new ArrayList<>());
-    all.add(received);
+    List<Runnable> all = waiters.computeIfAbsent(blob, id -> new ArrayList<>());
+    Runnable whole = () -> received.complete(blob.size());
+    all.add(whole);
     Runnable timeOut =
         () -> {
-          if (all.remove(received) && all.isEmpty()) waiters.remove(blob);
+          if (all.remove(whole) && all.isEmpty()) waiters.remove(blob);
           Download now = downloads.get(blob);
           int blocks = now == null ? 0 : now.blocks.cardinality();
           received.complete(Math.min(blob.size() - 1, blocks * BlobMessage.BLOCK_BYTES));
@@ -224,8 +225,7 @@ public final class Media implements Listener {
   private void stored(BlobId blob) {
     Download overtaken = downloads.remove(blob);
     if (overtaken != null) overtaken.cancel();
-    for (CompletableFuture<Integer> each : waiters.getOrDefault(blob, List.of()))
-      each.complete(blob.size());
+    waiters.getOrDefault(blob, List.of()).forEach(Runnable::run);
     discovery.stored(blob);
     uploads.wake();
     custody.stored(blob);

@@ -1,0 +1,31 @@
+# Pictures and files
+
+**The problem.** A photo is a thousand times a message. It must not enter the history, whose every byte may cross Bluetooth, yet it has to be private where its message is, be erased with it, count against a quota, and arrive with the internet down.
+
+## What names a file
+
+| Option | Why not |
+| --- | --- |
+| Pieces as events | They would spend the badge's allowance, and every member would be behind until they had all come |
+| A hash inside the body, which a sealed room hides | A server could not tell whose file it holds, or when to erase it. Told so by the uploader, it would let anyone charge junk to another's message |
+| **The hash and the size ahead of the body, in the clear** | Chosen. The author's signature then covers what servers check, count and erase. Carriers learn the size, which they would from carrying it |
+
+**Every file is encrypted, in public rooms too.** That removes the cases. A stock client uploads before the node knows for which room, and needs no second path. A relay's cache is never readable without the message, so erasing the message ends every copy.
+
+**A pin is an empty file whose name says everything,** so there is no table, no migration and no difference between SQLite and PostgreSQL.
+
+## How it travels
+
+Servers could have fetched from each other by HTTP, but phones serve only loopback and Bluetooth has no HTTP, so that would have been a second mechanism. One small protocol on the lanes serves every link.
+The pull's tree leads to keepers of a room, who need not have a file. So holders are found by an expanding ring search.
+
+A relay passes blocks on as they come, unchecked. Storing and checking at each hop would name a liar exactly, but triples the wait at three hops, and the asker could not tell a slow relay from a stuck one.
+
+## Measured
+
+- On a busy machine a photo of 5.9 MB became 302 kB in 1.5 s, and showed at a second gateway's browser 3.4 s after Send. Three of those seconds were the lane's first guess of 100 kB/s for Wi-Fi. Sending around the pacer was not tried, since a hall's requests would then add up ahead of talk.
+- `FilesTest` holds the p90 of talk to within half a second while a file fills the same Bluetooth radio. A hall in which hundreds fetch at once has not been simulated.
+
+## Polls
+
+A poll is a message of a certain shape, and a vote is a reaction. A body of its own would have needed a codec in two languages, and shown stock clients nothing that they could vote on.
