@@ -14,4 +14,6 @@ Without HTTPS the home server's page opens only on its own machine, so organiser
 A report is a frame on the stream that begins with a zero, which no frame of sync does. The stream's TLS has already proved whose it is, so it needs no signature.
 It carries the sender's own findings in words. So a check that is added for one node shows on the venue's page with no further work.
 
+With 30,000 people and 2 million events, a lone gateway gives the page's data in 6 to 32 ms. The archive of that store takes 39 s on two cores, and is 518 MB.
+
 **What it cannot do.** With the internet down, no figure crosses between halls. The local network's datagrams prove nothing of their sender, so reports there would have to be signed. A gateway then shows which others it hears.

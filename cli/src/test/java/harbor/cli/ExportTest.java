@@ -1,22 +1,28 @@
 package harbor.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import harbor.matrix.json.MediaId;
 import harbor.matrix.view.Ids;
 import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.LagFile;
+import harbor.node.folder.PrivateFiles;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.event.Attachment;
+import harbor.room.event.BlobId;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.MessageOptions;
 import harbor.room.event.Notary;
 import harbor.room.event.PowerLevels;
 import harbor.room.graph.MemoryEventStore;
@@ -176,6 +182,8 @@ class ExportTest {
     act(ben, new Action.Redact(regretted));
     for (int i = 0; i < 1_000; i++) act(ben, new Action.Post("Number " + i, null));
     act(ben, new Action.Post("A late answer", first));
+    String photo = attach("hall.png", "image/png") + ".png";
+    String drawing = attach("trick.svg", "image/svg+xml") + ".bin";
     String lobby = "room-" + room;
     room = EventId.VENUE;
     room = act(ana, new Action.Create(JoinRule.INVITE, PowerLevels.USUAL));
@@ -190,10 +198,11 @@ class ExportTest {
       "archive", desk.resolve("data").toString(), pages.toString(), "--time-zone=Asia/Kolkata"
     };
 
-    assertThat(Organiser.harbor(0, command)).contains("1,003 messages in 1 public room.");
+    assertThat(Organiser.harbor(0, command)).contains("1,005 messages in 1 public room.");
 
     assertThat(pages.toFile().list())
-        .containsOnly("index.html", "archive.css", lobby + "-1.html", lobby + "-2.html");
+        .containsOnly(
+            "index.html", "archive.css", photo, drawing, lobby + "-1.html", lobby + "-2.html");
     assertThat(pages.resolve("index.html")).content().contains(lobby + "-1.html\">Lobby<");
     assertThat(pages.resolve(lobby + "-1.html"))
         .content()
@@ -201,8 +210,25 @@ class ExportTest {
         .doesNotContain("<script", "secret");
     assertThat(pages.resolve(lobby + "-2.html"))
         .content()
-        .containsSubsequence("Number 999", lobby + "-1.html#m1\"", "A late answer");
+        .containsSubsequence(
+            "Number 999", lobby + "-1.html#m1\"", "A late answer", "<img src=\"" + photo);
+    assertThat(pages.resolve(photo)).hasContent("hall.png");
     assertThat(Organiser.harbor(1, command)).contains("already exists");
+  }
+
+  /** Sends a file that holds its own name, and returns that of its blob. */
+  private String attach(String name, String type) throws IOException, Refused {
+    String key = MediaId.drawKey();
+    byte[] blob = MediaId.encrypt(key, name.getBytes(UTF_8));
+    Attachment file = new Attachment(BlobId.of(blob), type, key, 0, 0, "", "");
+    PrivateFiles.write(desk.resolve("data/files/" + file.blob()), blob);
+    act(
+        ben,
+        new Action.Post(
+            name,
+            null,
+            new MessageOptions(MessageOptions.Type.TEXT, null, List.of(), false, file)));
+    return file.blob().toString();
   }
 
   private void createLobby() throws Refused {

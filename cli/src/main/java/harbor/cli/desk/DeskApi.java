@@ -9,7 +9,6 @@ import harbor.cli.venue.DeskFile.Person;
 import harbor.cli.venue.plan.Shortening;
 import harbor.cli.venue.print.BadgeSheet;
 import harbor.matrix.api.Refusals;
-import harbor.matrix.http.Call;
 import harbor.matrix.http.Document;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
@@ -27,6 +26,7 @@ import harbor.room.identity.Venue;
 import harbor.room.wire.Malformed;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -97,18 +97,18 @@ public final class DeskApi {
                 "POST",
                 PATH + name,
                 call -> {
-                  admit(call);
+                  admit(call.peer(), call.accessToken());
                   Fields body = call.body();
                   return CompletableFuture.supplyAsync(() -> run(job, body), clerk);
                 }));
   }
 
   /** On plain HTTP, anyone on the Wi-Fi could read the password, the list and each new badge. */
-  private void admit(Call call) {
-    if (!isSecure && !call.peer().isLoopbackAddress())
+  void admit(InetAddress peer, @Nullable String given) {
+    if (!isSecure && !peer.isLoopbackAddress())
       throw MatrixError.forbidden(
           "Without HTTPS, the desk opens only on its own machine, at localhost.");
-    if (!Secrets.same(password, Objects.toString(call.accessToken(), "")))
+    if (!Secrets.same(password, Objects.toString(given, "")))
       throw new MatrixError(401, "M_UNKNOWN_TOKEN", "That is not this desk's password.");
   }
 

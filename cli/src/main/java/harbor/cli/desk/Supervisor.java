@@ -121,6 +121,9 @@ final class Supervisor {
 
   /** The venue file can give a level in a room that the badge has never joined. */
   private void handOver(UserId earlier, UserId heir) {
+    if (desk.ask(
+        replica -> replica.history().isBanned(earlier) && !replica.history().isBanned(heir)))
+      sign(request(EventId.VENUE, new Action.Ban(heir)));
     List<EventId> rooms =
         desk.ask(
             replica ->

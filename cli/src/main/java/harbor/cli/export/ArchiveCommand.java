@@ -55,7 +55,8 @@ public final class ArchiveCommand implements Callable<Integer> {
     try (NodeHistory node = new NodeHistory(data, DataFolder.venueOf(data))) {
       History history = node.history();
       List<String> warnings = ExportCommand.doubtsAbout(node, data, lag);
-      ArchivePages pages = new ArchivePages(Files.createDirectories(folder), zone);
+      ArchivePages pages =
+          new ArchivePages(Files.createDirectories(folder), data.resolve(DataFolder.FILES), zone);
       String title = "Harbor";
       for (Placed creation : node.store().creations()) {
         Room room = history.room(creation.id());

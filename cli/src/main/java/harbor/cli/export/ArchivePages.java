@@ -31,12 +31,14 @@ final class ArchivePages {
   private record Listing(String name, boolean isOfficial, long messages, String html) {}
 
   private final Path folder;
+  private final ArchiveFiles files;
   private final ZoneId zone;
   private final DateTimeFormatter days;
   private final DateTimeFormatter times;
   private final List<Listing> listings = new ArrayList<>();
 
-  ArchivePages(Path folder, ZoneId zone) {
+  ArchivePages(Path folder, Path blobs, ZoneId zone) {
+    files = new ArchiveFiles(blobs, folder);
     this.folder = folder;
     this.zone = zone;
     days = DateTimeFormatter.ofPattern("EEEE d MMMM uuuu", Locale.ENGLISH).withZone(zone);
@@ -110,13 +112,13 @@ final class ArchivePages {
     return "Wrote " + total + ". Open " + write("index.html", title, html.toString());
   }
 
-  private String article(Item item, int place, String quote) {
+  private String article(Item item, int place, String quote) throws IOException {
     StringBuilder notes = new StringBuilder(item.edited() ? " · edited" : "");
     item.reactions()
         .forEach((key, count) -> notes.append(" · <bdi>" + escaped(key) + "</bdi> " + count));
     return """
         <article id="m%d">%s<header><span class="quiet">%s</span> <bdi>%s</bdi> <span class="quiet"><a href="#m%1$d">%s</a>%s</span></header>
-        <p class="%s">%s</p></article>
+        <p class="%s">%s</p>%s</article>
         """
         .formatted(
             place,
@@ -126,7 +128,8 @@ final class ArchivePages {
             times.format(item.time()),
             notes,
             item.isMessage() && item.text() != null ? "text" : "act",
-            escaped(textOf(item)));
+            escaped(textOf(item)),
+            files.add(item));
   }
 
   private static String quote(EventId room, int place, Item item) {

@@ -1,5 +1,6 @@
 package harbor.cli.export;
 
+import harbor.room.event.Attachment;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.identity.UserId;
@@ -24,7 +25,8 @@ record Item(
     @Nullable EventId replyTo,
     boolean edited,
     @Nullable String removed,
-    Map<String, Integer> reactions) {
+    Map<String, Integer> reactions,
+    @Nullable Attachment attachment) {
   boolean isMessage() {
     return kind == Kind.MESSAGE;
   }

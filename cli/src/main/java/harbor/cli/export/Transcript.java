@@ -92,7 +92,10 @@ final class Transcript {
         placed.target(),
         text != null && entry.edit() != null,
         removed,
-        text == null ? Map.of() : reactionsTo(placed));
+        text == null ? Map.of() : reactionsTo(placed),
+        text != null && event.body() instanceof Body.Message message
+            ? message.options().attachment()
+            : null);
   }
 
   private Map<String, Integer> reactionsTo(Placed message) {
