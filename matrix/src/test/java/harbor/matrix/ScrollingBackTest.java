@@ -50,7 +50,7 @@ class ScrollingBackTest {
   private void fetch(PageQuery query) {
     Page page = holder.node().ask(each -> requireNonNull(each.backfill().page(query))).join();
     phone.receive(page.events());
-    phone.node().tell(replica -> replica.backfill().fetched(query, page.end()));
+    phone.node().tell(replica -> replica.backfill().fetched(query, page.end(), true));
     wanted();
   }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,16 +44,6 @@ public final class Backfill implements Paging, Duty {
   /** Listeners hear of progress in this many steps. */
   private static final int PROGRESS_STEPS = 50;
 
-  /** How long a gap that is said to be filled stays open for links that are still missing. */
-  private static final long DOUBT_MILLIS = 60_000;
-
-  /** The same, if whoever said so holds a few events more, which a jam may be holding up. */
-  private static final long LONG_DOUBT_MILLIS = 600_000;
-
-  private static final long RETRY_MILLIS = 10_000;
-
-  private record Closing(long since, long triedAt, long dueAt) {}
-
   private record Progress(int missing, int missingAtFirst) {
     long step() {
       return (long) PROGRESS_STEPS * missing / Math.max(1, missingAtFirst);
@@ -70,13 +61,7 @@ public final class Backfill implements Paging, Duty {
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
 
-  private final Map<EventId, Closing> closings = new LinkedHashMap<>();
-
-  /**
-   * Where users are told that a new window starts, while talk that waited for it is being placed.
-   */
-  private final Map<EventId, OrderKey> provisionalStarts = new LinkedHashMap<>();
-
+  private final Map<EventId, Filling> fillings = new LinkedHashMap<>();
   private final Set<EventId> behind = new HashSet<>();
   private final Map<EventId, Progress> progress = new HashMap<>();
   private final Map<PageQuery, Long> wantedAt = new LinkedHashMap<>();
@@ -94,8 +79,7 @@ public final class Backfill implements Paging, Duty {
     OrderKey start = startOf(room);
     if (start == null || start.time() == 0) return null;
     Progress known = progress.getOrDefault(room, UNKNOWN);
-    return new Gap(
-        provisionalStarts.getOrDefault(room, start), known.missing(), known.missingAtFirst());
+    return new Gap(start, known.missing(), known.missingAtFirst());
   }
 
   /** A user has the room on the screen. */
@@ -146,9 +130,15 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public List<PageQuery> wanted() {
-    if (wantedAt.isEmpty()) return List.of();
+    if (wantedAt.isEmpty() && fillings.isEmpty()) return List.of();
     wantedAt.entrySet().removeIf(each -> hasLapsed(each.getValue()) || !isOfUse(each.getKey()));
-    return List.copyOf(wantedAt.keySet());
+    Set<PageQuery> wanted = new LinkedHashSet<>(wantedAt.keySet());
+    fillings.forEach(
+        (room, filling) -> {
+          EventId talk = filling.obstacle();
+          if (talk != null) wanted.add(new PageQuery.Before(room, talk, SCROLL_MESSAGES));
+        });
+    return List.copyOf(wanted);
   }
 
   private boolean isOfUse(PageQuery query) {
@@ -198,9 +188,9 @@ public final class Backfill implements Paging, Duty {
   }
 
   @Override
-  public void fetched(PageQuery query, PageEnd end) {
+  public void fetched(PageQuery query, PageEnd end, boolean byKeeper) {
     wantedAt.remove(query);
-    reports.add(() -> take(query, end));
+    reports.add(() -> take(query, end, byKeeper));
   }
 
   @Override
@@ -208,7 +198,8 @@ public final class Backfill implements Paging, Duty {
     behind.remove(room);
     if (events == 0 || !hasGap(room)) return;
     behind.add(room);
-    if (events >= SKIPPED_MIN) closings.remove(room);
+    Filling filling = fillings.get(room);
+    if (filling != null && events >= SKIPPED_MIN) filling.doubt();
     Progress before = progress.getOrDefault(room, UNKNOWN);
     Progress now = new Progress(events, Math.max(events, before.missingAtFirst()));
     progress.put(room, now);
@@ -217,11 +208,22 @@ public final class Backfill implements Paging, Duty {
   }
 
   @Override
-  public void whole(EventId room) {
-    if (hasGap(room) || !reports.isEmpty()) reports.add(() -> beginClosing(room));
+  public void whole(EventId room, boolean byKeeper) {
+    if (!hasGap(room) && reports.isEmpty()) return;
+    reports.add(
+        () -> {
+          OrderKey start = startOf(room);
+          if (start != null) fillingOf(room, start).claimWhole(byKeeper, behind.contains(room));
+        });
   }
 
-  private void take(PageQuery query, PageEnd end) {
+  private Filling fillingOf(EventId room, OrderKey start) {
+    Filling filling = fillings.computeIfAbsent(room, id -> new Filling(archive, clock, id, start));
+    filling.look();
+    return filling;
+  }
+
+  private void take(PageQuery query, PageEnd end, boolean byKeeper) {
     EventId room = query.room();
     if (query instanceof PageQuery.LastOf) {
       blindCuts.fetched(query);
@@ -230,21 +232,17 @@ public final class Backfill implements Paging, Duty {
     OrderKey start = startOf(room);
     if (!isInRoom(end.start(), room)) return;
     if (query instanceof PageQuery.Newest) archive.history().doubtLinksOf(room, end.waiting());
-    if (start != null && end.start().compareTo(start) < 0) {
-      if (!(query instanceof PageQuery.Before before) || before.event().equals(start.id()))
-        move(room, end.start());
+    if (start != null && query instanceof PageQuery.Before before) {
+      Filling filling = fillingOf(room, start);
+      if (byKeeper) filling.searchedBefore(before.event());
+      if (before.event().equals(start.id())) filling.reachFor(end.start());
+    } else if (start != null && end.start().compareTo(start) < 0) {
+      fillingOf(room, start).reachFor(end.start());
     } else if (query instanceof PageQuery.Newest && skipped(room, start, end) >= SKIPPED_MIN) {
       blindCuts.forget(room);
-      move(room, end.start());
-      noteProvisionalStart(room, end.start());
+      fillings.remove(room);
+      fillingOf(room, end.start()).open();
     }
-  }
-
-  private void noteProvisionalStart(EventId room, OrderKey start) {
-    provisionalStarts.remove(room);
-    if (!archive.history().hasBacklog()) return;
-    for (Placed last : archive.store.events().pageBefore(room, null, 1))
-      if (last.key().compareTo(start) > 0) provisionalStarts.put(room, last.key());
   }
 
   /** No honest holder could go on from a made-up place. */
@@ -263,7 +261,7 @@ public final class Backfill implements Paging, Duty {
     EventStore events = archive.store.events();
     Set<Integer> hints = new HashSet<>();
     if (start == null || end.beyondTime() > start.time()) hints.addAll(end.beyond());
-    hints.removeIf(hint -> !events.placedWithHint(hint).isEmpty());
+    hints.removeIf(hint -> !events.heldWithHint(hint).isEmpty());
     // One for each author, since anyone can make up links.
     Set<UserId> authors = new HashSet<>();
     events.forEachWaiting(
@@ -271,68 +269,43 @@ public final class Backfill implements Paging, Duty {
           if (!(event instanceof RoomEvent talk) || talk.roomHint() != room.hint()) return;
           EventId link = talk.link();
           if (link == null || !events.heldWithHint(link.hint()).isEmpty()) return;
-          boolean isBefore = talk.linkTimeBound() <= end.start().time();
-          if (isBefore && authors.add(talk.sender())) hints.add(link.hint());
+          long bound = talk.linkTimeBound();
+          boolean isBetween =
+              bound <= end.start().time() && (start == null || bound > start.time());
+          if (isBetween && authors.add(talk.sender())) hints.add(link.hint());
         });
     return hints.size();
   }
 
-  private void move(EventId room, OrderKey start) {
-    closings.remove(room);
-    archive.history().moveWindow(room, start);
-    archive.group().gaps.add(room);
-  }
-
-  /** Missing links speak against a peer's word, so they are given time to come from another. */
-  private void beginClosing(EventId room) {
-    if (!hasGap(room)) return;
-    long now = clock.steadyMillis();
-    Closing before = closings.get(room);
-    if (before != null && now - before.triedAt() < RETRY_MILLIS) return;
-    long since = before == null ? now : before.since();
-    long doubt = behind.contains(room) ? LONG_DOUBT_MILLIS : DOUBT_MILLIS;
-    closings.put(room, new Closing(since, now, since + doubt));
-    archive.history().closeGapIfLinked(room);
-  }
-
-  /** Returns whether the gap is closed. */
-  private boolean finishClosing(EventId room, Closing closing) {
-    if (hasGap(room) && clock.steadyMillis() < closing.dueAt()) return false;
-    if (hasGap(room)) archive.history().closeGap(room);
-    progress.remove(room);
-    blindCuts.forget(room);
-    archive.group().gaps.add(room);
-    return true;
-  }
-
   @Override
   public void write(boolean maySign) {
-    if (!provisionalStarts.isEmpty() && !archive.history().hasBacklog()) {
-      archive.group().gaps.addAll(provisionalStarts.keySet());
-      provisionalStarts.clear();
-    }
     if (reports.isEmpty() && notes.isEmpty()) return;
-    for (Placed placed : archive.group().placed) {
-      OrderKey start = startOf(placed.room());
-      if (start != null && placed.key().compareTo(start) < 0) closings.remove(placed.room());
-    }
     List<Runnable> due = List.copyOf(reports);
     reports.clear();
     due.forEach(Runnable::run);
-    closings.entrySet().removeIf(each -> finishClosing(each.getKey(), each.getValue()));
+    fillings.values().forEach(Filling::advance);
+    fillings.values().forEach(Filling::endGroup);
+    for (EventId room : List.copyOf(fillings.keySet())) if (!hasGap(room)) noteClosed(room);
     if (!archive.group().gaps.isEmpty() || !archive.group().placed.isEmpty())
       notes.save(archive.history());
   }
 
+  private void noteClosed(EventId room) {
+    fillings.remove(room);
+    progress.remove(room);
+    blindCuts.forget(room);
+    archive.group().gaps.add(room);
+  }
+
   @Override
   public long dueAt() {
-    long dueAt = reports.isEmpty() ? Timers.NEVER : clock.steadyMillis();
-    for (Closing closing : closings.values()) dueAt = Math.min(dueAt, closing.dueAt());
-    return dueAt;
+    boolean isBusy = !reports.isEmpty() || fillings.values().stream().anyMatch(Filling::isBusy);
+    return isBusy ? clock.steadyMillis() : Timers.NEVER;
   }
 
   @Override
   public void reload() {
+    fillings.clear();
     reports.clear();
   }
 }

@@ -15,6 +15,7 @@ import harbor.room.graph.Relation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.state.Member;
+import harbor.room.window.LooseEnds;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
 import java.util.ArrayDeque;
@@ -154,6 +155,7 @@ final class PageContents {
   }
 
   Page toPage(PageEnd end, int scanned) {
+    addParents(end.start());
     addEvidence(end.start());
     for (DeviceId device : List.copyOf(devices)) addNameOf(device.user());
     return new Page(List.copyOf(events.values()), end, reads + scanned);
@@ -162,6 +164,28 @@ final class PageContents {
   private void addNameOf(UserId user) {
     Placed profile = history.profileOf(user);
     if (profile != null) addWithNeeds(profile, NEEDS_MAX);
+  }
+
+  /** Without them the asker could not tell that nothing is missing: see {@link LooseEnds}. */
+  private void addParents(OrderKey start) {
+    Set<Integer> hints = new HashSet<>();
+    for (EventId id : events.keySet()) hints.add(id.hint());
+    int eventsMax = events.size() + EVIDENCE_MAX;
+    for (Placed each : List.copyOf(talk)) {
+      List<Integer> parents = LooseEnds.parentsOf(each.roomEvent());
+      if (events.size() < eventsMax
+          && each.key().compareTo(start) > 0
+          && !hints.containsAll(parents)
+          && room.state().verdict(each).isAccepted()) addCited(parents);
+    }
+  }
+
+  void addCited(List<Integer> hints) {
+    for (int hint : hints) {
+      reads++;
+      for (Placed parent : store.placedWithHint(hint))
+        if (parent.room().equals(room.id()) && !history.isVoid(parent.id())) add(parent);
+    }
   }
 
   private void addEvidence(OrderKey start) {

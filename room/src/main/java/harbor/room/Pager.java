@@ -8,6 +8,7 @@ import harbor.room.graph.EventStore;
 import harbor.room.graph.OrderKey;
 import harbor.room.graph.Placed;
 import harbor.room.identity.UserId;
+import harbor.room.window.LooseEnds;
 import harbor.room.window.Page;
 import harbor.room.window.PageEnd;
 import harbor.room.window.PageQuery;
@@ -93,7 +94,9 @@ final class Pager {
     if (event == null || !event.room().equals(room.id()) || event.key().compareTo(floor) <= 0)
       return null;
     cursor = event.key();
-    return contents.toPage(PageEnd.at(addTalk(messages)), scanned);
+    OrderKey start = addTalk(messages);
+    if (event.kind().isTalk()) contents.addCited(LooseEnds.parentsAndLinkOf(event.roomEvent()));
+    return contents.toPage(PageEnd.at(start), scanned);
   }
 
   private Page lastOf(UserId user) {

@@ -37,6 +37,7 @@ final class Timeline {
   private final NavigableMap<OrderKey, OrderKey> runs = new TreeMap<>();
 
   private @Nullable List<Placed> tail;
+  private @Nullable RecentTalk recentTalk;
   private int rejectedArrivals;
 
   Timeline(EventStore store, EventId room, Function<Placed, Verdict> verdicts) {
@@ -79,9 +80,25 @@ final class Timeline {
     return tail;
   }
 
+  /** The talk that new talk cites. Only the last is sought behind a crowd's joins. */
+  List<EventId> headsOfTalk() {
+    if (recentTalk != null) return recentTalk.heads();
+    RecentTalk found = new RecentTalk();
+    List<Placed> page = page(true, null, RecentTalk.EVENTS_MAX);
+    while (!page.isEmpty()) {
+      for (Placed each : page) if (verdicts.apply(each).isAccepted()) found.add(each);
+      if (!found.isEmpty()) break;
+      page = page(true, page.get(page.size() - 1).key(), 4 * STEP_EVENTS);
+    }
+    recentTalk = found;
+    return found.heads();
+  }
+
   /** Must hear of every change in the room, or else be told to {@link #forget}. */
   void note(Change change) {
     Placed placed = change.placed();
+    if (recentTalk != null && change.shows()) recentTalk.add(placed);
+    else if (recentTalk != null && recentTalk.contains(placed)) recentTalk = null;
     if (change.shows()) {
       splitRunAt(placed.key());
       if (tail != null && (tail.isEmpty() || tail.get(0).key().compareTo(placed.key()) < 0))
@@ -100,6 +117,7 @@ final class Timeline {
 
   /** Enough after changes that only withdraw, since those leave every run true. */
   void forgetTail() {
+    recentTalk = null;
     tail = null;
   }
 

@@ -23,7 +23,7 @@ public class NoPages implements Paging {
   }
 
   @Override
-  public void fetched(PageQuery query, PageEnd end) {}
+  public void fetched(PageQuery query, PageEnd end, boolean byKeeper) {}
 
   @Override
   public boolean hasGap(EventId room) {
@@ -49,7 +49,7 @@ public class NoPages implements Paging {
   public void lacks(EventId room, int events) {}
 
   @Override
-  public void whole(EventId room) {
+  public void whole(EventId room, boolean byKeeper) {
     gaps.remove(room);
   }
 }

@@ -91,8 +91,10 @@ record AnswerCheck(Evidence run, Findings findings) {
     }
     if (step.deed() instanceof Deed.Send && room.onlyReads(step.node())) return true;
     if (step.deed() instanceof Deed.Send || step.deed() instanceof Deed.Leave) {
+      // A message may wait for a join that is asked for meanwhile, but a leave must not undo it.
+      double by = step.deed() instanceof Deed.Leave ? step.at() : refusedAt;
       return !room.isFounder(step.node())
-          && before.stream().noneMatch(act -> act.is(Deed.Join.class));
+          && before.stream().noneMatch(act -> act.is(Deed.Join.class) && act.step().at() <= by);
     }
     return !(step.deed() instanceof Deed.Join) && !room.isUnchallenged(step);
   }

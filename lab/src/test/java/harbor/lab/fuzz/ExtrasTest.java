@@ -27,6 +27,14 @@ class ExtrasTest {
     assertThat(failures).isEmpty();
   }
 
+  /** Latecomers waited 100 s or more in these halls while every phone wanted everything. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 5, 8})
+  void phonesThatAreFarBehindCatchUpWhileTheTalkGoesOn(long seed) {
+    Campaign.runThirdDay(seed, seed, THREADS, this::note);
+    assertThat(failures).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource
   void venuesWithOneExtraKeepEveryPromise(Extra extra) {

@@ -39,7 +39,6 @@ public final class StrandedTalk {
   private static final class Review {
     final long since;
     final Map<EventId, Long> found = new HashMap<>();
-    boolean isTrial;
     int pass = 1;
     OrderKey reached;
     boolean hasChangedAny;
@@ -84,14 +83,6 @@ public final class StrandedTalk {
     reviews.put(room, new Review(underway == null ? since : Math.min(since, underway.since)));
   }
 
-  /** A review that closes the room's gap, provided that this strands nothing more. */
-  public void queueTrial(EventId room) {
-    if (reviews.containsKey(room)) return;
-    Review trial = new Review(0);
-    trial.isTrial = true;
-    reviews.put(room, trial);
-  }
-
   /** After anything that may release talk in any room. */
   public void queueAll() {
     doubts().forEach(this::queueReview);
@@ -125,9 +116,7 @@ public final class StrandedTalk {
       }
       if (page.size() == PAGE_EVENTS || review.beginsAnotherPass()) continue;
       reviews.remove(room);
-      boolean isAsBefore = review.found.equals(stranded.getOrDefault(room, Map.of()));
-      if (review.isTrial && isAsBefore) windows.move(room, null);
-      if (review.isTrial || isAsBefore) continue;
+      if (review.found.equals(stranded.getOrDefault(room, Map.of()))) continue;
       if (review.found.isEmpty()) stranded.remove(room);
       else stranded.put(room, review.found);
       onChange.run();
@@ -156,8 +145,7 @@ public final class StrandedTalk {
       if (before != null) previous = before.id();
     }
     if (previous != null && !waiting.contains(previous)) return false;
-    boolean heedsGap = review == null || !review.isTrial;
-    if (heedsGap && windows.linksIntoGap(event, talk.room())) return false;
+    if (windows.linksIntoGap(event, talk.room())) return false;
     if (previous == null) missingLinks.add(link);
     boolean heedsReleases = review == null || review.pass > 1;
     return !heedsReleases || !servers.haveReleased(talk, keep -> !waiting.contains(keep));

@@ -18,17 +18,20 @@ public interface Paging {
   @Nullable Page page(PageQuery query);
 
   /**
-   * All the events of the answer to this query are stored. With the next commit the window moves to
-   * the page's end. It opens or moves forward only if that skips enough to be worth a gap.
+   * All the events of the answer to this query are stored. With the next commit the window moves
+   * towards the page's end, as far as {@link LooseEnds} proves it whole. It opens or moves forward
+   * only if that skips enough to be worth a gap.
+   *
+   * @param byKeeper the holder keeps the room, and knows of nothing in it that it lacks
    */
-  void fetched(PageQuery query, PageEnd end);
+  void fetched(PageQuery query, PageEnd end, boolean byKeeper);
 
   boolean hasGap(EventId room);
 
   /** The page before the window. Null if there is no gap, or if no talk is left in it. */
   @Nullable PageQuery next(EventId room, int messages);
 
-  /** What some user is waiting for at this moment. */
+  /** What some user is waiting for at this moment, and what would tie a loose end. */
   List<PageQuery> wanted();
 
   /** Whether the room is on some user's screen. */
@@ -37,6 +40,6 @@ public interface Paging {
   /** About how many of the room's events are missing. Users are shown it as progress. */
   void lacks(EventId room, int events);
 
-  /** Closes the gap: this node holds all the room's events that a peer with no gap holds. */
-  void whole(EventId room);
+  /** This node has all of the room that some holder has. The gap closes once that is proved. */
+  void whole(EventId room, boolean byKeeper);
 }

@@ -46,7 +46,6 @@ final class Interest {
   private final int topic;
   private final @Nullable EventId room;
   private final Starter starter;
-  private final @Nullable GapEvidence evidence;
   private @Nullable Round round;
 
   /** Whose side last had a node that keeps the topic. */
@@ -81,6 +80,9 @@ final class Interest {
 
   private long claimedAt = Timers.LONG_AGO;
 
+  /** The most that anyone has counted since a keeper was last believed. It never lapses. */
+  private int mostClaimed;
+
   /** When a source last counted more than this node holds. */
   private long spokenOfAt = Timers.LONG_AGO;
 
@@ -96,7 +98,6 @@ final class Interest {
     this.topic = topic;
     this.room = room;
     this.starter = starter;
-    this.evidence = room == null ? null : new GapEvidence(local, room);
   }
 
   /** Nothing else vouches for it, so it is compared when its time has come. */
@@ -139,7 +140,7 @@ final class Interest {
 
   /** Somebody holds so many events of the topic. */
   void noteClaim(int count, long saidAt) {
-    if (evidence != null) evidence.noteClaim(count);
+    mostClaimed = Math.max(mostClaimed, count);
     if (exceedsOwn(count)) spokenOfAt = Math.max(spokenOfAt, saidAt);
     if (count < claimed && local.timers.since(claimedAt) <= CLAIM_MEMORY_MILLIS) return;
     claimed = count;
@@ -295,18 +296,16 @@ final class Interest {
     endedAt = local.timers.now();
     noteClaim(last.sourceCount(), last.answeredAt());
     reviewStranded();
+    boolean isShort = hasGap() && exceedsOwn(mostClaimed - Pull.BEHIND_FROM + 1);
     boolean isSettled =
         !last.hasFailed()
-            && (last.isVouchedFor() || isGoodEnough(last))
+            && (last.isVouchedFor() ? !isShort || leadsToServer() : !isShort && isGoodEnough(last))
             && missingCount() < Pull.BEHIND_FROM
-            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX)
-            && !(evidence != null
-                && hasGap()
-                && evidence.refutes(last.isVouchedFor(), leadsToServer()));
-    if (isSettled && evidence != null && last.isVouchedFor()) evidence.clear();
+            && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX);
+    if (isSettled && last.isVouchedFor()) mostClaimed = 0;
     // A page may be about to open a gap, against which a stranger's word has not been checked.
     if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
-      local.holdings.paging().whole(room);
+      local.holdings.paging().whole(room, last.isVouchedFor());
     if (isSettled) settledAt = startedAt;
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;

@@ -138,8 +138,7 @@ final class Lookup {
         && local.rooms.knows(room)
         && local.rooms.of(room) == null
         && count < COUNTED_MAX) return null;
-    Page page =
-        local.isServer || !hasOnlyScraps(query.room()) ? local.holdings.paging().page(query) : null;
+    Page page = local.holdings.paging().page(query);
     if (page != null) steps.add((double) STEPS_PER_READ * page.reads());
     if (page == null || page.events().size() > Answer.HINTS_MAX)
       return Answer.bare(Answer.Form.UNKNOWN, false, 0);
@@ -153,17 +152,6 @@ final class Lookup {
         List.of(),
         0,
         page.end());
-  }
-
-  /** A page says that nothing in it is missing. Talk that waits for its past shows otherwise. */
-  private boolean hasOnlyScraps(EventId room) {
-    List<Event> waiting = new ArrayList<>();
-    local.holdings.forEachWaiting(
-        event -> {
-          steps.add(STEPS_PER_READ);
-          if (HeldRooms.roomOf(event) == room.hint()) waiting.add(event);
-        });
-    return waiting.size() >= Pull.BEHIND_FROM;
   }
 
   private Answer selection(List<? extends Event> events, boolean whole) {

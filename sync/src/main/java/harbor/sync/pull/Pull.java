@@ -17,7 +17,6 @@ import harbor.sync.held.Local;
 import harbor.sync.held.RoomHints;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Neighbour;
-import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -48,8 +47,8 @@ public final class Pull {
 
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
-  private static final long INFLOW_SPAN_MILLIS = 500;
   private static final long PAGE_RETRY_MILLIS = 2_000;
+  private static final int PAGE_DOUBLINGS_MAX = 5;
 
   private final Local local;
   private final Host host;
@@ -67,14 +66,14 @@ public final class Pull {
   private final Map<PageQuery, Errand> pages = new LinkedHashMap<>();
   private final Map<PageQuery, Long> pagedAt = new Latest<>(64);
 
+  /** How often each page has come. If it is still wanted, its holder lacked what it was for. */
+  private final Map<PageQuery, Integer> pagedTimes = new Latest<>(64);
+
   /** What pages have told of their rooms' sizes. A page may come before its room is joined. */
   private final Map<Integer, Integer> pagedCounts = new Latest<>(64);
 
   /** By how many events each neighbour was last ahead of this node. */
   private final Map<DeviceId, Long> leads = new Latest<>(64);
-
-  /** By room, the old events that this server has just got over the internet. */
-  private final Map<Integer, Fading> inflows = new Latest<>(1_024);
 
   private List<Root> roots = List.of();
   private @Nullable Neighbour upstream;
@@ -157,10 +156,7 @@ public final class Pull {
 
   /** For every event that has been stored. */
   public void stored(Arrival arrival) {
-    if (local.isServer) {
-      noteInflow(arrival);
-      return;
-    }
+    if (local.isServer) return;
     Event event = arrival.event();
     if (concernsOwnUser(event)) {
       roomsChanged = true;
@@ -170,17 +166,6 @@ public final class Pull {
     Neighbour from = arrival.from();
     if (from != null && interest != null && !wasPulled(event) && host.isPartial())
       interest.heard(event, from.lane);
-  }
-
-  private void noteInflow(Arrival arrival) {
-    Neighbour from = arrival.from();
-    if (from == null || !from.lane.isStream()) return;
-    if (arrival.bulk() || local.ages.isOld(arrival.event()))
-      inflows
-          .computeIfAbsent(
-              HeldRooms.roomOf(arrival.event()),
-              room -> new Fading(local.timers, INFLOW_SPAN_MILLIS))
-          .add(1);
   }
 
   /** The node now holds the proof that this marker stands for. */
@@ -364,21 +349,25 @@ public final class Pull {
       if (!errand.advance()) continue;
       pages.remove(page);
       pagedAt.put(page, local.timers.now());
+      if (!errand.hasFailed() && page instanceof PageQuery.Before)
+        pagedTimes.merge(page, 1, Integer::sum);
       pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
     for (PageQuery page : wantedPages()) {
       long rested = local.timers.since(pagedAt.getOrDefault(page, Timers.LONG_AGO));
-      if (pages.containsKey(page) || rested < PAGE_RETRY_MILLIS || !local.canStore()) continue;
+      int times = pagedTimes.getOrDefault(page, 0);
+      long rest = PAGE_RETRY_MILLIS << Math.min(times / 2, PAGE_DOUBLINGS_MAX);
+      if (pages.containsKey(page) || rested < rest || !local.canStore()) continue;
+      int tries = pagesFailed + times;
       Neighbour source = routes.upstream();
       List<Neighbour> peers = routes.peers();
-      if ((source == null || pagesFailed % 2 == 1) && !peers.isEmpty())
+      if ((source == null || tries % 2 == 1) && !peers.isEmpty())
         source = peers.get(local.random.nextInt(peers.size()));
       if (source != null)
         pages.put(
             page,
-            new Errand(
-                means, source, 1 + Math.min(pagesFailed, 2), new Question.PageOf(page), true));
+            new Errand(means, source, 1 + Math.min(tries, 2), new Question.PageOf(page), true));
     }
   }
 
@@ -390,9 +379,8 @@ public final class Pull {
     }
 
     @Override
-    public boolean isFilling(int topic) {
-      Fading inflow = inflows.get(topic);
-      return inflow != null && inflow.count() >= BEHIND_FROM;
+    public boolean isCatchingUp() {
+      return host.isReconciling();
     }
 
     @Override

@@ -42,8 +42,8 @@ final class Responder {
   interface Keeper {
     boolean keepsWhole(int topic);
 
-    /** Whether a backlog of the topic is pouring in, so that any page of it would have holes. */
-    boolean isFilling(int topic);
+    /** Whether a backlog is coming in, so that what a page lacks may yet come. */
+    boolean isCatchingUp();
 
     /** Gets what it lacks of these, if it wants the topic. Returns whether it does. */
     boolean accepts(Question.Surplus surplus, Neighbour from);
@@ -262,8 +262,8 @@ final class Responder {
 
   private void answerHere(Case open) {
     Question question = open.query.question();
-    boolean isTooSoon = question instanceof Question.PageOf && keeper.isFilling(question.topic());
-    Answer answer = isTooSoon ? null : lookup.answer(question, keeper.keepsWhole(question.topic()));
+    boolean isTooSoon = question instanceof Question.PageOf && keeper.isCatchingUp();
+    Answer answer = lookup.answer(question, keeper.keepsWhole(question.topic()) && !isTooSoon);
     if (answer == null) waiting.add(open);
     else reply(open, answer, false);
   }

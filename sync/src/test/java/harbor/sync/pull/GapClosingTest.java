@@ -6,17 +6,12 @@ import harbor.room.event.Body;
 import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.graph.OrderKey;
-import harbor.room.window.Page;
-import harbor.room.window.PageEnd;
-import harbor.room.window.PageQuery;
 import harbor.sync.NoPages;
 import harbor.sync.Rig;
 import harbor.sync.Samples;
 import harbor.sync.Tap;
 import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
-import harbor.sync.frame.Question;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** On whose word a phone narrows or closes a room's gap. */
+/** On whose word sync tells its node that a room is whole. The node then tries to prove that. */
 class GapClosingTest {
   private static final EventId ROOM = PullTest.ROOM;
   private static final List<Event> TALK = conversation(300);
@@ -32,8 +27,15 @@ class GapClosingTest {
   private final Row row = new Row();
 
   @Test
-  void aStrangerThatHasOnlyTheSamePageNeverClosesIt() {
+  void aStrangerThatHasOnlyTheSamePageNeverPassesForAKeeper() {
     Rig phone = phoneWithAGap();
+    phone.shelf.paging =
+        new NoPages(phone.shelf.gaps) {
+          @Override
+          public void whole(EventId room, boolean byKeeper) {
+            if (byKeeper) super.whole(room, true);
+          }
+        };
     row.add(Samples.ANA, PullTest.withRoom(TALK.subList(240, 300)));
     row.start();
     row.pass(900_000);
@@ -75,60 +77,6 @@ class GapClosingTest {
     row.pass(900_000);
 
     assertThat(phone.shelf.gaps).contains(ROOM);
-  }
-
-  @ParameterizedTest(name = "its holder has the first {0} messages")
-  @ValueSource(ints = {234, 250})
-  void aNewestPageWidensTheWindowOnlyIfItReachesIt(int held) {
-    Rig phone = phoneWithAGap();
-    List<PageEnd> taken = new ArrayList<>();
-    phone.shelf.paging =
-        new NoPages(phone.shelf.gaps) {
-          @Override
-          public PageQuery next(EventId room, int messages) {
-            return new PageQuery.Before(room, TALK.get(240).id(), messages);
-          }
-
-          @Override
-          public void fetched(PageQuery query, PageEnd end) {
-            taken.add(end);
-          }
-        };
-    Rig holder = row.add(Samples.GATEWAY, PullTest.withRoom(TALK.subList(0, held)));
-    holder.shelf.paging =
-        new NoPages(holder.shelf.gaps) {
-          @Override
-          public Page page(PageQuery query) {
-            Event first = TALK.get(held - 60);
-            return new Page(
-                TALK.subList(held - 60, held),
-                PageEnd.at(new OrderKey(first.clock(), first.id())),
-                60);
-          }
-        };
-    row.start();
-    row.pass(30_000);
-
-    assertThat(phone.shelf.holds(TALK.get(0).id())).isTrue();
-    assertThat(taken).hasSize(held > 240 ? 1 : 0);
-  }
-
-  @Test
-  void aServerGivesNoPageInTheMiddleOfTheRoomsBacklog() {
-    Rig home = new Rig(Samples.HOME, PullTest.withRoom(List.of()));
-    Tap gateway = home.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
-    Tap phone = home.attach(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU);
-    Question newest = new Question.PageOf(PageQuery.newest(ROOM, 60));
-    for (Event event : TALK) {
-      home.hear(gateway, Samples.GATEWAY, new Item.Slice(null, event.bytes(), true, false, 0));
-      if (event.clock() == 100)
-        home.hear(phone, Samples.BEN, new Item.Query(null, 1, 0, true, 0, newest));
-      home.pass(10);
-    }
-    assertThat(phone.sent(Item.Reply.class)).isEmpty();
-
-    home.pass(3_000);
-    assertThat(phone.sent(Item.Reply.class)).isNotEmpty();
   }
 
   private Rig phoneWithAGap() {

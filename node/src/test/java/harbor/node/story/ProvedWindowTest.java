@@ -1,0 +1,238 @@
+package harbor.node.story;
+
+import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.node.Backfill;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.graph.OrderKey;
+import harbor.room.window.LooseEnds;
+import harbor.room.window.Page;
+import harbor.room.window.PageQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Holders that are behind, or lie, give a phone its pages. The test carries them, as sync would.
+ */
+class ProvedWindowTest {
+  private final Conference conference = new Conference(1);
+  private final EventId room = conference.creation.id();
+  private final Peer phone = conference.bystander("phone");
+
+  /** It hears everything. */
+  private final Peer keeper = conference.bystander("keeper");
+
+  private final List<Peer> speakers = List.of(member("ana"), member("ben"), member("cy"));
+
+  @Test
+  void aStalePageIsNotJoinedToLaterTalk() {
+    talk(speakers, 200);
+    Page stale = page(newest());
+    List<Event> all = talk(speakers, 199);
+    phone.publish(firstWordsOf("dee"));
+    take(newest(), stale, true);
+    assertThat(window()).hasSize(1);
+
+    while (!backfill().wanted().isEmpty()) backfill().wanted().forEach(this::fetch);
+    assertThat(window()).hasSize(260).containsAll(all.subList(140, 399));
+  }
+
+  @ParameterizedTest(name = "its holder has the first {0} messages")
+  @ValueSource(ints = {234, 250})
+  void aNewestPageWidensTheWindowOnlyIfItReachesIt(int held) {
+    talk(speakers, held);
+    Page stale = page(newest());
+    List<Event> all = talk(speakers, 300 - held);
+    fetch(newest());
+    take(newest(), stale, true);
+
+    assertThat(window()).isEqualTo(all.subList(held > 240 ? held - 60 : 240, 300));
+  }
+
+  @Test
+  void joinsBetweenMessagesAreNotNeededForTheProof() {
+    talk(speakers, 60);
+    for (int i = 0; i < 5; i++) {
+      Peer quiet = member("quiet" + i);
+      speakers.forEach(each -> copy(quiet, each));
+      talk(speakers, 10);
+    }
+    assertThat(page(newest()).events()).filteredOn(each -> each.kind() == Kind.JOIN).hasSize(3);
+    fetch(newest());
+    assertThat(window()).hasSize(60);
+  }
+
+  @Test
+  void theOtherSideOfASplitIsMissedThoughItDidNotHaveTheLastWord() {
+    talk(speakers, 100);
+    List<Peer> away = List.of(member("dee"), member("eve"));
+    away.forEach(each -> copy(keeper, each));
+    talk(away, 30);
+    List<Event> all = talk(speakers, 3);
+    phone.publish(firstWordsOf("fay"));
+    take(newest(), requireNonNull(speakers.get(0).replica().backfill().page(newest())), true);
+    assertThat(window()).hasSize(1);
+
+    backfill().wanted().forEach(this::fetch);
+    assertThat(window()).containsAll(all.subList(43, 133));
+  }
+
+  @Test
+  void aStrangerClosesTheGapOnlyByGivingTheWholeRoom() {
+    talk(speakers, 300);
+    fetch(newest());
+    for (int minute = 0; minute < 15; minute++) {
+      claimWhole(false);
+      conference.pass(60_000);
+    }
+    assertThat(window()).hasSize(60);
+
+    copy(keeper, phone);
+    claimWhole(false);
+    assertThat(backfill().hasGap(room)).isFalse();
+  }
+
+  @Test
+  void aKeepersWordDoesNotCloseAGapThatAnotherHolderCanFill() {
+    List<Event> early = talk(List.of(member("dee")), 100);
+    speakers.forEach(each -> copy(keeper, each));
+    talk(speakers, 60);
+    fetch(newest());
+    claimWhole(true);
+    conference.pass(900_000);
+    assertThat(window()).hasSize(60);
+
+    backfill().wanted().forEach(this::fetch);
+    claimWhole(true);
+    assertThat(window()).hasSize(110).startsWith(early.get(50));
+  }
+
+  @Test
+  void aMessageThatIsLostForGoodIsGivenUpAfterASearchAndOnAKeepersWord() {
+    talk(speakers, 100);
+    Peer wiped = member("dee");
+    speakers.forEach(each -> copy(wiped, each));
+    conference.pass(5_000);
+    speakers.get(0).publish(wiped.post("lost"));
+    talk(speakers, 10);
+    fetch(newest());
+    PageQuery search = backfill().wanted().get(0);
+    fetch(search);
+    conference.pass(LooseEnds.SEARCH_MILLIS);
+    take(search, page(search), false);
+    assertThat(window()).hasSize(10);
+
+    fetch(search);
+    assertThat(window()).hasSize(60);
+    assertThat(backfill().wanted()).isEmpty();
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whateverHoldersLeaveOutTheWindowHasNoHole(long seed) {
+    Random random = new Random(seed);
+    List<Event> all = talk(speakers, 200);
+    PageQuery query = newest();
+    for (int turn = 0; turn < 500 && query != null; turn++) {
+      Page page = page(query);
+      List<Event> some = new ArrayList<>(page.events());
+      some.removeIf(each -> each.isTalk() && random.nextInt(20) == 0);
+      take(query, new Page(some, page.end(), 0), true);
+      if (random.nextInt(4) == 0) claimWhole(true);
+      if (random.nextInt(8) == 0) phone.restart();
+      if (!window().isEmpty()) assertThat(all).containsSequence(window());
+      List<PageQuery> wanted = backfill().wanted();
+      if (backfill().hasGap(room))
+        query = wanted.isEmpty() ? backfill().next(room, 30) : wanted.get(0);
+    }
+    assertThat(window()).startsWith(all.get(0));
+  }
+
+  private Peer member(String name) {
+    Peer member = conference.member(name);
+    copy(member, keeper);
+    return member;
+  }
+
+  /** They hear each other. Returns the whole room. */
+  private List<Event> talk(List<Peer> authors, int messages) {
+    for (int i = 0; i < messages; i++) {
+      Peer author = authors.get(i % authors.size());
+      if (i < authors.size()) authors.forEach(each -> copy(author, each));
+      conference.pass(5_000);
+      Event message = author.post("m" + i);
+      keeper.publish(message);
+      authors.forEach(each -> each.publish(message));
+    }
+    return keeper.timeline();
+  }
+
+  /** By someone who has read everything. It has no link, so it waits for no earlier talk. */
+  private Event firstWordsOf(String name) {
+    Peer author = member(name);
+    copy(author, phone);
+    copy(keeper, author);
+    conference.pass(5_000);
+    Event message = author.post("hello");
+    keeper.publish(message);
+    return message;
+  }
+
+  private static void copy(Peer from, Peer to) {
+    List<Event> events = new ArrayList<>();
+    from.disk.events().forEachEvent(events::add);
+    events.sort(Comparator.comparing(Event::kind));
+    events.forEach(to::publish);
+  }
+
+  private PageQuery newest() {
+    return PageQuery.newest(room, 60);
+  }
+
+  private Page page(PageQuery query) {
+    return requireNonNull(keeper.replica().backfill().page(query));
+  }
+
+  private void fetch(PageQuery query) {
+    take(query, page(query), true);
+  }
+
+  private void take(PageQuery query, Page page, boolean byKeeper) {
+    page.events().forEach(phone::publish);
+    phone.tell(replica -> replica.backfill().fetched(query, page.end(), byKeeper));
+  }
+
+  private void claimWhole(boolean byKeeper) {
+    phone.tell(replica -> replica.backfill().whole(room, byKeeper));
+  }
+
+  /** The messages that the phone shows, from where it calls the room whole. */
+  private List<Event> window() {
+    OrderKey start = phone.replica().history().windows().get(room);
+    return phone.timeline().stream()
+        .filter(each -> start == null || keyOf(each).compareTo(start) >= 0)
+        .toList();
+  }
+
+  private OrderKey keyOf(Event event) {
+    return requireNonNull(phone.replica().history().placed(event.id())).key();
+  }
+
+  private Backfill backfill() {
+    return phone.replica().backfill();
+  }
+}

@@ -1,0 +1,169 @@
+package harbor.room.window;
+
+import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.OrderKey;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves from signed events alone how far back a room is whole. Talk cites the last talk that its
+ * author had seen, and links to that author's own. So whatever is missing leaves a <em>loose
+ * end</em>: accepted talk that points to something that is not placed. The room is whole from its
+ * last loose end on, whatever any holder has said.
+ */
+public final class LooseEnds {
+  /** What is cited may be lost with its phone, or made up. It is sought for at least so long. */
+  public static final long SEARCH_MILLIS = 60_000;
+
+  /** Whoever has cited what nobody has this often is not heeded again. */
+  private static final int STRIKES_MAX = 3;
+
+  private static final int STEP_EVENTS = 128;
+  private static final int STEPS_AT_ONCE = 16;
+
+  private record End(Placed talk, long foundAt, boolean needsLink) {
+    UserId author() {
+      return talk.roomEvent().sender();
+    }
+  }
+
+  private final EventStore store;
+  private final EventId room;
+  private final Predicate<Placed> isAccepted;
+  private final LongSupplier clock;
+  private final NavigableMap<OrderKey, End> ends = new TreeMap<>();
+
+  /** By the hint of what is missing. */
+  private final Map<Integer, List<End>> awaiting = new HashMap<>();
+
+  private Map<UserId, Integer> strikes = new HashMap<>();
+
+  /** All the room's events from here on have been looked at. Null before the first look. */
+  private @Nullable OrderKey readFrom;
+
+  /** Links to before this time point into the gap. */
+  private long goalTime;
+
+  private @Nullable End obstacle;
+
+  public LooseEnds(
+      EventStore store, EventId room, Predicate<Placed> isAccepted, LongSupplier clock) {
+    this.store = store;
+    this.room = room;
+    this.isAccepted = isAccepted;
+    this.clock = clock;
+  }
+
+  /** One for a second goal in the same room. Neither heeds whom the other has given up. */
+  public LooseEnds another() {
+    LooseEnds other = new LooseEnds(store, room, isAccepted, clock);
+    other.strikes = strikes;
+    return other;
+  }
+
+  /** The hints of what came just before the talk. A lone parent that is its link is not written. */
+  public static List<Integer> parentsOf(RoomEvent talk) {
+    return talk.parentHints().isEmpty() ? parentsAndLinkOf(talk) : talk.parentHints();
+  }
+
+  public static List<Integer> parentsAndLinkOf(RoomEvent talk) {
+    List<Integer> hints = new ArrayList<>(talk.parentHints());
+    talk.previousHint().ifPresent(hints::add);
+    return hints;
+  }
+
+  /** Must hear of each of the room's events as soon as it is placed. */
+  public void placed(Placed placed) {
+    List<End> citing = awaiting.remove(placed.id().hint());
+    if (citing != null) for (End end : citing) if (ends.remove(end.talk.key()) != null) file(end);
+    if (readFrom != null && placed.key().compareTo(readFrom) >= 0) lookAt(placed);
+  }
+
+  /**
+   * The goal, or the nearest place to it from which the room is known to be whole. It reads only so
+   * much at once: see {@link #hasRead}.
+   *
+   * @param goal no later than at the last call
+   */
+  public OrderKey wholeFrom(OrderKey goal) {
+    goalTime = goal.time();
+    for (int step = 0; step < STEPS_AT_ONCE && !hasRead(goal); step++) {
+      List<Placed> page = new ArrayList<>(store.pageBefore(room, readFrom, STEP_EVENTS));
+      page.removeIf(each -> each.key().compareTo(goal) < 0);
+      page.forEach(this::lookAt);
+      readFrom = page.size() < STEP_EVENTS ? goal : page.get(STEP_EVENTS - 1).key();
+    }
+    while (!ends.isEmpty() && !isAccepted.test(ends.lastEntry().getValue().talk))
+      ends.pollLastEntry();
+    return ends.isEmpty() ? Objects.requireNonNull(readFrom) : ends.lastKey();
+  }
+
+  public boolean hasRead(OrderKey from) {
+    return readFrom != null && readFrom.compareTo(from) <= 0;
+  }
+
+  /** Of the loose ends that were found first, the latest. */
+  public @Nullable EventId obstacle() {
+    if (obstacle == null || !ends.containsKey(obstacle.talk.key()) || !isInTheWay(obstacle))
+      obstacle =
+          ends.descendingMap().values().stream()
+              .filter(this::isInTheWay)
+              .min(Comparator.comparingLong(End::foundAt))
+              .orElse(null);
+    return obstacle == null ? null : obstacle.talk.id();
+  }
+
+  /**
+   * A keeper of the room cannot give what this talk cites. That is given up if it has been sought
+   * for so long, and for {@link #SEARCH_MILLIS}.
+   */
+  public void giveUp(Predicate<EventId> talk, long millis) {
+    long foundBy = clock.getAsLong() - Math.max(millis, SEARCH_MILLIS);
+    Map<UserId, Integer> counts = new HashMap<>(strikes);
+    for (End end : ends.values()) counts.merge(end.author(), 1, Integer::sum);
+    for (End end : List.copyOf(ends.values())) {
+      if (end.foundAt > foundBy || !talk.test(end.talk.id())) continue;
+      ends.remove(end.talk.key());
+      strikes.put(end.author(), counts.getOrDefault(end.author(), 0));
+    }
+    ends.values().removeIf(this::isUnheeded);
+  }
+
+  private boolean isInTheWay(End end) {
+    return !end.talk.key().equals(readFrom) && isAccepted.test(end.talk);
+  }
+
+  private boolean isUnheeded(End end) {
+    return strikes.getOrDefault(end.author(), 0) >= STRIKES_MAX;
+  }
+
+  private void lookAt(Placed placed) {
+    if (placed.kind().isTalk() && !ends.containsKey(placed.key()))
+      file(new End(placed, clock.getAsLong(), placed.roomEvent().linkTimeBound() > goalTime));
+  }
+
+  private void file(End end) {
+    if (isUnheeded(end)) return;
+    RoomEvent talk = end.talk.roomEvent();
+    boolean seeksLink = end.needsLink && end.talk.previous() == null;
+    for (int hint : seeksLink ? parentsAndLinkOf(talk) : parentsOf(talk)) {
+      if (store.placedWithHint(hint).stream().anyMatch(each -> each.room().equals(room))) continue;
+      ends.put(end.talk.key(), end);
+      awaiting.computeIfAbsent(hint, same -> new ArrayList<>(1)).add(end);
+      return;
+    }
+  }
+}
