@@ -1,0 +1,35 @@
+# Proving a window whole
+
+**The problem.** [The pull](the-pull.md) could call a window whole when it was not, which [held back its release](holding-back-the-pull.md). Five causes had been mended, each with a rule of its own. The kind had not: a page was believed from a holder that might be behind.
+On the third day's seed 61, a stranger with 217 of a room's 414 events gave a newcomer its first page, and the window lacked 197 messages.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Believe only keepers | A keeper can be behind and not know it, and a cut-off hall may have none |
+| The holder checks its own page, and lists its loose ends | Needs no change to events. But the asker cannot check it, since talk cited joins, which pages leave out. So it stops no liar, and the asker must remember what was excused |
+| Pages carry the joins between messages | 5,000 joins in 20 s would hold up every page |
+| Events cite all heads, as in Matrix | Exact, but up to 8 bytes more on nearly every message of a busy room |
+| **Talk cites talk, and the asker follows the citations** | Chosen. It costs no bytes as a rule, trusts nobody, and is a function of the store, so a restart loses nothing |
+
+**The rule:** a window reaches back only to the last accepted talk whose parent or link is missing. A holder's page or word only sets a goal.
+
+It replaced six special cases: the search for holes in `GapEvidence`, the check that a newest page reaches the window, a server's holding back of pages in a backlog, a holder's refusal while eight events wait, the provisional start, and the trial closing in `StrandedTalk`.
+
+## What one parent cannot show
+
+After a split, the side that did not have the last word is cited by nobody. So talk also cites the end of the longest other branch among the last 16, if that has four or more. Talk that merely crosses on the air makes shorter branches.
+
+Links count too. Without them, a window that first opens narrow releases talk whose link is missing, and may then widen over that link in the same commit, which breaks a sender's order.
+A link counts only against the goal at which its talk was first looked at. Its age is rounded, so checking it against every later page would cost a round trip for each author in doubt.
+
+## What cannot be known
+
+A parent that is lost with its phone looks the same as one that is withheld. Never giving up would let one made-up parent keep every gap open for good. So a keeper's word is taken, but only after a minute's search.
+A waiver signed by a server would be exact where there is one. It was not built, since a venue without servers would still need this rule beside it.
+
+## Two other findings
+
+- **Seed 90** skipped 19 messages, where 20 is the least. The count took waiting messages for missing, though the move itself released them.
+- **Seed 15** was the checker's fault. A new phone was asked to leave a room before it had joined, and rightly refused once it knew the room. By then its join had been asked for, and the checker went by the time of the refusal.
