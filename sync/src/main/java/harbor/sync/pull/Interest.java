@@ -299,13 +299,14 @@ final class Interest {
     boolean isShort = hasGap() && exceedsOwn(mostClaimed - Pull.BEHIND_FROM + 1);
     boolean isSettled =
         !last.hasFailed()
-            && (last.isVouchedFor() ? !isShort || leadsToServer() : !isShort && isGoodEnough(last))
+            && (last.isVouchedFor() || (!isShort && isGoodEnough(last)))
             && missingCount() < Pull.BEHIND_FROM
             && ((!isStrandedKnown && last.fetch.missed() == 0) || misses >= MISSES_MAX);
-    if (isSettled && last.isVouchedFor()) mostClaimed = 0;
+    boolean isKeepersWord = last.isVouchedFor() && (!isShort || leadsToServer());
+    if (isSettled && isKeepersWord) mostClaimed = 0;
     // A page may be about to open a gap, against which a stranger's word has not been checked.
     if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
-      local.holdings.paging().whole(room, last.isVouchedFor());
+      local.holdings.paging().whole(room, isKeepersWord);
     if (isSettled) settledAt = startedAt;
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;

@@ -28,14 +28,7 @@ class GapClosingTest {
 
   @Test
   void aStrangerThatHasOnlyTheSamePageNeverPassesForAKeeper() {
-    Rig phone = phoneWithAGap();
-    phone.shelf.paging =
-        new NoPages(phone.shelf.gaps) {
-          @Override
-          public void whole(EventId room, boolean byKeeper) {
-            if (byKeeper) super.whole(room, true);
-          }
-        };
+    Rig phone = phoneWithALooseEnd();
     row.add(Samples.ANA, PullTest.withRoom(TALK.subList(240, 300)));
     row.start();
     row.pass(900_000);
@@ -67,7 +60,7 @@ class GapClosingTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aKeepersCountOutlastsTheKeeper(boolean neighbourIsMember) {
-    Rig phone = phoneWithAGap();
+    Rig phone = neighbourIsMember ? phoneWithALooseEnd() : phoneWithAGap();
     meetKeeperThatLeavesAtOnce(phone);
     List<Event> both = new ArrayList<>(TALK);
     both.subList(40, 240).clear();
@@ -77,6 +70,19 @@ class GapClosingTest {
     row.pass(900_000);
 
     assertThat(phone.shelf.gaps).contains(ROOM);
+  }
+
+  /** Only a keeper's word can close such a gap. */
+  private Rig phoneWithALooseEnd() {
+    Rig phone = phoneWithAGap();
+    phone.shelf.paging =
+        new NoPages(phone.shelf.gaps) {
+          @Override
+          public void whole(EventId room, boolean byKeeper) {
+            if (byKeeper) super.whole(room, true);
+          }
+        };
+    return phone;
   }
 
   private Rig phoneWithAGap() {
