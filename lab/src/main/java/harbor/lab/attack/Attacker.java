@@ -10,6 +10,7 @@ import harbor.lab.time.Agenda;
 import harbor.lab.time.Micros;
 import harbor.room.event.Event;
 import harbor.room.identity.DeviceId;
+import harbor.sync.frame.Answer;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Item;
 import harbor.sync.link.Link;
@@ -34,6 +35,7 @@ public final class Attacker implements Receiver {
   private final Means means;
   private final Fragments fragments = new Fragments();
   private final Transmitter transmitter;
+  private final FalseKeeper falseKeeper;
   private boolean hostile;
 
   /**
@@ -53,6 +55,7 @@ public final class Attacker implements Receiver {
     this.transmitter = new Transmitter(setup.cast().venue());
     Hearsay hearsay = new Hearsay(setup.events());
     this.means = new Means(node, setup, agenda, hearsay, transmitter, new HashMap<>(), random);
+    this.falseKeeper = new FalseKeeper(means);
     station.tap(hearsay::note);
   }
 
@@ -130,6 +133,9 @@ public final class Attacker implements Receiver {
       case RECALLED -> liar::recalled;
       case ASLEEP -> liar::asleep;
       case TOUR -> liar::tour;
+      case DENY -> number -> falseKeeper.deny(number, attack.at() + attack.seconds());
+      case BOAST -> number -> falseKeeper.boast(number, attack.at() + attack.seconds());
+      case COUNTERFEIT -> falseKeeper::counterfeit;
     };
   }
 
@@ -166,6 +172,7 @@ public final class Attacker implements Receiver {
     means.hearsay().note(frame);
     DeviceId self = means.device().id();
     for (Item item : Hearsay.itemsOf(frame)) {
+      if (item instanceof Item.Query query) answer(query, link, peer);
       if (!(item instanceof Item.Want want)) continue;
       if (want.to() == null ? link.mode() == Link.Mode.BROADCAST : !self.equals(want.to()))
         continue;
@@ -176,6 +183,14 @@ public final class Attacker implements Receiver {
         if (event != null) transmitter.say(self, event);
       }
     }
+  }
+
+  private void answer(Item.Query query, Link link, long peer) {
+    Answer lie = falseKeeper.answerTo(query.question());
+    if (lie == null) return;
+    Item reply = new Item.Reply(null, query.tag(), 0, 1, lie.encode());
+    long to = link.mode() == Link.Mode.BROADCAST ? Link.EVERYONE : peer;
+    transmitter.sayTo(link, to, means.device().id(), reply);
   }
 
   @Override

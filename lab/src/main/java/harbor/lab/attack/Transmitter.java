@@ -50,15 +50,21 @@ final class Transmitter {
   }
 
   void send(byte[] frame) {
-    for (Route route : routes) {
-      // An attack may copy an honest frame, and on a small link those fill their last fragment.
-      int bytesMax = Math.max(route.link.mtu(), route.link.frameBytesMax());
-      if (frame.length > Math.max(MTU, bytesMax)) continue;
-      for (byte[] part : Fragments.split(frame, route.link.mtu())) {
-        route.link.send(route.peer, part);
-        bytesSent += Air.cost(route.link.medium(), part);
-      }
+    for (Route route : routes) send(route, frame);
+  }
+
+  private void send(Route route, byte[] frame) {
+    // An attack may copy an honest frame, and on a small link those fill their last fragment.
+    int bytesMax = Math.max(route.link.mtu(), route.link.frameBytesMax());
+    if (frame.length > Math.max(MTU, bytesMax)) return;
+    for (byte[] part : Fragments.split(frame, route.link.mtu())) {
+      route.link.send(route.peer, part);
+      bytesSent += Air.cost(route.link.medium(), part);
     }
+  }
+
+  void sayTo(Link link, long peer, DeviceId name, Item item) {
+    send(new Route(link, peer), new Frame(venueTag, name, false, List.of(item)).encode());
   }
 
   void say(DeviceId name, Item... items) {

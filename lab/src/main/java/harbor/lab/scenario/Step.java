@@ -148,7 +148,10 @@ public sealed interface Step {
       GREED,
       RECALLED,
       ASLEEP,
-      TOUR;
+      TOUR,
+      DENY,
+      BOAST,
+      COUNTERFEIT;
 
       boolean needsTarget() {
         return this == FORGE || this == BACKDATE_BAN;

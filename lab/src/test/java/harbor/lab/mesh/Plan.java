@@ -66,6 +66,11 @@ public final class Plan {
     return add(prefix, count, () -> "'role': '%s'".formatted(role));
   }
 
+  /** They are off, and hold nothing, until they are started. */
+  public List<String> freshPhones(String prefix, int count) {
+    return add(prefix, count, () -> "'role': 'phone', 'fresh': true");
+  }
+
   /** Nodes that stand in a square of this side, about a point on a floor's x axis. */
   public List<String> nodes(String prefix, String role, int count, double x, double side) {
     return add(prefix, count, () -> "'role': '%s', 'xy': %s".formatted(role, near(x, side)));

@@ -1,6 +1,5 @@
 package harbor.node.story;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import harbor.room.window.LooseEnds;
 import harbor.room.window.Page;
 import harbor.room.window.PageQuery;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;

@@ -31,6 +31,7 @@ public final class LooseEnds {
   /** Whoever has cited what nobody has this often is not heeded again. */
   private static final int STRIKES_MAX = 3;
 
+  private static final int AUTHORS_PER_LOSS = 2;
   private static final int STEP_EVENTS = 128;
   private static final int STEPS_AT_ONCE = 16;
 
@@ -128,12 +129,16 @@ public final class LooseEnds {
 
   /**
    * A keeper of the room cannot give what this talk cites. That is given up if it has been sought
-   * for so long, and for {@link #SEARCH_MILLIS}.
+   * for so long, and for {@link #SEARCH_MILLIS}. A lost message leaves loose ends of an author or
+   * two, and a stretch that is withheld leaves many, so each further author adds that time again.
    */
   public void giveUp(Predicate<EventId> talk, long millis) {
-    long foundBy = clock.getAsLong() - Math.max(millis, SEARCH_MILLIS);
-    Map<UserId, Integer> counts = new HashMap<>(strikes);
+    ends.values().removeIf(end -> !isAccepted.test(end.talk));
+    Map<UserId, Integer> counts = new HashMap<>();
     for (End end : ends.values()) counts.merge(end.author(), 1, Integer::sum);
+    counts.replaceAll((author, count) -> count + strikes.getOrDefault(author, 0));
+    long searches = 1 + Math.max(0, counts.size() - AUTHORS_PER_LOSS);
+    long foundBy = clock.getAsLong() - Math.max(millis, searches * SEARCH_MILLIS);
     for (End end : List.copyOf(ends.values())) {
       if (end.foundAt > foundBy || !talk.test(end.talk.id())) continue;
       ends.remove(end.talk.key());

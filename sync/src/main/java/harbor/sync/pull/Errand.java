@@ -1,7 +1,6 @@
 package harbor.sync.pull;
 
 import harbor.room.window.PageEnd;
-import harbor.sync.frame.Answer;
 import harbor.sync.frame.Question;
 import harbor.sync.lane.Neighbour;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,11 @@ final class Errand extends Round {
         question,
         urgent,
         answer -> {
-          if (answer.form() == Answer.Form.UNKNOWN) fail();
           end = answer.end();
+          if (end == null && question instanceof Question.PageOf) {
+            fail();
+            return;
+          }
           if (end != null) noteCount(answer.count());
           fetch.addLacking(answer.needs(), source, urgent, false);
           fetch.addLacking(answer.names(), source, urgent, false);

@@ -43,6 +43,7 @@ final class Interest {
 
   private final Local local;
   private final Routes routes;
+  private final Transfers transfers;
   private final int topic;
   private final @Nullable EventId room;
   private final Starter starter;
@@ -92,9 +93,10 @@ final class Interest {
   private long strandedAt;
   private boolean isStrandedKnown;
 
-  Interest(Local local, Routes routes, int topic, @Nullable EventId room, Starter starter) {
-    this.local = local;
-    this.routes = routes;
+  Interest(Round.Means means, int topic, @Nullable EventId room, Starter starter) {
+    this.local = means.local();
+    this.routes = means.routes();
+    this.transfers = means.transfers();
     this.topic = topic;
     this.room = room;
     this.starter = starter;
@@ -287,7 +289,11 @@ final class Interest {
         new ArrayList<>(up == null && misses % 2 == 1 ? routes.subscribers(topic) : List.of());
     if (others.isEmpty()) others.addAll(routes.peers());
     others.remove(usual);
-    return others.isEmpty() ? usual : others.get(local.random.nextInt(others.size()));
+    return others.isEmpty()
+        ? usual
+        : misses > 0
+            ? transfers.likeliestOf(others)
+            : others.get(local.random.nextInt(others.size()));
   }
 
   private void end(Round last) {
@@ -308,6 +314,7 @@ final class Interest {
     if (isSettled && room != null && (hasGap() || last.isVouchedFor()))
       local.holdings.paging().whole(room, isKeepersWord);
     if (isSettled) settledAt = startedAt;
+    else if (last.fetch.gained() == 0) transfers.noteLetDown(last.source);
     if (isSettled) witness = last.source;
     else if (witness == last.source) witness = null;
     unvouched =

@@ -156,6 +156,7 @@ public final class Pull {
 
   /** For every event that has been stored. */
   public void stored(Arrival arrival) {
+    transfers.fill(arrival.event());
     if (local.isServer) return;
     Event event = arrival.event();
     if (concernsOwnUser(event)) {
@@ -231,8 +232,7 @@ public final class Pull {
   private Interest keep(int topic, @Nullable EventId room) {
     Interest interest =
         new Interest(
-            local,
-            routes,
+            means,
             topic,
             room,
             (source, reach, pressing) ->
@@ -251,8 +251,7 @@ public final class Pull {
   private void keepUpWith(Supplier<Question> question, boolean isAwaited) {
     interests.add(
         new Interest(
-            local,
-            routes,
+            means,
             HeldRooms.PEOPLE,
             null,
             (source, reach, pressing) ->
@@ -308,7 +307,10 @@ public final class Pull {
     pagedCounts.forEach(
         (room, count) -> {
           Interest interest = topics.get(room);
-          if (interest != null) interest.noteClaim(count, local.timers.now());
+          if (interest == null) return;
+          interest.noteClaim(count, local.timers.now());
+          // Digests would not show it, if all this node's neighbours lack the room too.
+          if (count > local.rooms.countSoFar(room)) interest.doubt();
         });
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
@@ -329,7 +331,8 @@ public final class Pull {
     wanted.removeIf(
         page ->
             page instanceof PageQuery.Newest
-                && (topics.containsKey(page.room().hint()) || !mayLackRooms()));
+                && (topics.containsKey(page.room().hint())
+                    || (!mayLackRooms() && local.holdings.isPlaced(page.room()))));
     return wanted;
   }
 
@@ -352,6 +355,7 @@ public final class Pull {
       if (!errand.hasFailed() && page instanceof PageQuery.Before)
         pagedTimes.merge(page, 1, Integer::sum);
       pagedCounts.merge(page.room().hint(), errand.sourceCount(), Math::max);
+      if (errand.hasFailed() || errand.fetch.gained() == 0) transfers.noteLetDown(errand.source);
       pagesFailed = errand.hasFailed() ? pagesFailed + 1 : 0;
     }
     for (PageQuery page : wantedPages()) {
@@ -363,7 +367,7 @@ public final class Pull {
       Neighbour source = routes.upstream();
       List<Neighbour> peers = routes.peers();
       if ((source == null || tries % 2 == 1) && !peers.isEmpty())
-        source = peers.get(local.random.nextInt(peers.size()));
+        source = transfers.likeliestOf(peers);
       if (source != null)
         pages.put(
             page,

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class Responder {
   private static final long MEMORY_MILLIS = 30_000;
   private static final int LONG_ROUND_TRIP_MILLIS = 1_000;
   private static final int SEARCHED_PEERS_MAX = 7;
+  private static final int QUERIES_PER_SECOND_OPINION = 4;
 
   /** What this node itself wants and keeps. */
   interface Keeper {
@@ -53,17 +55,6 @@ final class Responder {
 
   /** An urgent query never joins one that is not, or it would wait as that does. */
   private record Passage(List<Neighbour> to, Question question, boolean urgent, int reach) {}
-
-  /** A neighbour on whose side someone keeps a room, with so many events. */
-  private record Holder(Neighbour neighbour, int count) {}
-
-  /** A query that has been passed on, with all that have joined it. */
-  private static final class Search {
-    final List<Case> cases = new ArrayList<>();
-    int unanswered;
-    @Nullable Answer best;
-    @Nullable Neighbour bestFrom;
-  }
 
   private record Seen(int tag, Question question) {}
 
@@ -88,11 +79,13 @@ final class Responder {
   private final Transfers transfers;
   private final Lookup lookup;
   private final Map<Key, Case> cases = new Latest<>(CASES_MAX);
-  private final Map<Passage, Search> forwarded = new HashMap<>();
+  private final Map<Passage, Canvass<Case>> forwarded = new LinkedHashMap<>();
   private final Map<Seen, Boolean> seen = new Latest<>(256);
   private final List<Case> waiting = new ArrayList<>();
   private final Map<Lane, Integer> openCounts = new HashMap<>();
-  private final Map<Integer, Holder> holders = new Latest<>(HOLDERS_MAX);
+
+  /** By room, the neighbour on whose side a keeper has last answered. */
+  private final Map<Integer, Neighbour> holders = new Latest<>(HOLDERS_MAX);
 
   Responder(Local local, Routes routes, Keeper keeper, Queries queries, Transfers transfers) {
     this.local = local;
@@ -104,7 +97,7 @@ final class Responder {
   }
 
   boolean isIdle() {
-    return waiting.isEmpty();
+    return waiting.isEmpty() && forwarded.isEmpty();
   }
 
   void heard(Item.Query query, Neighbour asker) {
@@ -128,10 +121,8 @@ final class Responder {
         query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
     List<Neighbour> next = isTaken ? List.of() : nextFor(query, asker);
     if (next.isEmpty()) {
-      noteHolder(query.question(), asker);
       answerHere(fresh);
     } else if (seen.put(new Seen(query.tag(), query.question()), true) == null) {
-      noteHolder(query.question(), asker);
       forward(fresh, next);
     } else {
       reply(fresh, Answer.bare(Answer.Form.SAME, false, 0), false);
@@ -147,6 +138,7 @@ final class Responder {
   }
 
   void review() {
+    for (Passage passage : new ArrayList<>(forwarded.keySet())) passBackIfOver(passage);
     List<Case> due = new ArrayList<>(waiting);
     waiting.clear();
     // Whoever asks least goes first, so a flood of queries waits behind the others.
@@ -166,26 +158,34 @@ final class Responder {
     Neighbour up = routes.upstream();
     if (up != null && isWorthAsking(up, query, asker)) return List.of(up);
     if (HeldRooms.isOfTheVenue(topic)) return List.of();
-    Holder holder = holders.get(topic);
     List<Neighbour> below = new ArrayList<>(routes.subscribers(topic));
     below.removeIf(each -> !isWorthAsking(each, query, asker));
-    // A count is only a claim, so the subscribers have their turns too, and a wide search ignores
-    // it.
-    if (holder != null
-        && query.reach() <= 2
-        && holder.neighbour.lane.isOpen()
-        && isWorthAsking(holder.neighbour, query, asker)
-        && (below.isEmpty() || (below.contains(holder.neighbour) && local.random.nextInt(4) > 0)))
-      return List.of(holder.neighbour);
-    if (!below.isEmpty() && query.reach() <= 2)
-      return List.of(below.get(local.random.nextInt(below.size())));
-    if (query.reach() == 0) return List.of();
+    Neighbour holder = holders.get(topic);
+    if (holder != null && !(holder.lane.isOpen() && isWorthAsking(holder, query, asker)))
+      holder = null;
+    if (query.reach() <= 2) {
+      if (holder != null
+          && (below.isEmpty() || below.contains(holder))
+          && !wantsSecondOpinion(query)) return List.of(holder);
+      if (!below.isEmpty()) return List.of(below.get(local.random.nextInt(below.size())));
+    } else if (holder != null) {
+      // Only the asker can check what came, and it searches so widely because that was of no use.
+      transfers.noteLetDown(holder);
+    }
+    if (query.reach() == 0 && holder == null) return List.of();
     Set<Neighbour> others = new LinkedHashSet<>(below);
-    if (holder != null && holder.neighbour.lane.isOpen()) others.add(holder.neighbour);
+    if (holder != null) others.add(holder);
     for (Neighbour peer : routes.peers())
       if (!peer.lane.isToChild() && others.size() < SEARCHED_PEERS_MAX) others.add(peer);
     others.removeIf(each -> !isWorthAsking(each, query, asker));
     return List.copyOf(others);
+  }
+
+  private boolean wantsSecondOpinion(Item.Query query) {
+    boolean opens =
+        !(query.question() instanceof Question.Compare compare)
+            || compare.range().equals(Range.ALL);
+    return opens && (query.urgent() || local.random.nextInt(QUERIES_PER_SECOND_OPINION) == 0);
   }
 
   /** Bluetooth's broadcasts take a whole crowd's air, so they are the last resort. */
@@ -195,69 +195,59 @@ final class Responder {
     return query.reach() > 0;
   }
 
-  private void noteHolder(Question question, Neighbour asker) {
-    if (question instanceof Question.Compare compare && compare.range().equals(Range.ALL))
-      noteHolder(compare.topic(), asker, compare.count());
-  }
-
-  private void noteHolder(int topic, Neighbour side, int count) {
-    Holder known = holders.get(topic);
-    if (known == null || !known.neighbour.lane.isOpen() || count >= known.count)
-      holders.put(topic, new Holder(side, count));
-  }
-
   private void forward(Case first, List<Neighbour> next) {
     Item.Query query = first.query;
     if (query.question() instanceof Question.Surplus surplus) {
       transfers.noteSource(surplus.hints(), first.asker);
       for (Neighbour to : next) transfers.noteNamed(surplus.hints(), to);
     }
-    int reach = query.reach() - (next.size() > 1 ? 1 : 0);
+    int reach = Math.max(0, query.reach() - (next.size() > 1 ? 1 : 0));
     Passage passage = new Passage(next, query.question(), query.urgent(), reach);
-    Search search = forwarded.computeIfAbsent(passage, each -> new Search());
-    search.cases.add(first);
-    if (search.cases.size() > 1) return;
-    search.unanswered = next.size();
+    Canvass<Case> search =
+        forwarded.computeIfAbsent(
+            passage, each -> new Canvass<>(query, next, transfers::letDownAt, local.timers));
+    search.askers.add(first);
+    if (search.askers.size() > 1) return;
     for (Neighbour to : next)
-      queries.forward(to, query, reach, answer -> passBack(passage, search, answer, to));
+      queries.forward(
+          to,
+          query,
+          reach,
+          answer -> {
+            search.heard(answer, to);
+            passBackIfOver(passage);
+          });
   }
 
-  /** The first answer from a keeper is the one. Failing that, it is that of whoever holds most. */
-  private void passBack(Passage passage, Search search, @Nullable Answer answer, Neighbour from) {
+  private void passBackIfOver(Passage passage) {
+    Canvass<Case> search = forwarded.get(passage);
+    if (search == null || !search.isOver()) return;
+    forwarded.remove(passage);
     int topic = passage.question.topic();
-    boolean isWhole = answer != null && answer.whole();
-    if (answer != null && isWhole) noteHolder(topic, from, answer.count());
-    else holders.computeIfPresent(topic, (key, known) -> known.neighbour == from ? null : known);
-    if (answer != null
-        && (isWhole || worth(answer) > (search.best == null ? 0 : worth(search.best)))) {
-      search.best = answer;
-      search.bestFrom = from;
-    }
-    if ((--search.unanswered > 0 && !isWhole) || !forwarded.remove(passage, search)) return;
-    if (search.best == null
-        || search.bestFrom == null
-        || (!isWhole && holdsMore(passage.question, search.best))) {
-      search.cases.forEach(this::answerHere);
+    Canvass.Found found = search.best();
+    boolean isWhole = found != null && found.answer().whole();
+    if (found != null && isWhole) holders.put(topic, found.side());
+    else for (Neighbour asked : passage.to) holders.remove(topic, asked);
+    if (found == null || (!isWhole && holdsMore(passage.question, found.worth()))) {
+      search.askers.forEach(this::answerHere);
       return;
     }
-    transfers.noteSource(search.best.needs(), search.bestFrom);
-    transfers.noteSource(search.best.names(), search.bestFrom);
-    for (Case each : search.cases) reply(each, search.best, true);
+    Answer answer = found.answer();
+    Neighbour side = found.side();
+    transfers.noteSource(answer.needs(), side);
+    transfers.noteSource(answer.names(), side);
+    for (Case each : search.askers) reply(each, answer, true);
     // Among a few, a round trip for each relay costs more than what the asker may already hold.
-    if (search.best.form() == Answer.Form.PAGE
-        && Window.isRoomy(search.bestFrom.lane)
-        && search.bestFrom.lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
-      transfers.prefetch(search.best.names(), search.bestFrom);
+    if (answer.form() == Answer.Form.PAGE
+        && Window.isRoomy(side.lane)
+        && side.lane.roundTripMillis() > LONG_ROUND_TRIP_MILLIS)
+      transfers.prefetch(answer.names(), side);
   }
 
-  private static int worth(Answer answer) {
-    return Math.max(answer.count(), answer.names().size());
-  }
-
-  private boolean holdsMore(Question question, Answer theirs) {
+  private boolean holdsMore(Question question, int theirs) {
     RoomHints mine = local.rooms.of(question.topic());
     Range range = question instanceof Question.Compare compare ? compare.range() : Range.ALL;
-    return mine != null && mine.count(range) > worth(theirs);
+    return mine != null && mine.count(range) > theirs;
   }
 
   private void answerHere(Case open) {

@@ -35,7 +35,6 @@ final class RoomSweep extends Sweep {
   private final Means means;
   private final Scout scout;
   private final @Nullable EventId room;
-  private final int reach;
   private final boolean pressing;
   private @Nullable Errand page;
   private boolean paged;
@@ -57,7 +56,6 @@ final class RoomSweep extends Sweep {
     this.means = means;
     this.scout = new Scout(means, topic);
     this.room = room;
-    this.reach = reach;
     this.pressing = pressing;
   }
 

@@ -17,8 +17,10 @@ abstract class Round {
   final Neighbour source;
   final Fetch fetch;
 
+  /** Once a keeper has been found, the relays know the way. */
+  int reach;
+
   private final Queries queries;
-  private final int reach;
   private int unanswered;
   private int sourceCount;
   private long answeredAt;
@@ -95,6 +97,7 @@ abstract class Round {
             return;
           }
           answeredAt = local.timers.now();
+          if (answer.whole()) reach = Math.min(reach, 1);
           whole &= answer.whole() || question instanceof Question.Surplus;
           then.accept(answer);
         });

@@ -1,6 +1,7 @@
 package harbor.sync.pull;
 
 import harbor.room.event.Event;
+import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
@@ -9,6 +10,8 @@ import harbor.sync.lane.Priority;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -63,6 +66,7 @@ final class Transfers {
   /** Who named each event in an answer that this node passed on. */
   private final Map<Integer, Neighbour> sources = new Latest<>(SOURCES_MAX);
 
+  private final Map<DeviceId, Long> letDownAt = new Latest<>(64);
   private final RelayCache cache = new RelayCache();
   private final Map<Integer, Boolean> pulled = new Latest<>(PULLED_MAX);
   private final Timers.Alarm ask;
@@ -103,6 +107,22 @@ final class Transfers {
   /** These events are being named to a neighbour, in an answer or an offer. */
   void noteNamed(List<Integer> hints, Neighbour to) {
     for (int hint : hints) cache.noteNamed(hint, to);
+  }
+
+  /** What it has named has not come, or was of no use. Its next event makes up for that. */
+  void noteLetDown(Neighbour source) {
+    letDownAt.put(source.device, local.timers.now());
+  }
+
+  long letDownAt(Neighbour source) {
+    return letDownAt.getOrDefault(source.device, Timers.LONG_AGO);
+  }
+
+  /** Any of those that have let this node down the longest ago. */
+  Neighbour likeliestOf(List<Neighbour> peers) {
+    List<Neighbour> shuffled = new ArrayList<>(peers);
+    Collections.shuffle(shuffled, local.random);
+    return Collections.min(shuffled, Comparator.comparingLong(this::letDownAt));
   }
 
   boolean hasRoomFor(Neighbour source) {
@@ -176,24 +196,34 @@ final class Transfers {
     giveUp(hints);
   }
 
-  /** For every event that comes. Returns whether it was only for others. */
+  /**
+   * For every event that comes. Returns whether it was only for others. Anyone can send a forgery
+   * with the right hint, so only the source's copy counts before it has been checked.
+   */
   boolean passOn(Event event, Neighbour from) {
     int hint = event.id().hint();
     Order order = orders.get(hint);
-    if (order == null) return false;
-    boolean isAnswer = from.lane == order.supply.source.lane && order.supply.isAsked(hint);
-    if (isAnswer) order.supply.delivered(hint);
-    close(hint, order);
+    if (order == null || from.lane != order.supply.source.lane || !order.supply.isAsked(hint))
+      return false;
+    order.supply.delivered(hint);
+    letDownAt.remove(order.supply.source.device);
+    fill(event);
+    if (order.isOwn && !order.spreads) pulled.put(hint, true);
+    if (!order.isOwn) cache.add(event, order.askers.keySet());
+    return !order.isOwn;
+  }
+
+  /** Gives the event to all who have it on order, if any do. */
+  void fill(Event event) {
+    Order order = orders.get(event.id().hint());
+    if (order == null) return;
+    close(event.id().hint(), order);
     Set<Lane> served = new HashSet<>();
     // The source's budget has paid for it, which bounds it.
     order.askers.forEach(
         (asker, urgent) -> {
           if (served.add(asker.lane)) send(event, asker, urgent);
         });
-    if (order.isOwn && !order.spreads && isAnswer) pulled.put(hint, true);
-    if (order.isOwn || !isAnswer) return false;
-    cache.add(event, order.askers.keySet());
-    return true;
   }
 
   /** The node has come to hold something that is no event, and so never arrives as one. */
@@ -265,6 +295,7 @@ final class Transfers {
         continue;
       }
       close(hint, order);
+      noteLetDown(order.origin);
       sources.remove(hint, order.supply.source);
       for (Neighbour asker : order.askers.keySet())
         refusals.computeIfAbsent(asker, each -> new ArrayList<>()).add(hint);
