@@ -29,7 +29,9 @@ A link counts only against the goal at which its talk was first looked at. Its a
 A parent that is lost with its phone looks the same as one that is withheld. Never giving up would let one made-up parent keep every gap open for good. So a keeper's word is taken, but only after a minute's search.
 A waiver signed by a server would be exact where there is one. It was not built, since a venue without servers would still need this rule beside it.
 
-## Two other findings
+## Other findings
 
+- **A phone whose digest matched a partial neighbour's took itself for whole,** and never pulled its own room. `LoneOnlinePhoneTest` had passed by its draw. A digest now says whether its sender has missed events.
+- **The pull could fall asleep with a gap open,** if the page came after the join and no neighbour's digest differed. A page that counts more than the phone holds now starts a sweep.
 - **Seed 90** skipped 19 messages, where 20 is the least. The count took waiting messages for missing, though the move itself released them.
 - **Seed 15** was the checker's fault. A new phone was asked to leave a room before it had joined, and rightly refused once it knew the room. By then its join had been asked for, and the checker went by the time of the refusal.

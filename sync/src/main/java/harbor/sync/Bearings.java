@@ -41,7 +41,7 @@ final class Bearings implements Routes {
   }
 
   void heard(Item.Presence presence, Neighbour from) {
-    if (!presence.office().isHub()) return;
+    if (!presence.office().isHub() || !from.lane.isBroadcast()) return;
     Beacon best = nearest.get(from.lane);
     Item.Partition partition = presence.partition();
     if (best == null

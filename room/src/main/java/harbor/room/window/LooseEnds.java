@@ -137,7 +137,7 @@ public final class LooseEnds {
     Map<UserId, Integer> counts = new HashMap<>();
     for (End end : ends.values()) counts.merge(end.author(), 1, Integer::sum);
     counts.replaceAll((author, count) -> count + strikes.getOrDefault(author, 0));
-    long searches = 1 + Math.max(0, counts.size() - AUTHORS_PER_LOSS);
+    long searches = 1L + Math.max(0, counts.size() - AUTHORS_PER_LOSS);
     long foundBy = clock.getAsLong() - Math.max(millis, searches * SEARCH_MILLIS);
     for (End end : List.copyOf(ends.values())) {
       if (end.foundAt > foundBy || !talk.test(end.talk.id())) continue;

@@ -193,14 +193,20 @@ public sealed interface Item {
    *
    * @param events rounded down to a square, which travels as its root
    * @param wantsAll I am a server, and take what I lack however much it is
+   * @param hasMissed I am a phone that lacks events on purpose, so my digest vouches for no room
    */
-  record Appetite(int events, boolean wantsAll) {
+  record Appetite(int events, boolean wantsAll, boolean hasMissed) {
     public static final int EVENTS_MAX = 4_096;
     public static final Appetite WIDEST = new Appetite(EVENTS_MAX, false);
 
     public Appetite {
       int root = (int) Math.sqrt(Math.min(events, EVENTS_MAX));
       events = root * root;
+      hasMissed &= !wantsAll;
+    }
+
+    public Appetite(int events, boolean wantsAll) {
+      this(events, wantsAll, false);
     }
   }
 

@@ -47,6 +47,7 @@ public final class Pull {
 
   private static final long BUSY_TICK_MILLIS = 100;
   private static final long IDLE_TICK_MILLIS = 1_000;
+  private static final long TIDY_MILLIS = 120_000;
   private static final long PAGE_RETRY_MILLIS = 2_000;
   private static final int PAGE_DOUBLINGS_MAX = 5;
 
@@ -58,6 +59,7 @@ public final class Pull {
   private final Responder responder;
   private final Round.Means means;
   private final Timers.Alarm tick;
+  private final Timers.Alarm tidy;
 
   /** By topic. */
   private final Map<Integer, Interest> topics = new HashMap<>();
@@ -91,6 +93,7 @@ public final class Pull {
     this.responder = new Responder(local, routes, new Own(), queries, transfers);
     this.means = new Round.Means(local, host, routes, queries, transfers);
     this.tick = local.timers.alarm(this::tick);
+    this.tidy = local.timers.alarm(this::tidy);
     if (local.isServer) return;
     keepUpWith(
         () ->
@@ -273,7 +276,14 @@ public final class Pull {
     }
   }
 
+  /** A neighbour that is remembered holds on to its whole lane. */
+  private void tidy() {
+    boolean remembersSides = responder.forgetGone();
+    if (transfers.forgetGone() || remembersSides) tidy.within(TIDY_MILLIS);
+  }
+
   private void tick() {
+    tidy.within(TIDY_MILLIS);
     Neighbour up = queries.size() == 0 ? null : routes.upstream();
     queries.review(up != null && !up.lane.isBroadcast());
     responder.review();

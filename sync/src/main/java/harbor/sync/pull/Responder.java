@@ -306,6 +306,13 @@ final class Responder {
     }
   }
 
+  /** Returns whether it still remembers any neighbour. */
+  boolean forgetGone() {
+    forgetOld();
+    holders.values().removeIf(side -> !side.lane.isOpen());
+    return !cases.isEmpty() || !holders.isEmpty();
+  }
+
   private void forgetOld() {
     Iterator<Case> oldest = cases.values().iterator();
     while (oldest.hasNext() && local.timers.since(oldest.next().askedAt) > MEMORY_MILLIS)

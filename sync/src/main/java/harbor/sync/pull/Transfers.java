@@ -239,6 +239,13 @@ final class Transfers {
     ask();
   }
 
+  /** Returns whether it still remembers any neighbour. */
+  boolean forgetGone() {
+    supplies.values().removeIf(supply -> supply.idleMillis() > SUPPLY_MEMORY_MILLIS);
+    sources.values().removeIf(source -> !source.lane.isOpen());
+    return !supplies.isEmpty() || !sources.isEmpty();
+  }
+
   private boolean forward(int hint, Neighbour source, Neighbour asker, boolean urgent) {
     if (orderCounts.getOrDefault(asker.lane, 0) >= ORDERS_PER_LANE_MAX) return false;
     if (order(hint, source, urgent).askers.put(asker, urgent) == null)

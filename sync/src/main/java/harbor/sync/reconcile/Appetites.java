@@ -122,7 +122,7 @@ public final class Appetites {
             : COPIES_MAX / air.copies(lane);
     int spare = air.isSwamped(lane) ? 0 : alone + shared;
     int left = local.isServer ? spare : Math.max(0, spare - (int) taken.count());
-    return new Item.Appetite(left, local.isServer);
+    return new Item.Appetite(left, local.isServer, hasMissed);
   }
 
   /** Whether some on the lane may compare only the newest of so many events. */
@@ -192,6 +192,7 @@ public final class Appetites {
     partial &=
         local.held.size() < mostCounted && local.timers.since(mostCountedAt) < ABANDONED_MILLIS;
     hasMissed &= partial;
+    partial |= !local.isServer && neighbour.standing().appetite.hasMissed();
     neighbour.standing().apart = false;
     neighbour.standing().hasMatched = true;
   }
