@@ -22,7 +22,7 @@ export function Figures({ overview: now }: { overview: Overview }) {
           note={`in the venue; ${count(now.people_active)} wrote in the last 15 minutes`}
         />
       )}
-      {!atHome && (
+      {!atHome && now.links.some(({ name }) => name === "internet") && (
         <Figure
           name="Home server"
           value={now.online ? "Connected" : "Cut off"}

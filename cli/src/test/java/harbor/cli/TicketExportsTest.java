@@ -45,6 +45,8 @@ class TicketExportsTest {
         "Nom;Prénom;Courriel/Öberg;Mara;m@a.example",
         "Nom de l'acheteur,Prénom du participant,Nom du participant/Acme,Mara,Öberg",
         "Nom/Mara Öberg",
+        "姓,名/Mara,Öberg",
+        "ticket_name,name,approval_status/Early bird,Mara Öberg,approved/Late,Tom Gone,waitlist",
         "Nombre,Apellidos/Mara,Öberg",
         "Nombre,Correo electrónico/Mara Öberg,m@a.example",
         "Name,Surname/Mara Öberg,Öberg",

@@ -132,15 +132,25 @@ final class Diagnosis {
           "The home server is out of reach.",
           "Check the internet here, and that the home server is running. People nearby can still"
               + " talk. This node keeps their messages, and dials again by itself.");
-    } else if (!dials && status.role() == Role.GATEWAY) {
+    } else if (!dials && status.role() == Role.GATEWAY && status.neighbourOnline()) {
       warn(
           "This gateway has no home server to dial.",
-          "If the venue has one, start the gateway again with --home and its address.");
+          "Other nodes reach one. Start this gateway again with --home and its address.");
     }
+    List<String> unheard =
+        now.gateways().stream()
+            .filter(each -> !each.connected())
+            .map(Reading.Gateway::name)
+            .collect(Collectors.toList());
+    // Otherwise the home server says which are missing.
+    if (!status.online() && !unheard.isEmpty())
+      warn(
+          "These gateways are not heard from here: " + String.join(", ", unheard) + ".",
+          "Check their power, and the network between the halls. Until they are back, post urgent news in each hall.");
     List<Reading.Traffic> radios =
         now.links().stream().filter(link -> !isInternet(link)).collect(Collectors.toList());
     // In a hall where all have only a browser, a gateway has no neighbour.
-    if (status.role() == Role.GATEWAY && status.online()) return;
+    if (status.role() == Role.GATEWAY && (status.online() || !dials)) return;
     if (!radios.isEmpty() && radios.stream().allMatch(link -> link.neighbours() == 0)) {
       warn(
           "No other node has been heard nearby.",

@@ -38,6 +38,22 @@ class DiagnosisTest {
   }
 
   @Test
+  void aGatewayThatServesOnlyBrowsersIsSound() {
+    nearby = 0;
+
+    assertThat(findings()).isEmpty();
+  }
+
+  @Test
+  void withoutTheHomeServerAGatewayMissesTheOthersItself() {
+    gateways.add(new Reading.Gateway(new UserId(2), "Lobby", false, 1));
+    assertThat(findings()).isEmpty();
+
+    online = false;
+    assertThat(findings()).contains("These gateways are not heard from here: Lobby.");
+  }
+
+  @Test
   void faultsComeBeforeWarnings() {
     freeBytes = 5_000_000;
     online = false;

@@ -5,12 +5,15 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The row that names a table's columns, and where in it each {@link Column} is. */
 record Heading(Tables.Table table, Row row, Map<Column, List<Integer>> columns) {
   /** A report may begin with a title, a date and its filters. */
   private static final int ROWS_SEARCHED = 30;
+
+  private static final Set<String> PRODUCT = Set.copyOf(Vocabulary.of("product"));
 
   /**
    * The first of the rows that name the most columns.
@@ -41,7 +44,11 @@ record Heading(Tables.Table table, Row row, Map<Column, List<Integer>> columns) 
   }
 
   private static Heading of(Tables.Table table, Row row, Section named) {
-    List<String> headings = row.cells().stream().map(Vocabulary::letters).toList();
+    List<String> headings =
+        row.cells().stream()
+            .map(Vocabulary::letters)
+            .map(each -> PRODUCT.contains(each) ? "" : each)
+            .toList();
     boolean namesNames =
         Stream.of(Column.NAME, Column.FIRST_NAME, Column.LAST_NAME)
             .anyMatch(each -> !named.get(each.key).text().isEmpty());
@@ -50,7 +57,11 @@ record Heading(Tables.Table table, Row row, Map<Column, List<Integer>> columns) 
       String given = named.get(column.key).text();
       List<Integer> found = column.among(headings);
       if (!given.isEmpty()) {
-        int at = headings.indexOf(Vocabulary.letters(given));
+        int at =
+            row.cells().stream()
+                .map(Vocabulary::letters)
+                .toList()
+                .indexOf(Vocabulary.letters(given));
         found = at < 0 ? List.of() : List.of(at);
       } else if (namesNames && column.compareTo(Column.LAST_NAME) <= 0) {
         continue;

@@ -21,7 +21,8 @@ record Ticket(Heading heading, Row row) {
         && !whole.endsWith(" " + last)) first = whole;
     else if (!whole.isEmpty() && !(hasOwn(Column.FIRST_NAME) && hasOwn(Column.LAST_NAME)))
       return whole;
-    String joined = (first + " " + last).strip();
+    boolean isFamilyFirst = heading.part(Column.LAST_NAME, heading.row()).endsWith("姓");
+    String joined = (isFamilyFirst ? last + " " + first : first + " " + last).strip();
     return joined.isEmpty() ? whole : joined;
   }
 
