@@ -37,9 +37,16 @@ const { outputFiles } = await build({
   write: false,
 });
 
+// What every guest loads is minified again, which takes seconds and saves 4% after gzip.
+const { minify } = await import("terser");
+const smallest = async ({ path, text, contents }) =>
+  ["chat.js", "qr-reader.js"].includes(basename(path))
+    ? (await minify(text, { module: true })).code
+    : contents;
+
 const keep = (name, bytes) => fs.writeFileSync(`${SITE}/${name}.gz`, gzipSync(bytes, { level: 9 }));
 fs.rmSync(SITE, { recursive: true, force: true });
 fs.mkdirSync(SITE, { recursive: true });
-for (const file of outputFiles) keep(basename(file.path), file.contents);
+for (const file of outputFiles) keep(basename(file.path), await smallest(file));
 for (const file of fs.readdirSync(STATIC)) keep(file, fs.readFileSync(`${STATIC}/${file}`));
 for (const page of pages) keep(`${page}.html`, fs.readFileSync(`${SOURCES}/${page}/index.html`));
