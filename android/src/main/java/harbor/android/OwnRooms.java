@@ -8,7 +8,7 @@ import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The rooms that the phone's owner has joined. */
+/** The rooms that the phone's owner has joined, or follows. */
 final class OwnRooms {
   private OwnRooms() {}
 
@@ -16,9 +16,10 @@ final class OwnRooms {
   static List<Room> open(Replica replica) {
     UserId user = replica.device().user();
     List<Room> joined = new ArrayList<>();
-    for (EventId id : replica.history().roomsConcerning(user)) {
+    for (EventId id : replica.followers().roomsOf(user)) {
       Room room = replica.room(id);
-      if (room != null && room.membership(user) == Membership.JOINED) joined.add(room);
+      if (room != null && replica.followers().membership(room, user) == Membership.JOINED)
+        joined.add(room);
     }
     return joined;
   }

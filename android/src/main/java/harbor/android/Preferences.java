@@ -17,6 +17,7 @@ public final class Preferences {
   private static final String HOME = "home";
   private static final String GATEWAYS = "gateways";
   private static final String OWNER = "owner";
+  private static final String OWNED_SINCE = "owned_since";
   private static final String SWITCHED_OFF = "switched_off";
   private static final String EXPLAINED = "permissions_explained";
   private static final String INTEREST = "interest";
@@ -52,7 +53,10 @@ public final class Preferences {
     String owner =
         Base64.getEncoder().encodeToString(printed.venue().key().bytes()) + printed.badge().user();
     SharedPreferences.Editor edit = kept.edit();
-    if (!owner.equals(kept.getString(OWNER, ""))) edit.putString(OWNER, owner).remove(INTEREST);
+    if (!owner.equals(kept.getString(OWNER, "")))
+      edit.putString(OWNER, owner)
+          .putLong(OWNED_SINCE, System.currentTimeMillis())
+          .remove(INTEREST);
     edit.putString(HOME, link.home()).putString(GATEWAYS, link.gateways()).commit();
   }
 
@@ -64,6 +68,11 @@ public final class Preferences {
   /** As on the badge. */
   String gateways() {
     return kept.getString(GATEWAYS, "");
+  }
+
+  /** When the present owner's badge was scanned, by the wall clock. */
+  public long ownedSinceMillis() {
+    return kept.getLong(OWNED_SINCE, 0);
   }
 
   public boolean isSwitchedOff() {

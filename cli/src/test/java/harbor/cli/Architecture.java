@@ -23,8 +23,10 @@ final class Architecture {
       anyOf(
           "(harbor|org.bouncycastle|org.jspecify).*",
           "java.(lang|lang.annotation|math|util|util.function|util.stream|nio|nio.charset).[^.]+",
+          "java.util.regex.*",
           "java.security.(MessageDigest|.*Exception)",
           "javax.crypto.(Mac|spec.SecretKeySpec)",
+          "java.text.Normalizer.*",
           "java.time.Duration",
           "java.util.zip.(Deflater|Inflater|DataFormatException)",
           "[a-z]+"); // primitives

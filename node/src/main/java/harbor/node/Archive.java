@@ -36,6 +36,7 @@ final class Archive implements History.Observer {
   final TimeCreditor timeCreditor;
   final LinkGaps linkGaps;
   final Backfill backfill;
+  final Followers followers = new Followers(this);
   final boolean isHost;
   final boolean isHome;
 

@@ -6,6 +6,7 @@ import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
+import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,6 +37,9 @@ final class Group {
 
   /** The rooms whose {@link Gap} has opened, moved, closed or come some way. */
   final Set<EventId> gaps = new LinkedHashSet<>();
+
+  /** Those who have begun or ceased to follow a room. */
+  final Set<UserId> followers = new LinkedHashSet<>();
 
   /** Whether a badge went over its allowance, or over its budget for retention. */
   boolean overdrawn;

@@ -4,6 +4,7 @@ import harbor.node.store.Delivery;
 import harbor.room.Change;
 import harbor.room.event.EventId;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 import harbor.sync.lane.Arrival;
 import java.util.List;
 
@@ -23,6 +24,9 @@ public interface Listener {
 
   /** A room's {@link Gap} has changed. It comes after the talk that came with the change. */
   default void gapChanged(EventId room) {}
+
+  /** The user has begun or ceased to follow a room by their own choice. */
+  default void followed(UserId user) {}
 
   /** In any room, opened or not. */
   default void placed(Placed placed) {}

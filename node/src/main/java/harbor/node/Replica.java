@@ -84,7 +84,12 @@ public final class Replica {
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
     Holdings holdings =
-        new StoredHoldings(store.events(), archive::history, archive.linkGaps, archive.backfill);
+        new StoredHoldings(
+            store.events(),
+            archive::history,
+            archive.linkGaps,
+            archive.backfill,
+            archive.followers);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
@@ -299,6 +304,13 @@ public final class Replica {
     chores.add(new Chore(() -> archive.store.putNote(key, change.apply(note(key))), whenDurable));
   }
 
+  /** Begins or ends a user's following of a public room, which need not be held yet. */
+  public void follow(
+      UserId user, EventId room, boolean follows, Consumer<@Nullable Refused> whenDurable) {
+
+    chores.add(new Chore(() -> archive.followers.set(user, room, follows), whenDurable));
+  }
+
   /** Sets or removes a note. */
   public void putNote(String key, @Nullable String value, Consumer<@Nullable Refused> whenDurable) {
     chores.add(new Chore(() -> archive.store.putNote(key, value), whenDurable));
@@ -384,6 +396,8 @@ public final class Replica {
     // First, since an orphan's enrolment may be later in the same group.
     group.orphans.forEach(sync::orphaned);
     sync.stored(group.stored);
+    if (!archive.isHost && archive.followers.takeChange(device.user(), group))
+      sync.ownRoomsChanged();
     group.refused.forEach(sync::refused);
     if (group.overdrawn) sync.overdrawn();
     else group.retained.forEach(sync::retained);
@@ -401,6 +415,7 @@ public final class Replica {
     if (group.placed.isEmpty()
         && group.deliveries.isEmpty()
         && group.gaps.isEmpty()
+        && group.followers.isEmpty()
         && !group.changesWhatIsVoid()) return;
     readers.forEachListener(listener -> tell(listener, group));
   }
@@ -411,6 +426,7 @@ public final class Replica {
     group.changes.forEach(change -> readers.tell(listener, change));
     group.resets.forEach(room -> readers.run(() -> listener.reset(room)));
     group.gaps.forEach(room -> readers.run(() -> listener.gapChanged(room)));
+    group.followers.forEach(user -> readers.run(() -> listener.followed(user)));
     for (OwnEvent own : group.deliveries) {
       if (own.delivery() != Delivery.ONLY_ON_THIS_DEVICE)
         readers.run(() -> listener.delivered(own.id(), own.delivery()));
@@ -467,6 +483,10 @@ public final class Replica {
   /** For reading only. Do not keep it: it is replaced after a failed write. */
   public History history() {
     return archive.history();
+  }
+
+  public Followers followers() {
+    return archive.followers;
   }
 
   public Backfill backfill() {

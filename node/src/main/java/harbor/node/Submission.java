@@ -3,9 +3,12 @@ package harbor.node;
 import harbor.node.store.OwnEvent;
 import harbor.room.Action;
 import harbor.room.Refused;
+import harbor.room.Room;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
+import harbor.room.state.Verdict;
 import harbor.sync.lane.Arrival;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +41,31 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     return new Submission(other, answer, archive, readiness, clock);
   }
 
+  /** A join that is not worth an event is confirmed with the room's creation. */
   RoomEvent checkAndSign() throws Refused {
+    Room followed = roomOnlyFollowed();
+    boolean needsNoJoin =
+        followed != null && archive.followers.needsNoJoin(followed, request.author());
+    if (followed != null && needsNoJoin && request.action() instanceof Action.Join)
+      return followed.creation().roomEvent();
+    if (needsNoJoin && !(request.action() instanceof Action.Leave))
+      throw readiness.qualify(new Refused(Verdict.LEVEL_TOO_LOW), request.action());
     archive.backfill.check(request);
     readiness.check(request, archive.history());
     if (request.author().enrolment().badge().role() == Role.ORGANISER) prepareOrganiser();
+    if (followed != null && !(request.action() instanceof Action.Join)) signJoin();
     return sign();
+  }
+
+  private @Nullable Room roomOnlyFollowed() {
+    UserId user = request.author().user();
+    if (!archive.followers.followedBy(user).contains(request.room())) return null;
+    Room room = archive.open(request.room());
+    return room != null && archive.followers.onlyFollows(room, user) ? room : null;
+  }
+
+  private void signJoin() throws Refused {
+    with(new Request(request.author(), request.room(), new Action.Join(), null)).sign();
   }
 
   /** An organiser's rights rest on an official join, and that on the device's enrolment. */
@@ -50,8 +73,7 @@ record Submission(Request request, Answer answer, Archive archive, Readiness rea
     archive.add(new Arrival(request.author().enrolment(), null, false, false, 0));
     Action action = request.action();
     if (action instanceof Action.Join || action instanceof Action.Leave) return;
-    if (archive.history().lacksOfficialJoin(request.author(), request.room()))
-      with(new Request(request.author(), request.room(), new Action.Join(), null)).sign();
+    if (archive.history().lacksOfficialJoin(request.author(), request.room())) signJoin();
   }
 
   RoomEvent sign() throws Refused {

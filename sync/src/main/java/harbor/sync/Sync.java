@@ -247,6 +247,12 @@ public final class Sync {
         && local.ages.isOld(arrival.event());
   }
 
+  /** The node's user follows other rooms than before. */
+  public void ownRoomsChanged() {
+    local.noteOwnRoomsChanged();
+    pull.noteRoomsChanged();
+  }
+
   /** All that this event needs is now durable too. */
   public void placed(EventId id) {
     custodian.placed(id);

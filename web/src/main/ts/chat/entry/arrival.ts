@@ -8,7 +8,7 @@ import { advice } from "./signIn";
 const RETRY_MILLIS_MAX = 2_000;
 
 /**
- * Does what onboarding still owes: the name, and joining the announcements. A node that has just
+ * Does what onboarding still owes: the name, and opening the announcements. A node that has just
  * started may know no room yet, so this goes on behind the app, and after a reload.
  */
 export async function arrive(login: Login, request: Request, signal: AbortSignal): Promise<void> {
@@ -23,8 +23,6 @@ export async function arrive(login: Login, request: Request, signal: AbortSignal
   }
   await insist(signal, async () => {
     const { room_id } = await request<{ room_id: string }>("GET", `${HARBOR}/announcements`);
-    const mine = await request<{ joined_rooms: string[] }>("GET", "/joined_rooms");
-    if (!mine.joined_rooms.includes(room_id)) await request("POST", `/join/${room_id}`);
     if (signal.aborted) return;
     // Whoever has gone somewhere meanwhile is left there.
     if (location.hash.length <= "#/".length) location.hash = `#/room/${room_id}`;

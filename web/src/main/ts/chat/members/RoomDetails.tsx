@@ -2,6 +2,7 @@ import { useSignal } from "@preact/signals";
 import { roomPath, Unconfirmed } from "../model/requests";
 import { isAnnouncements, type Room } from "../model/Room";
 import { setMuted } from "../roaming/sharedSettings";
+import { audienceOf } from "../rooms/audience";
 import { DoorSign, linkTo } from "../rooms/DoorSign";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { WhoCanRead } from "../sealing/Privacy";
@@ -9,7 +10,6 @@ import { Bar } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { FormDialog, mustShow } from "../ui/FormDialog";
 import { Icon, type IconName } from "../ui/Icon";
-import { counted } from "../ui/words";
 import { Invite } from "./Invite";
 import { MemberList } from "./MemberList";
 
@@ -41,14 +41,17 @@ export function RoomDetails({ room }: { room: Room }) {
             <h2 dir="auto">{state.name.value}</h2>
             {state.topic.value && <p dir="auto">{state.topic.value}</p>}
             <p class="quiet">
-              {counted(state.peopleCount.value, "member")} ·{" "}
-              {state.joinRule.value === "public" ? "Anyone may join" : "By invitation"}
+              {audienceOf(room)}
+              {!isAnnouncements(room) &&
+                (state.joinRule.value === "public" ? " · Anyone may join" : " · By invitation")}
               {room.readers.isSealed.value ? " · End-to-end encrypted" : " · Not encrypted"}
               {room.official.value && " · Made by the organisers"}
             </p>
           </div>
           <div class="offers">
-            {state.may(session.user, "invite") && offer(Invite, "invite", "Invite")}
+            {state.may(session.user, "invite") &&
+              !state.isFollowed.value &&
+              offer(Invite, "invite", "Invite")}
             {state.may(session.user, "state_default") && offer(Edit, "edit", "Edit room")}
             {linkTo(room) && offer(DoorSign, "code", "QR code")}
             {room.readers.isSealed.value && offer(WhoCanRead, "lock", "Devices")}

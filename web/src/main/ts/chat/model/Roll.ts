@@ -11,6 +11,8 @@ export interface Member {
   /** Whether the badge is an organiser's. */
   staff?: boolean;
   membership: Membership;
+  /** Whether the user reads the room without having signed a join. */
+  follows?: boolean;
 }
 
 /** `u17`, for `@u17:harbor`. */
@@ -157,6 +159,7 @@ const byUser = (events: StateEvent[]) => events.map((event) => [event.state_key!
 const saysTheSame = ({ content }: StateEvent, held: StateEvent | undefined) =>
   content.membership === held?.content.membership &&
   content.displayname === held?.content.displayname &&
+  content["chat.harbor.follows"] === held?.content["chat.harbor.follows"] &&
   content["chat.harbor.staff"] === held?.content["chat.harbor.staff"];
 
 function membersIn(events: Map<string, StateEvent>): ReadonlyMap<string, Member> {
@@ -165,6 +168,7 @@ function membersIn(events: Map<string, StateEvent>): ReadonlyMap<string, Member>
     name: isBlank(String(content.displayname ?? "")) ? badgeOf(user) : String(content.displayname),
     staff: content["chat.harbor.staff"] === true,
     membership: content.membership as Membership,
+    ...(content["chat.harbor.follows"] === true && { follows: true }),
   }));
   return new Map(members.map((member) => [member.user, member]));
 }

@@ -50,6 +50,9 @@ export class RoomState {
       [...this.members.value.values()].filter((each) => each.membership === "join").length,
   );
 
+  /** Whether the user only follows the room, as most do the announcements. */
+  readonly isFollowed = computed(() => this.members.value.get(this.user)?.follows === true);
+
   /** The members who are people. */
   readonly peopleCount = computed(() => {
     const creator = this.text("m.room.create", "", "creator");

@@ -9,6 +9,7 @@ import { unsealing } from "../sealing/unsealing";
 import { BlockList } from "./BlockList";
 import { Deliveries } from "./Deliveries";
 import type { RoomEvent, Status, Sync } from "./events";
+import { joiningFirst } from "./following";
 import { Mentions } from "./Mentions";
 import { isMessage, isReadable, loneMessage, type Message } from "./messages";
 import { fileOf, type Kept, Outbox } from "./Outbox";
@@ -69,6 +70,10 @@ export class Session {
     /** Only for a browser that keeps its own key, and so can use any host. */
     readonly hosts?: Hosts,
   ) {
+    if (hosts)
+      request = joiningFirst(request, (id) =>
+        this.rooms.peek().some((room) => room.id === id && room.state.isFollowed.peek()),
+      );
     const sealed: SealedRooms = {
       has: (room) => this.readersOf(room).isSealed.peek(),
       add: (room) => this.readersOf(room).noteSealed(),

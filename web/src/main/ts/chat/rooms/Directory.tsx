@@ -9,6 +9,7 @@ import { Avatar } from "../ui/Avatar";
 import { Icon, IconButton } from "../ui/Icon";
 import { SearchBox } from "../ui/SearchBox";
 import { counted } from "../ui/words";
+import { EVERYONE } from "./audience";
 import { NewRoom } from "./NewRoom";
 import { venueSetting } from "./order";
 import { RoomAvatar } from "./RoomAvatar";
@@ -100,6 +101,7 @@ function Row({ session, listing }: { session: Session; listing: Listing }) {
   const { room_id: id, topic } = listing;
   const name = roomName(listing.name);
   const people = listing.num_joined_members - Number(listing["chat.harbor.by_venue"] === true);
+  const audience = listing["chat.harbor.announcements"] ? EVERYONE : counted(people, "member");
   const room = session.room(id);
   const join = async () => {
     await session.request("POST", roomPath(id, "join"), {});
@@ -121,7 +123,7 @@ function Row({ session, listing }: { session: Session; listing: Listing }) {
               <Icon name="shield" size={14} /> Official ·{" "}
             </span>
           )}
-          {[counted(people, "member"), topic].filter(Boolean).join(" · ")}
+          {[audience, topic].filter(Boolean).join(" · ")}
         </span>
       </span>
       {room?.membership.value === "join" ? (

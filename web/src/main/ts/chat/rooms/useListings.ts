@@ -12,6 +12,7 @@ export interface Listing {
   /** Whether the venue itself made it, and so counts among the members. */
   "chat.harbor.by_venue"?: boolean;
   "chat.harbor.archived"?: boolean;
+  "chat.harbor.announcements"?: boolean;
 }
 
 interface Page {

@@ -10,8 +10,8 @@ import { Projector } from "../stage/Projector";
 import { Bar, Blank, IconLink } from "../ui/Pane";
 import { hrefOf, replaceRoute } from "../ui/route";
 import { ActionButton } from "../ui/ActionButton";
-import { counted } from "../ui/words";
 import { Welcome } from "../rooms/Directory";
+import { audienceOf } from "../rooms/audience";
 import { listedRooms } from "../rooms/order";
 import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
@@ -60,7 +60,7 @@ export function RoomPane({ session, id, rest: [part, eventId] }: Props) {
 }
 
 function Heading({ room }: { room: Room }) {
-  const { name, topic, peopleCount, joinRule, partner } = room.state;
+  const { name, topic, joinRule, partner } = room.state;
   const joined = room.membership.value === "join";
   return (
     <Bar>
@@ -69,7 +69,7 @@ function Heading({ room }: { room: Room }) {
         <h1 dir="auto">{name.value}</h1>
         {joined && (
           <p class="preview">
-            {[partner.value ? "Direct message" : counted(peopleCount.value, "member"), topic.value]
+            {[partner.value ? "Direct message" : audienceOf(room), topic.value]
               .filter(Boolean)
               .join(" · ")}
           </p>

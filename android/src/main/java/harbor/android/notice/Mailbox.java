@@ -125,8 +125,10 @@ public final class Mailbox implements harbor.node.Listener {
     return false;
   }
 
-  /** What was said before the owner joined is history, whenever it arrives. */
+  /** What was said before the owner joined, or first followed, is history, whenever it arrives. */
   private boolean isNews(Placed placed, Room room) {
+    if (replica.followers().onlyFollows(room, owner))
+      return placed.event().clock() >= preferences.ownedSinceMillis();
     Member member = room.member(owner);
     return member != null
         && member.membership() == Membership.JOINED

@@ -1,7 +1,7 @@
 package harbor.cli.desk;
 
 import harbor.cli.venue.DeskFile.Person;
-import harbor.matrix.view.Folding;
+import harbor.room.Folding;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

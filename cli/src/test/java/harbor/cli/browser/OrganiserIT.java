@@ -46,7 +46,7 @@ class OrganiserIT extends BrowserTest {
 
     Shell.await(
         "the creator is banned",
-        () -> bensPhone.node().call("GET", "v3/joined_rooms", "").path("joined_rooms").isEmpty());
+        () -> !bensPhone.node().call("GET", "v3/joined_rooms", "").toString().contains(room));
   }
 
   private static void setRule(Host host, String room, String rule) throws Exception {

@@ -5,11 +5,13 @@ import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
+import harbor.room.event.Body;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
 import harbor.room.event.PowerLevels;
+import harbor.room.event.Right;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
@@ -98,6 +100,17 @@ final class Conference {
     for (Device member : members.subList(1, members.size())) act(member, room, new Action.Join());
     Collections.shuffle(members, random);
     return new Session(room, members, new ArrayList<>());
+  }
+
+  /** Only its organiser is in it. Everyone else follows it. */
+  Session openAnnouncements() {
+    Device organiser = Device.enrol(issue(Role.ORGANISER), SigningKey.generate(random));
+    add(organiser.enrolment());
+    PowerLevels levels = PowerLevels.USUAL.requiring(Right.POST, 100);
+    EventId room = act(organiser, EventId.VENUE, new Action.Create(JoinRule.PUBLIC, levels));
+    act(organiser, room, new Action.Configure(Body.Setting.NAME, "Announcements"));
+    act(organiser, room, new Action.Configure(Body.Setting.ANNOUNCEMENTS, "true"));
+    return new Session(room, List.of(organiser), new ArrayList<>());
   }
 
   /** A few rooms, and in each a few talkers, are far busier than the rest. */

@@ -9,6 +9,8 @@ import harbor.node.folder.Bundle;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
 import harbor.node.store.MemoryStore;
+import harbor.room.Action;
+import harbor.room.event.Body;
 import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -91,11 +93,13 @@ public final class DaysBenchmark {
     int members = Math.min(SESSION_MEMBERS, Math.max(2, count / PEOPLE_PER_SESSION));
     for (int room = 0; room < sessions; room++) {
       int first = room * (count - members) / (sessions - 1);
-      rooms.add(conference.convene(people.subList(first, first + members)));
+      Session session = conference.convene(people.subList(first, first + members));
+      conference.act(
+          people.get(first), session.id(), new Action.Configure(Body.Setting.NAME, "Café " + room));
+      rooms.add(session);
     }
     for (int rank : SESSIONS_JOINED) joined.add(rooms.get(rank));
-    EventId announcements = conference.convene(people).id();
-    joined.add(new Session(announcements, people.subList(0, 1), new ArrayList<>()));
+    joined.add(conference.openAnnouncements());
   }
 
   private void live(int events) throws IOException, InterruptedException {
@@ -103,7 +107,8 @@ public final class DaysBenchmark {
     String news = folder.resolve("news").toString();
     try (Loner home = enrol(Role.HOME, "home", "--listen", "127.0.0.1:0", "--import", news);
         Loner phone = enrol(Role.ATTENDEE, "phone", "--home", home.address())) {
-      for (Session room : joined) join(room.id(), phone);
+      for (int rank : SESSIONS_JOINED) join(rooms.get(rank).id(), phone);
+      while (phone.client.roomsAtFirstSight() < joined.size()) Thread.sleep(100);
       awaitAll(phone, home);
       report.line(
           "%9s %9s %16s %9s %9s %12s",

@@ -67,6 +67,10 @@ public final class Client {
     http.send("POST", pathOf(room) + "/" + verb, Map.of());
   }
 
+  public void follow(EventId room) throws IOException, InterruptedException {
+    http.send("POST", HARBOR + "/rooms/" + Ids.room(room) + "/follow", Map.of());
+  }
+
   /** The verb is ban, unban or kick. */
   public void moderate(EventId room, String verb, UserId target)
       throws IOException, InterruptedException {

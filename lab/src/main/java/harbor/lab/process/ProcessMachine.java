@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ProcessMachine implements Machine {
   private final Fleet fleet;
   private final Handset handset;
+  private final Set<EventId> followed;
   private boolean starting;
   private int firstReadsDue;
   private final List<Runnable> onceRead = new ArrayList<>();
@@ -33,6 +36,7 @@ final class ProcessMachine implements Machine {
   ProcessMachine(Fleet fleet, Handset handset) {
     this.fleet = fleet;
     this.handset = handset;
+    this.followed = new CopyOnWriteArraySet<>(fleet.setup().followedBy(handset.id()));
   }
 
   /** Whether it has power, but is not on the air yet. */
@@ -48,6 +52,7 @@ final class ProcessMachine implements Machine {
     onceRead.clear();
     life.use(
         client -> {
+          for (EventId room : followed) client.follow(room);
           Follower follower = new Follower(client);
           display(follower.next(), life, screen);
           life.tell(this::hasRead);
@@ -114,6 +119,7 @@ final class ProcessMachine implements Machine {
     if (starting) firstReadsDue++;
     life.use(
         client -> {
+          for (EventId room : followed) client.follow(room);
           List<RoomSight> sights = client.look();
           life.tell(
               () -> {
@@ -146,6 +152,10 @@ final class ProcessMachine implements Machine {
     Deed deed = step.deed();
     if (deed instanceof Deed.Send send) {
       return client.send(room, "step-" + step.index(), send.text(), replyTo);
+    }
+    if (fleet.setup().follows(step)) {
+      client.follow(room);
+      followed.add(room);
     }
     if (deed instanceof Deed.Join) client.move(room, "join");
     else if (deed instanceof Deed.Leave) client.move(room, "leave");

@@ -29,6 +29,11 @@ public record RoomSpec(
     members = List.copyOf(members);
   }
 
+  /** Whether a node that is in the room only follows it. */
+  public boolean isReader(String node) {
+    return followed && !node.equals(creator) && !moderators.contains(node);
+  }
+
   /** All who are in the room at first: the creator, then the members, then other moderators. */
   public Set<String> founders() {
     Set<String> founders = new LinkedHashSet<>(List.of(creator));

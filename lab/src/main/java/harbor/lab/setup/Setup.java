@@ -47,6 +47,8 @@ public final class Setup {
   private final Map<String, Long> skewMillis = new HashMap<>();
   private final Map<String, EventId> rooms = new LinkedHashMap<>();
   private final Map<String, Set<EventId>> roomsByNode = new HashMap<>();
+  private final Map<String, RoomSpec> specs = new HashMap<>();
+  private final Map<String, Set<EventId>> followedByNode = new HashMap<>();
   private final Map<String, EventId> messages = new HashMap<>();
   private final List<Event> events = new ArrayList<>();
   private final List<Line.Sent> sent = new ArrayList<>();
@@ -89,6 +91,17 @@ public final class Setup {
   /** The rooms that a node's user has had to do with. */
   public Set<EventId> roomsOf(String node) {
     return new LinkedHashSet<>(roomsByNode.getOrDefault(node, Set.of()));
+  }
+
+  /** Those of them that it follows. No event says so, so each node is told when it starts. */
+  public Set<EventId> followedBy(String node) {
+    return new LinkedHashSet<>(followedByNode.getOrDefault(node, Set.of()));
+  }
+
+  /** Whether the step is a reader's join, which means to follow. */
+  public boolean follows(Step.Chat step) {
+    return step.deed() instanceof Deed.Join
+        && Objects.requireNonNull(specs.get(step.room())).isReader(step.node());
   }
 
   /** The set-up's messages, in order. */
@@ -137,7 +150,7 @@ public final class Setup {
 
   private void found(RoomSpec room, Scenario scenario, double at) {
     PowerLevels levels = PowerLevels.USUAL;
-    // Harbor has no following yet, so a reader joins the room, and lacks only the right to post.
+
     if (room.followed()) levels = levels.requiring(Right.POST, RoomSpec.MODERATOR_LEVEL);
     for (String moderator : room.moderators()) {
       if (moderator.equals(room.creator())) continue;
@@ -147,9 +160,11 @@ public final class Setup {
         new Action.Create(room.sealed() ? JoinRule.INVITE : JoinRule.PUBLIC, levels, room.sealed());
     EventId id = add(room.creator(), EventId.VENUE, create, at).id();
     rooms.put(room.id(), id);
+    specs.put(room.id(), room);
     if (room.sealed()) inviteAll(room, scenario, at);
     for (String member : room.founders()) {
-      if (!member.equals(room.creator())) add(member, id, new Action.Join(), at + 1);
+      if (room.isReader(member)) follow(member, id);
+      else if (!member.equals(room.creator())) add(member, id, new Action.Join(), at + 1);
       involve(member, id);
     }
   }
@@ -168,6 +183,12 @@ public final class Setup {
   private void perform(Step.Chat step) {
     eventsBefore.putIfAbsent(step.at(), events.size());
     EventId room = room(step.room());
+    boolean hasSignedNothing =
+        Objects.requireNonNull(history.room(room)).member(cast.user(step.node())) == null;
+    if (follows(step)) follow(step.node(), room);
+    if (hasSignedNothing && follows(step)) return;
+    if (hasSignedNothing && followedBy(step.node()).contains(room))
+      add(step.node(), room, new Action.Join(), step.at());
     EventId replyTo = step.deed() instanceof Deed.Send send ? messages.get(send.replyTo()) : null;
     Action action =
         cast.action(
@@ -190,6 +211,11 @@ public final class Setup {
 
   private void keep(Event event) {
     if (history.add(event) == Admission.STORED) events.add(event);
+  }
+
+  private void follow(String node, EventId room) {
+    followedByNode.computeIfAbsent(node, unused -> new LinkedHashSet<>()).add(room);
+    involve(node, room);
   }
 
   private void involve(String node, EventId room) {

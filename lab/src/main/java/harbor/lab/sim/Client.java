@@ -14,6 +14,7 @@ import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
 import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
 import harbor.room.seal.Sealing;
 import harbor.room.state.Member;
 import harbor.room.state.Membership;
@@ -65,6 +66,11 @@ final class Client implements Listener {
   }
 
   @Override
+  public void followed(UserId user) {
+    stale = true;
+  }
+
+  @Override
   public void gapChanged(EventId room) {
     if (joined.contains(room)) displayGap(Objects.requireNonNull(replica.room(room)));
   }
@@ -92,7 +98,8 @@ final class Client implements Listener {
       Room room = replica.room(id);
       // No listener hears of a room until it is open, so a missing one is asked for again.
       if (room == null) stale = true;
-      else if (room.membership(replica.device().user()) != Membership.JOINED) joined.remove(id);
+      else if (replica.followers().membership(room, replica.device().user()) != Membership.JOINED)
+        joined.remove(id);
       else if (joined.add(id)) display(room);
     }
   }

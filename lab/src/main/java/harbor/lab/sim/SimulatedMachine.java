@@ -48,6 +48,7 @@ final class SimulatedMachine implements Machine {
   private final Audit audit;
   private final Random seeds;
   private final Set<EventId> rooms;
+  private final Set<EventId> followed;
   private final Random linkRandom;
   private @Nullable Cable cable;
   private @Nullable LinkStack links;
@@ -71,6 +72,7 @@ final class SimulatedMachine implements Machine {
     this.seeds = new Random(seed);
     this.linkRandom = new Random(new SplittableRandom(seed).nextLong());
     this.rooms = world.setup.roomsOf(node);
+    this.followed = world.setup.followedBy(node);
   }
 
   @Override
@@ -100,6 +102,7 @@ final class SimulatedMachine implements Machine {
     Uptime uptime = new Uptime(node, replica, disk, outbox, clock, audit, client::refresh);
     running = new Running(replica, client, outbox, uptime);
     replica.listen(client);
+    for (EventId room : followed) follow(room, replica);
     plugged.leadTo(uptime);
     uptime.begin(radios);
   }
@@ -179,6 +182,10 @@ final class SimulatedMachine implements Machine {
     Running now = running();
     EventId room = world.setup.room(step.room());
     now.client.watch(room);
+    if (world.setup.follows(step)) {
+      followed.add(room);
+      follow(room, now.replica);
+    }
     Action action = world.setup.cast().action(step.deed(), replyTo, () -> levelsOf(room));
     Request request = new Request(now.replica.device(), room, action, "step-" + step.index());
     now.replica.submit(request, new Relayed(outcome, now.outbox, audit, world.setup));
@@ -191,6 +198,11 @@ final class SimulatedMachine implements Machine {
           List<RoomSight> sights = running().client.look();
           running().outbox.execute(() -> onSeen.accept(sights));
         });
+  }
+
+  /** A full disk may refuse it, and then refuses the join that comes with it too. */
+  private static void follow(EventId room, Replica replica) {
+    replica.follow(replica.device().user(), room, true, refusal -> {});
   }
 
   /** If the room is unknown any levels will do: the node will refuse. */

@@ -1,8 +1,8 @@
 package harbor.matrix.account;
 
-import harbor.matrix.view.Folding;
 import harbor.matrix.view.Ids;
 import harbor.room.Entry;
+import harbor.room.Folding;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;

@@ -1,8 +1,8 @@
 package harbor.matrix.account;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harbor.matrix.view.Folding;
 import harbor.matrix.view.Glob;
+import harbor.room.Folding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -10,10 +10,10 @@ import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
-import harbor.matrix.view.Folding;
 import harbor.matrix.view.Ids;
 import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
+import harbor.room.Directory;
 import harbor.room.Room;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
@@ -21,13 +21,13 @@ import harbor.room.identity.UserId;
 import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Lists of rooms. */
 final class DirectoryApi {
   private static final int PAGE_MAX = 100;
+  private static final int TERM_LENGTH_MAX = 255;
 
   private record Listing(
       EventId id,
@@ -36,13 +36,10 @@ final class DirectoryApi {
       int joined,
       boolean official,
       boolean byVenue,
-      boolean archived) {
-    /** The term has no case or accents. */
-    boolean mentions(String term) {
-      String text = Objects.toString(name, "") + "\n" + Objects.toString(topic, "");
-      return term.isEmpty() || Folding.plain(text).contains(term);
-    }
-  }
+      boolean archived,
+      boolean announcements) {}
+
+  private record Found(List<Listing> listings, int start, int size, int total) {}
 
   private DirectoryApi() {}
 
@@ -56,10 +53,9 @@ final class DirectoryApi {
   private static CompletableFuture<JsonNode> announcements(Exchange exchange) {
     return exchange.read(
         replica -> {
-          for (Room room : replica.history().directory()) {
-            if (RoomView.isAnnouncements(room, replica)) return room.id();
-          }
-          throw Refusals.unknownRoom();
+          List<EventId> rooms = replica.followers().followedByAll();
+          if (rooms.isEmpty()) throw Refusals.unknownRoom();
+          return rooms.get(0);
         },
         id -> Json.object().put("room_id", Ids.room(id)));
   }
@@ -78,7 +74,7 @@ final class DirectoryApi {
     JsonNode types = body.object("filter").copy().path("room_types");
     boolean ordinary = types.isEmpty();
     for (JsonNode type : types) ordinary |= type.isNull();
-    if (!ordinary) return completedFuture(json(new ArrayList<>(), term, 0, PAGE_MAX));
+    if (!ordinary) return completedFuture(json(new Found(List.of(), 0, PAGE_MAX, 0)));
     String since = body.has("since") ? body.text("since") : null;
     return page(exchange, term, since, body.number("limit", PAGE_MAX));
   }
@@ -86,39 +82,40 @@ final class DirectoryApi {
   private static CompletableFuture<JsonNode> page(
       Exchange exchange, String term, @Nullable String since, int limit) {
     exchange.call().choice("server", Ids.SERVER);
+    if (term.length() > TERM_LENGTH_MAX)
+      throw MatrixError.invalid("That is too long to search for.");
     if (since != null && !since.matches("[0-9]{1,9}")) {
       throw MatrixError.invalid("That is not a place in the directory.");
     }
     int start = since == null ? 0 : Integer.parseInt(since);
     int size = limit < 1 ? PAGE_MAX : Math.min(limit, PAGE_MAX);
-    return exchange.read(DirectoryApi::listings, all -> json(all, term, start, size));
+    return exchange.read(replica -> find(replica, term, start, size), DirectoryApi::json);
   }
 
-  private static List<Listing> listings(Replica replica) {
+  private static Found find(Replica replica, String term, int start, int size) {
+    List<Directory.Match> matches = replica.history().publicRooms().find(term);
     List<Listing> listings = new ArrayList<>();
-    for (Room room : replica.history().directory()) {
-      String name = room.shownSetting(Body.Setting.NAME);
-      String topic = room.shownSetting(Body.Setting.TOPIC);
-      listings.add(
-          new Listing(
-              room.id(),
-              name,
-              topic,
-              room.joinedCount(),
-              RoomView.isOfficial(room, replica),
-              room.creation().roomEvent().sender().isVenue(),
-              "true".equals(room.setting(Body.Setting.ARCHIVED))));
-    }
-    return listings;
+    for (int i = start; i < Math.min(start + size, matches.size()); i++)
+      listings.add(listingOf(matches.get(i).room(), replica));
+    return new Found(listings, start, size, matches.size());
   }
 
-  private static JsonNode json(List<Listing> listings, String term, int start, int size) {
-    String wanted = Folding.plain(term);
-    listings.removeIf(listing -> !listing.mentions(wanted));
-    ObjectNode json = Json.object().put("total_room_count_estimate", listings.size());
+  private static Listing listingOf(Room room, Replica replica) {
+    return new Listing(
+        room.id(),
+        room.shownSetting(Body.Setting.NAME),
+        room.shownSetting(Body.Setting.TOPIC),
+        room.joinedCount(),
+        RoomView.isOfficial(room, replica),
+        room.creation().roomEvent().sender().isVenue(),
+        "true".equals(room.setting(Body.Setting.ARCHIVED)),
+        RoomView.isAnnouncements(room, replica));
+  }
+
+  private static JsonNode json(Found found) {
+    ObjectNode json = Json.object().put("total_room_count_estimate", found.total());
     ArrayNode chunk = json.putArray("chunk");
-    for (int i = start; i < Math.min(start + size, listings.size()); i++) {
-      Listing listing = listings.get(i);
+    for (Listing listing : found.listings()) {
       ObjectNode room =
           chunk
               .addObject()
@@ -130,11 +127,14 @@ final class DirectoryApi {
               .put("guest_can_join", false);
       if (listing.byVenue()) room.put("chat.harbor.by_venue", true);
       if (listing.archived()) room.put("chat.harbor.archived", true);
+      if (listing.announcements()) room.put("chat.harbor.announcements", true);
       if (listing.name() != null) room.put("name", listing.name());
       if (listing.topic() != null) room.put("topic", listing.topic());
     }
+    int start = found.start();
+    int size = found.size();
     if (start > 0) json.put("prev_batch", Integer.toString(Math.max(0, start - size)));
-    if (start + size < listings.size()) json.put("next_batch", Integer.toString(start + size));
+    if (start + size < found.total()) json.put("next_batch", Integer.toString(start + size));
     return json;
   }
 
@@ -152,9 +152,9 @@ final class DirectoryApi {
 
   static List<EventId> joinedBy(UserId user, Replica replica) {
     List<EventId> joined = new ArrayList<>();
-    for (EventId id : replica.history().roomsConcerning(user)) {
+    for (EventId id : replica.followers().roomsOf(user)) {
       Room room = requireNonNull(replica.room(id));
-      if (room.membership(user) == Membership.JOINED) joined.add(id);
+      if (replica.followers().membership(room, user) == Membership.JOINED) joined.add(id);
     }
     return joined;
   }

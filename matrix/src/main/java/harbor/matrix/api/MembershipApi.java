@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.matrix.json.Actions;
+import harbor.matrix.session.Durably;
 import harbor.matrix.view.Ids;
 import harbor.room.Action;
 import harbor.room.event.EventId;
@@ -31,6 +32,16 @@ final class MembershipApi {
     api.add("POST", "/rooms/:room/ban", upon(Action.Ban::new));
     api.add("POST", "/rooms/:room/unban", upon(Action.Unban::new));
     api.addExtension("POST", "/ban", MembershipApi::banFromVenue);
+    api.addExtension("POST", "/rooms/:room/follow", exchange -> follow(exchange, true));
+    api.addExtension("DELETE", "/rooms/:room/follow", exchange -> follow(exchange, false));
+  }
+
+  private static CompletableFuture<JsonNode> follow(Exchange exchange, boolean follows) {
+    UserId user = exchange.session().user();
+    EventId room = exchange.roomId();
+    return Durably.write(
+            exchange.node(), (replica, done) -> replica.follow(user, room, follows, done))
+        .thenApply(done -> Json.object());
   }
 
   private static CompletableFuture<JsonNode> banFromVenue(Exchange exchange) {

@@ -65,6 +65,11 @@ final class StateChanges {
     if (replica.room(exchange.roomId()) == null) return null;
     RoomView view = exchange.view(replica);
     Room room = view.room();
+    // A browser signs one event for each request, and so must ask for the join that a leave needs.
+    if (action instanceof Action.Join
+        && replica.followers().needsNoJoin(room, exchange.session().device())
+        && !exchange.call().body().flag("chat.harbor.signed"))
+      return view.current(StateKey.member(user));
     if (room.membership(user) != Membership.JOINED) return null;
 
     String objection = objection(action, room, replica.history());

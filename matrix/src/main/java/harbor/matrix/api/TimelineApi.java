@@ -20,7 +20,6 @@ import harbor.matrix.view.Page;
 import harbor.matrix.view.PageTokens;
 import harbor.matrix.view.Relations;
 import harbor.matrix.view.RoomView;
-import harbor.matrix.view.StateKey;
 import harbor.node.Gap;
 import harbor.node.Replica;
 import harbor.node.media.Media;
@@ -214,7 +213,8 @@ final class TimelineApi {
     if (placed.kind() == Kind.CREATE && view.mayRead()) {
       RoomView atCreation = view.asOf(placed.key());
       events.addAll(atCreation.stateBesidesMembers());
-      events.addAll(atCreation.currentOf(List.of(StateKey.member(placed.roomEvent().sender()))));
+      events.addAll(
+          atCreation.members(List.of(placed.roomEvent().sender(), exchange.session().user())));
     }
     for (ClientEvent event : events) if (event.matrixId().equals(name)) return event;
     throw Refusals.unknownEvent();

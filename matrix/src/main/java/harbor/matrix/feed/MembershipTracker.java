@@ -11,6 +11,7 @@ import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,7 +45,10 @@ final class MembershipTracker {
   Map<EventId, Tracked> refresh(Replica replica, UserId user) {
     Map<EventId, Tracked> memberships = byUser.getOrDefault(user, Map.of());
     Map<EventId, Tracked> changes = new TreeMap<>();
-    for (EventId id : replica.history().roomsConcerning(user)) {
+    // A room that is no longer followed has been left.
+    Set<EventId> rooms = new LinkedHashSet<>(replica.followers().roomsOf(user));
+    rooms.addAll(memberships.keySet());
+    for (EventId id : rooms) {
       Room room = requireNonNull(replica.room(id));
       Tracked known = memberships.get(id);
       if (known == null) byRoom.computeIfAbsent(id, same -> new HashSet<>()).add(user);
@@ -76,6 +80,10 @@ final class MembershipTracker {
 
   void doubt(UserId user) {
     doubtedUsers.add(user);
+  }
+
+  void doubtEveryone() {
+    doubtedUsers.addAll(byUser.keySet());
   }
 
   /** {@link EventId#VENUE} stands for every room. */

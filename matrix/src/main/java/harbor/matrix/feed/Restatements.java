@@ -53,7 +53,7 @@ final class Restatements {
   void restate() {
     Set<String> names = sync.token.setBack();
     if (names.isEmpty()) return;
-    for (EventId id : sync.history.roomsConcerning(sync.query.user())) {
+    for (EventId id : sync.replica.followers().roomsOf(sync.query.user())) {
       boolean isNamed = SyncToken.names(names, id);
       if (!isNamed || !sync.query.filter().rooms().passesRoom(id) || sync.isInvited(sync.room(id)))
         continue;

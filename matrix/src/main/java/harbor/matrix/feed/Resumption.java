@@ -36,7 +36,7 @@ final class Resumption {
   @Nullable List<EventId> missed(RoomView view, SyncQuery query) {
     SyncToken.Cursor cursor = query.token().cursor();
     ArrivalOrder arrivals = replica.arrivals();
-    Member member = view.room().member(query.user());
+    Member member = view.member();
     if (query.clientKind() != ClientKind.STREAM
         || cursor == null
         || member == null

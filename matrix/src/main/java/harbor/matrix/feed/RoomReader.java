@@ -283,7 +283,7 @@ final class RoomReader {
     Room room = view.room();
     return new RoomBatch.Summary(
         query.clientKind() == ClientKind.STREAM ? null : room.stateDigest(),
-        room.joinedCount(),
+        room.joinedCount() + (query.isStock() && view.isOnlyFollowed() ? 1 : 0),
         view.isOfficial(),
         query.isStock() ? view.invitedCount() : null,
         query.isStock() ? view.heroes() : List.of());

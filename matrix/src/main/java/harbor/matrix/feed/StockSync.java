@@ -81,7 +81,7 @@ final class StockSync {
   Map<EventId, Long> unfinished(RoomPositions positions, Predicate<Room> wanted) {
     Map<EventId, Long> numbers = byName();
     if (positions.isEmpty()) return numbers;
-    for (EventId id : history.roomsConcerning(query.user())) {
+    for (EventId id : replica.followers().roomsOf(query.user())) {
       Long number = positions.of(id);
       if (number != null && wanted.test(room(id)))
         numbers.put(id, arrivals.hasArrival(number) ? number : ArrivalOrder.START);
@@ -97,7 +97,7 @@ final class StockSync {
   RoomBatch takeBack(EventId room) {
     for (int i = 0; i < given.size(); i++)
       if (given.get(i).id().equals(room)) return given.remove(i);
-    return RoomBatch.empty(room, room(room).membership(query.user()));
+    return RoomBatch.empty(room, membershipIn(room(room)));
   }
 
   boolean isNew(Placed placed) {
@@ -105,27 +105,31 @@ final class StockSync {
   }
 
   Placed ownMembership(EventId room) {
-    return requireNonNull(room(room).member(query.user())).since();
+    return requireNonNull(view(room).member()).since();
   }
 
   List<Room> joinedRooms(Predicate<EventId> wanted) {
     List<Room> rooms = new ArrayList<>();
-    for (EventId id : history.roomsConcerning(query.user())) {
+    for (EventId id : replica.followers().roomsOf(query.user())) {
       if (wanted.test(id) && isJoined(room(id))) rooms.add(room(id));
     }
     return rooms;
   }
 
+  Membership membershipIn(Room room) {
+    return replica.followers().membership(room, query.user());
+  }
+
   boolean isJoined(Room room) {
-    return room.membership(query.user()) == Membership.JOINED;
+    return membershipIn(room) == Membership.JOINED;
   }
 
   boolean isInvited(Room room) {
-    return room.membership(query.user()) == Membership.INVITED;
+    return membershipIn(room) == Membership.INVITED;
   }
 
   boolean hasLeft(Room room) {
-    return room.membership(query.user()) == Membership.LEFT;
+    return membershipIn(room) == Membership.LEFT;
   }
 
   RoomView view(Room room) {

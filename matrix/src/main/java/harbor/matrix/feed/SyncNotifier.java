@@ -47,6 +47,7 @@ final class SyncNotifier implements Listener {
   private final Set<UserId> sendersDelivered = new HashSet<>();
 
   private Set<UserId> banned;
+  private List<EventId> announcements;
   private final StatusWatch statusWatch;
   private long statusPosition = -1;
 
@@ -62,6 +63,7 @@ final class SyncNotifier implements Listener {
     this.publisher = new Publisher(replica, cache, feed);
     this.statusWatch = new StatusWatch(replica.status());
     this.banned = replica.history().bannedUsers();
+    this.announcements = replica.followers().followedByAll();
     cache.names().watch(this::notePersonal);
   }
 
@@ -129,7 +131,7 @@ final class SyncNotifier implements Listener {
       EventId room = each.next();
       each.remove();
       // The user's membership may have been withdrawn since an earlier turn.
-      if (requireNonNull(replica.room(room)).member(query.user()) != null)
+      if (replica.followers().member(requireNonNull(replica.room(room)), query.user()) != null)
         counts.put(room, unread.count(query.user(), room, query.filter().countsByThread()));
     }
     return counts;
@@ -246,7 +248,13 @@ final class SyncNotifier implements Listener {
   }
 
   @Override
+  public void followed(UserId user) {
+    memberships.doubt(user);
+  }
+
+  @Override
   public void settled() {
+    noteAnnouncements();
     noteVenueBans();
     Set<UserId> users =
         memberships.findChanges(
@@ -261,6 +269,12 @@ final class SyncNotifier implements Listener {
     roomsTouched.clear();
     usersChanged.clear();
     sendersDelivered.clear();
+  }
+
+  private void noteAnnouncements() {
+    List<EventId> before = announcements;
+    announcements = replica.followers().followedByAll();
+    if (!announcements.equals(before)) memberships.doubtEveryone();
   }
 
   /** A ban from the venue also ends invitations, and that changes no event's verdict. */

@@ -149,7 +149,7 @@ final class UnreadCounter {
       this.user = user;
       this.rules = rules;
       room = view.room().id();
-      joined = requireNonNull(view.room().member(user)).since().key();
+      joined = requireNonNull(view.member()).since().key();
       readEverywhere = new ReadUpTo(joined, ArrivalOrder.START);
       JsonNode receipts =
           AccountData.find(

@@ -132,7 +132,7 @@ final class UnsentMarks {
     for (EventId id : listed) messages.putIfAbsent(id, new LinkedHashSet<>());
     messages.forEach(
         (id, sent) -> {
-          Membership membership = sync.room(id).membership(sync.query.user());
+          Membership membership = sync.membershipIn(sync.room(id));
           boolean isOut = membership != Membership.JOINED && membership != Membership.INVITED;
           if (!isOut || !isMarked(id) || !sync.query.filter().rooms().passesRoom(id)) return;
           if (listed.contains(id)) sent.addAll(recentOwnMessages(sync.room(id)));

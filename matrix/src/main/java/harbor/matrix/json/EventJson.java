@@ -89,9 +89,13 @@ public final class EventJson {
 
   /** Without what is said of it under {@code unsigned}, but for its order. */
   public static ObjectNode bare(ClientEvent line) {
-    return envelope(line.placed(), line.slot())
-        .put("event_id", line.matrixId())
-        .set("content", ContentJson.of(line));
+    ObjectNode event = envelope(line.placed(), line.slot()).put("event_id", line.matrixId());
+    ObjectNode content = ContentJson.of(line);
+    if (line.isFollowing()) {
+      event.put("sender", Ids.user(line.sender()));
+      content.put("chat.harbor.follows", true);
+    }
+    return event.set("content", content);
   }
 
   /** What lies around an event, but not the event itself. */

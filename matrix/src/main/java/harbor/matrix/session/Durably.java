@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's writes, as futures. */
-final class Durably {
+public final class Durably {
   private Durably() {}
 
   /** Completes on the node's thread, once the write would survive a power cut. */
-  static CompletableFuture<@Nullable Void> write(
+  public static CompletableFuture<@Nullable Void> write(
       Node node, BiConsumer<Replica, Consumer<@Nullable Refused>> write) {
     CompletableFuture<@Nullable Void> durable = new CompletableFuture<>();
     node.tell(

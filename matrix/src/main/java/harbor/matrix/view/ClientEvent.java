@@ -86,7 +86,20 @@ public record ClientEvent(
   public String matrixId() {
     // A creation is up to five Matrix events, and clients tell events apart by id.
     boolean implied = placed().kind() == Kind.CREATE && !type().equals(StateKey.CREATE);
-    return Ids.event(id()) + (implied ? "." + type() : "");
+    return Ids.event(id()) + (implied ? "." + type() : "") + (isFollowing() ? "." + sender() : "");
+  }
+
+  /** Whether it stands for the join that a follower has not signed. The creation implies it. */
+  public boolean isFollowing() {
+    return placed().kind() == Kind.CREATE
+        && subject != null
+        && !StateKey.member(creator).equals(slot);
+  }
+
+  public UserId sender() {
+    return isFollowing()
+        ? Ids.parseUser(requireNonNull(slot).key())
+        : placed().roomEvent().sender();
   }
 
   public String type() {

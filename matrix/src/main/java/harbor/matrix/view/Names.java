@@ -3,6 +3,7 @@ package harbor.matrix.view;
 import harbor.node.Listener;
 import harbor.node.Replica;
 import harbor.room.Change;
+import harbor.room.Folding;
 import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;

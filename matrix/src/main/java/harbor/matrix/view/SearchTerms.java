@@ -2,6 +2,7 @@ package harbor.matrix.view;
 
 import harbor.matrix.http.MatrixError;
 import harbor.room.Entry;
+import harbor.room.Folding;
 import harbor.room.event.Body;
 import harbor.room.event.Legibility;
 import java.util.ArrayList;

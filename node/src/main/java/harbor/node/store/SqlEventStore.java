@@ -217,6 +217,11 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
+  public void forEachOfKind(Kind kind, Consumer<Placed> action) {
+    log.get().forEachAt(index().ofKind(kind), action);
+  }
+
+  @Override
   public List<Placed> retirements() {
     return log.get().inOrder(index().ofKind(Kind.RETIRE));
   }

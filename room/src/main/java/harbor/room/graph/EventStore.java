@@ -3,6 +3,7 @@ package harbor.room.graph;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
@@ -109,6 +110,9 @@ public interface EventStore extends ArrivalOrder {
 
   /** Every room's first event. */
   List<Placed> creations();
+
+  /** Loads the placed events of a kind that {@link Kind#isListed is listed}, a few at a time. */
+  void forEachOfKind(Kind kind, Consumer<Placed> action);
 
   List<Placed> revocations();
 

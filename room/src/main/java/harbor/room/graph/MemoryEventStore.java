@@ -302,6 +302,11 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
+  public void forEachOfKind(Kind kind, Consumer<Placed> action) {
+    landmarks.all(kind).forEach(action);
+  }
+
+  @Override
   public List<Placed> retirements() {
     return landmarks.all(Kind.RETIRE);
   }

@@ -38,6 +38,7 @@ public final class Local {
 
   private boolean canStore = true;
   private long readCount;
+  private int ownRoomsEdition;
 
   public Local(Device device, Holdings holdings, Timers timers, Random random) {
     this.device = device;
@@ -77,6 +78,15 @@ public final class Local {
 
   public void setCanStore(boolean canStore) {
     this.canStore = canStore;
+  }
+
+  /** Changes whenever the node's user has rooms that no event about that user tells of. */
+  public int ownRoomsEdition() {
+    return ownRoomsEdition;
+  }
+
+  public void noteOwnRoomsChanged() {
+    ownRoomsEdition++;
   }
 
   public List<Event> withHint(int hint) {

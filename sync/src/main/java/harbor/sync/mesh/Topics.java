@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which rooms are this node's own, and how much is said in those and in others. Only new events
@@ -50,7 +49,8 @@ final class Topics {
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
   private final Map<Integer, Long> caughtUpAt = new Latest<>(ROOMS_MAX);
   private final ArrayDeque<Passed> passed = new ArrayDeque<>();
-  private @Nullable Set<Integer> own;
+  private final Set<Integer> own = new LinkedHashSet<>();
+  private int ownEdition = -1;
 
   private long rushAt = Timers.LONG_AGO;
   private long heavyAt = Timers.LONG_AGO;
@@ -107,8 +107,8 @@ final class Topics {
   }
 
   Set<Integer> own() {
-    if (own == null) {
-      own = new LinkedHashSet<>();
+    if (ownEdition != local.ownRoomsEdition()) {
+      ownEdition = local.ownRoomsEdition();
       for (EventId room : local.holdings.roomsOf(local.self().user())) own.add(room.hint());
     }
     return own;

@@ -162,14 +162,16 @@ public final class Pull {
     transfers.fill(arrival.event());
     if (local.isServer) return;
     Event event = arrival.event();
-    if (concernsOwnUser(event)) {
-      roomsChanged = true;
-      tick.within(0);
-    }
+    if (concernsOwnUser(event)) noteRoomsChanged();
     Interest interest = topics.get(HeldRooms.topicOf(event));
     Neighbour from = arrival.from();
     if (from != null && interest != null && !wasPulled(event) && host.isPartial())
       interest.heard(event, from.lane);
+  }
+
+  public void noteRoomsChanged() {
+    roomsChanged = true;
+    tick.within(0);
   }
 
   /** The node now holds the proof that this marker stands for. */

@@ -1,7 +1,11 @@
-package harbor.matrix.view;
+package harbor.room;
 
 import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -50,6 +54,13 @@ public final class Folding {
     StringBuilder plain = new StringBuilder(apart.length());
     ACCENTS.matcher(apart).replaceAll("").codePoints().forEach(letter -> fold(letter, plain));
     return plain.toString();
+  }
+
+  /** The different words of a term to search for, each {@link #plain}. */
+  public static List<String> words(String term) {
+    Set<String> words = new LinkedHashSet<>(Arrays.asList(plain(term).split("\\s+", -1)));
+    words.remove("");
+    return List.copyOf(words);
   }
 
   /** Some small letters share their capital with another, as the dotless i does. */

@@ -1,4 +1,4 @@
-package harbor.matrix.view;
+package harbor.room;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,187 @@
+package harbor.room;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.room.event.Body;
+import harbor.room.event.Body.Setting;
+import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.EventStore;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.room.identity.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The public rooms that a node holds, and the announcements among them. It opens no room that has
+ * never been public, and needs only the announcements opened to find those.
+ */
+public final class Directory {
+  /**
+   * A room that fits a term.
+   *
+   * @param rank the lower, the earlier it is listed. Nodes that know its name and topic agree on it
+   */
+  public record Match(Room room, long rank) {}
+
+  private static final long ONLY_IN_TOPIC = Event.CLOCK_MAX + 1;
+  private static final long BY_ATTENDEE = 2 * ONLY_IN_TOPIC;
+
+  /** A room that is public, or may have been. */
+  private static final class Candidate {
+    final Placed creation;
+    final FoldedText name = new FoldedText();
+    final FoldedText topic = new FoldedText();
+
+    Candidate(Placed creation) {
+      this.creation = creation;
+    }
+  }
+
+  private static final class FoldedText {
+    private @Nullable String text;
+    private String folded = "";
+
+    String of(@Nullable String now) {
+      if (!Objects.equals(text, now)) folded = now == null ? "" : Folding.plain(now);
+      text = now;
+      return folded;
+    }
+  }
+
+  private final EventStore store;
+  private final Keyring keyring;
+  private final History history;
+
+  // Each is read from the store when it is first needed.
+  private @Nullable Map<EventId, Candidate> candidates;
+  private @Nullable Map<DeviceId, Set<EventId>> claimsBySigner;
+
+  /** The rooms that an organiser has ever called the announcements. */
+  private @Nullable Set<EventId> claimedByOrganisers;
+
+  Directory(EventStore store, Keyring keyring, History history) {
+    this.store = store;
+    this.keyring = keyring;
+    this.history = history;
+  }
+
+  void placed(Placed placed) {
+    if (candidates != null) noteCandidate(placed, candidates);
+    boolean claims = claimsBySigner != null && noteClaim(placed, claimsBySigner);
+    if (claims
+        || (placed.event() instanceof Enrolment each && each.badge().role() == Role.ORGANISER))
+      claimedByOrganisers = null;
+  }
+
+  /**
+   * The rooms whose name or topic has each word of a term, whatever its case and accents.
+   * Organisers' come first, then those that have the words in their name, and then the oldest.
+   */
+  public List<Match> find(String term) {
+    List<String> words = Folding.words(term);
+    List<Match> matches = new ArrayList<>();
+    for (Candidate each : candidates().values()) {
+      Room room = listed(each.creation);
+      if (room == null) continue;
+      String name = each.name.of(room.shownSetting(Setting.NAME));
+      boolean isInName = words.stream().allMatch(name::contains);
+      String topic = isInName ? "" : each.topic.of(room.shownSetting(Setting.TOPIC));
+      if (words.stream().allMatch(word -> name.contains(word) || topic.contains(word)))
+        matches.add(new Match(room, rankOf(each.creation) + (isInName ? 0 : ONLY_IN_TOPIC)));
+    }
+    matches.sort(Comparator.comparingLong(Match::rank).thenComparing(each -> each.room().id()));
+    return matches;
+  }
+
+  /** The rooms that the first search would have to open. */
+  public List<EventId> candidateIds() {
+    return List.copyOf(candidates().keySet());
+  }
+
+  /** The public rooms that speak for the venue, the oldest first. As a rule there is one. */
+  public List<Room> announcements() {
+    if (claimedByOrganisers == null) claimedByOrganisers = readOrganisersClaims();
+    if (claimedByOrganisers.isEmpty()) return List.of();
+    List<Room> found = new ArrayList<>(1);
+    for (EventId id : claimedByOrganisers) {
+      Room room = history.room(id);
+      if (room != null && isAnnouncements(room) && listed(room.creation()) != null) found.add(room);
+    }
+    found.sort(Comparator.comparingLong(room -> room.creation().event().clock()));
+    return found;
+  }
+
+  /** Only in a room that an organiser made do the rules keep others from giving that setting. */
+  public boolean isAnnouncements(Room room) {
+    return "true".equals(room.setting(Setting.ANNOUNCEMENTS)) && history.isOfficial(room);
+  }
+
+  private @Nullable Room listed(Placed creation) {
+    EventId id = creation.id();
+    if (history.isOverdrawn(id) || history.isBanned(id.author()) || history.revokes(creation))
+      return null;
+    Room room = requireNonNull(history.room(id));
+    return room.joinRule() == JoinRule.PUBLIC ? room : null;
+  }
+
+  private long rankOf(Placed creation) {
+    Role role = requireNonNull(history.badgeOf(creation.roomEvent().sender())).role();
+    return (role == Role.ATTENDEE ? BY_ATTENDEE : 0) + creation.event().clock();
+  }
+
+  private Map<EventId, Candidate> candidates() {
+    if (candidates != null) return candidates;
+    Map<EventId, Candidate> found = new LinkedHashMap<>();
+    store.forEachOfKind(Kind.CREATE, each -> noteCandidate(each, found));
+    store.forEachOfKind(Kind.SET_JOIN_RULE, each -> noteCandidate(each, found));
+    candidates = found;
+    return found;
+  }
+
+  private void noteCandidate(Placed placed, Map<EventId, Candidate> all) {
+    if (!(placed.event() instanceof RoomEvent event)) return;
+    boolean opens =
+        (event.body() instanceof Body.Create create && create.rule() == JoinRule.PUBLIC)
+            || (event.body() instanceof Body.SetJoinRule set && set.rule() == JoinRule.PUBLIC);
+    if (!opens || all.containsKey(placed.room())) return;
+    Placed creation = placed.kind() == Kind.CREATE ? placed : store.placed(placed.room());
+    if (creation != null && creation.kind() == Kind.CREATE)
+      all.put(creation.id(), new Candidate(creation));
+  }
+
+  private Set<EventId> readOrganisersClaims() {
+    if (claimsBySigner == null) {
+      Map<DeviceId, Set<EventId>> claims = new HashMap<>();
+      store.forEachOfKind(Kind.SETTING, each -> noteClaim(each, claims));
+      claimsBySigner = claims;
+    }
+    Set<EventId> rooms = new TreeSet<>();
+    claimsBySigner.forEach(
+        (signer, claimed) -> {
+          if (keyring.isOrganisers(signer)) rooms.addAll(claimed);
+        });
+    return rooms;
+  }
+
+  private static boolean noteClaim(Placed placed, Map<DeviceId, Set<EventId>> claims) {
+    return placed.event() instanceof RoomEvent event
+        && event.body() instanceof Setting setting
+        && setting.key().equals(Setting.ANNOUNCEMENTS)
+        && claims.computeIfAbsent(event.device(), same -> new HashSet<>()).add(placed.room());
+  }
+}
