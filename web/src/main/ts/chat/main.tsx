@@ -4,6 +4,7 @@ import { arrive } from "./entry/arrival";
 import { Entry, type Login } from "./entry/Entry";
 import { identityOf, isOfLogin, keptLogin } from "./entry/login";
 import { advice } from "./entry/signIn";
+import { takeLeave } from "./entry/farewell";
 import { storage } from "./entry/storage";
 import { isTooOld, TooOld } from "./entry/TooOld";
 import { requestWithin } from "./model/requests";
@@ -56,7 +57,8 @@ function SignedIn({ login, signOut }: { login: Login; signOut(why?: string): voi
   const refused = session.connection.value === "refused";
   useEffect(() => {
     const revoked = session.refusal?.errcode === "CHAT.HARBOR_REVOKED";
-    if (refused) leave(revoked ? advice(session.refusal) : undefined);
+    if (refused)
+      void takeLeave(session).finally(() => leave(revoked ? advice(session.refusal) : undefined));
   }, [refused]);
   return <Shell session={session} signOut={() => leave()} />;
 }

@@ -147,6 +147,8 @@ public final class NodeService extends Service {
         requireNonNull(wakeLocks).stayAwakeToRetry(RETRY_MILLIS);
         ElapsedTimer.after(RETRY_MILLIS, main, () -> open(vault -> {}));
       }
+    } else if (state instanceof NodeState.Starting) {
+      begin(Vault::deleteStoresSetAside);
     } else {
       publish(state);
     }

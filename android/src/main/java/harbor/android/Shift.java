@@ -4,6 +4,7 @@ import android.content.Context;
 import android.os.Handler;
 import android.os.Looper;
 import harbor.android.power.WakeLocks;
+import harbor.node.Ending;
 import harbor.sync.link.Power;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -46,6 +47,11 @@ final class Shift {
   }
 
   private void fail(Throwable cause) {
+    if (cause instanceof Ending.StoreEmptied) {
+      wakeLocks.inputArrived();
+      report(new NodeState.Starting());
+      return;
+    }
     LOG.error("the node cannot run", cause);
     wakeLocks.inputArrived();
     report(new NodeState.Failed(Failure.of(cause)));

@@ -51,6 +51,7 @@ final class Archive implements History.Observer {
   private final Notary notary;
   private final Set<EventId> opened = new LinkedHashSet<>();
   private final RefusedEvents refused = new RefusedEvents();
+  private final EarlyStubs earlyStubs = new EarlyStubs();
   private final WindowNotes windowNotes;
   private History history;
   private Group group = new Group();
@@ -112,13 +113,20 @@ final class Archive implements History.Observer {
   Admission add(Arrival arrival) {
     Admission admission = offer(arrival);
     if (admission == Admission.STORED && !refused.isEmpty()) addRetainedBy(arrival.event());
+    if (admission == Admission.STORED
+        && !earlyStubs.isEmpty()
+        && history.erasures().isOrder(arrival.event()))
+      earlyStubs.takeFor(arrival.event()).forEach(this::add);
     return admission;
   }
 
   private Admission offer(Arrival arrival) {
-    Admission admission = history.addUnsettled(arrival.event());
+    Admission admission =
+        history.end() == null ? history.addUnsettled(arrival.event()) : Admission.TOO_LATE;
     if (admission == Admission.STORED) group.stored.add(arrival);
     else if (admission == Admission.UNKNOWN_DEVICE) group.orphans.add(arrival);
+    else if (admission == Admission.UNWARRANTED) earlyStubs.add(arrival);
+    else if (admission == Admission.TOO_LATE) group.refused.add(arrival.event());
     else if (admission == Admission.OVERDRAWN) {
       group.refused.add(arrival.event());
       if (arrival.from() != null) refused.add(arrival);

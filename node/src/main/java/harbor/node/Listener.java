@@ -34,6 +34,12 @@ public interface Listener {
   /** A revocation was stored. It may still wait for its tips, and so have changed no verdict. */
   default void revoked() {}
 
+  /**
+   * An event has become its stub. Whoever keeps something for it must look for stubs at a start
+   * too.
+   */
+  default void erased(EventId id) {}
+
   /** One of this node's own events has come further. */
   default void delivered(EventId id, Delivery delivery) {}
 

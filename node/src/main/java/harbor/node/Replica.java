@@ -65,6 +65,8 @@ public final class Replica {
   private final Deliveries deliveries;
   private final @Nullable HomeReceipts homeReceipts;
   private final RulesVersion rulesVersion;
+  private final Eraser eraser;
+  private final Ending ending;
   private final List<Duty> duties = new ArrayList<>();
   private final Readers readers = new Readers();
   private final RequestQueue requests;
@@ -83,13 +85,15 @@ public final class Replica {
     this.device = device;
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
+    MissingTexts missingTexts = new MissingTexts(archive, clock, hints -> sync().askFor(hints));
     Holdings holdings =
         new StoredHoldings(
             store.events(),
             archive::history,
             archive.linkGaps,
             archive.backfill,
-            archive.followers);
+            archive.followers,
+            missingTexts);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
@@ -107,7 +111,10 @@ public final class Replica {
     deliveries = new Deliveries(archive, isHome(device), marks);
     homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
     rulesVersion = new RulesVersion(archive, device, readiness, clock);
+    eraser = new Eraser(archive, device.id(), missingTexts, clock);
+    ending = new Ending(archive, device, clock);
     addDuties();
+    duties.addAll(List.of(eraser, missingTexts, ending));
     for (OwnEvent own : deliveries.load()) track(own);
   }
 
@@ -324,6 +331,7 @@ public final class Replica {
       contact.lose();
     }
     disk.runIfDue();
+    if (canStore()) ending.runIfDue();
     long beganAt = clock.steadyMillis();
     Group committed = commit(takeWrites());
     // A failure of the store from here on stops the node: what is durable must not be refused.
@@ -412,6 +420,8 @@ public final class Replica {
       readers.forEachListener(each -> readers.run(() -> each.stored(group.stored, tookMillis)));
     if (group.stored.stream().anyMatch(each -> each.event().kind() == Kind.REVOCATION))
       readers.forEachListener(each -> readers.run(each::revoked));
+    for (EventId id : group.erased)
+      readers.forEachListener(each -> readers.run(() -> each.erased(id)));
     if (group.placed.isEmpty()
         && group.deliveries.isEmpty()
         && group.gaps.isEmpty()
@@ -487,6 +497,14 @@ public final class Replica {
 
   public Followers followers() {
     return archive.followers;
+  }
+
+  public Eraser eraser() {
+    return eraser;
+  }
+
+  public Ending ending() {
+    return ending;
   }
 
   public Backfill backfill() {

@@ -9,5 +9,9 @@ public enum Admission {
   /** Under every enrolment held. Two keys of a badge can share a tag, so it may yet pass. */
   BAD_SIGNATURE,
   /** Its badge has signed more than it may. */
-  OVERDRAWN
+  OVERDRAWN,
+  /** It is a stub, and nothing that orders its erasure is held yet. */
+  UNWARRANTED,
+  /** The event is over, and the node stores nothing more. */
+  TOO_LATE
 }

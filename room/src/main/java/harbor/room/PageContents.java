@@ -201,6 +201,7 @@ final class PageContents {
       if (each.key().compareTo(start) < 0) addAmendmentsOf(each);
       else addLinkOf(each, start);
       if (room.state().isRestored(each)) addKeepsOf(each);
+      if (each.event().isStub()) addOrderOf(each);
       if (cutAuthors.contains(each.id().author()) && !tips.contains(each.id()))
         addTalkLinkingTo(each, start);
     }
@@ -222,6 +223,13 @@ final class PageContents {
     Entry entry = room.entry(placed);
     if (entry.edit() != null) add(entry.edit());
     if (entry.redaction() != null) add(entry.redaction());
+  }
+
+  /** Nobody stores a stub without its order, which need not be the redaction that hides it. */
+  private void addOrderOf(Placed stub) {
+    reads++;
+    Placed order = history.erasures().redactionOrdering(stub.id());
+    if (order != null) add(order);
   }
 
   /** Talk waits for a link that its age does not rule out of the window, even a rejected one. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * brought up to date without reading those events again.
  */
 final class People {
+  private static final String ERASED_NAME = "Erased person";
   private static final int USERS_KEPT = 8_192;
 
   /** A server asks for the rooms of each of its readers, with every sync. */
@@ -72,7 +73,13 @@ final class People {
     return requireNonNull(kept(profiles, USERS_KEPT, user, this::readProfile)).event();
   }
 
+  void forget(UserId user) {
+    badges.remove(user);
+    profiles.remove(user);
+  }
+
   @Nullable String nameOf(UserId user) {
+    if (rooms.revocations().erases(user)) return ERASED_NAME;
     Placed profile = profileOf(user);
     if (profile != null) return ((Body.Profile) profile.roomEvent().body()).name();
     Badge badge = badgeOf(user);

@@ -11,12 +11,14 @@ import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
 import harbor.sync.custody.ReceiptFinder;
 import harbor.sync.custody.Receipted;
+import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Holdings;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
+import harbor.sync.lane.Priority;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
 import harbor.sync.pull.Pull;
@@ -196,7 +198,9 @@ public final class Sync {
     for (Arrival each : asTheyCame) {
       local.ages.note(each.event());
       if (each.bulk() && each.from() != null) homeLag().fedBy(each.from());
-      boolean isNoNews = !each.bulk() && (isStale(each) || local.rates.exceededBy(each.event()));
+      boolean isNoNews =
+          !each.bulk()
+              && (each.event().isStub() || isStale(each) || local.rates.exceededBy(each.event()));
       arrivals.add(isNoNews ? each.asBulk() : each);
     }
     for (Arrival arrival : arrivals) {
@@ -266,6 +270,17 @@ public final class Sync {
   /** The event was not stored, since its badge is overdrawn. */
   public void refused(Event event) {
     local.spurned.add(event.id());
+  }
+
+  /** Asks a neighbour on each link, once, for events of which only the stubs are held. */
+  public void askFor(List<Integer> hints) {
+    for (Lane lane : lanes()) {
+      Neighbour anyone = lane.crowd.someone(local.random);
+      if (anyone != null)
+        lane.send(
+            Priority.CONTROL,
+            new Item.Want(anyone.address(), hints, List.of(), false, Item.Manner.PLAIN));
+    }
   }
 
   /** A held event has stopped being void, so comparisons must list it. */

@@ -3,6 +3,8 @@ import { pollIn } from "../stage/polls";
 import { EmojiPicker } from "./EmojiPicker";
 import { Icon } from "../ui/Icon";
 import { isReadable, type Message } from "../model/messages";
+import { mayBeBy } from "../model/events";
+
 import type { Room } from "../model/Room";
 import { FormDialog, reasonOf } from "../ui/FormDialog";
 import { Menu } from "../ui/Menu";
@@ -100,7 +102,10 @@ export function DeleteDialog({ room, id, onClose }: { room: Room; id: string; on
       onClose={onClose}
     >
       <p>
-        It is hidden from everyone as the deletion reaches them. Devices keep their signed copy.
+        It is hidden from everyone as the deletion reaches them.{" "}
+        {mayBeBy(id, room.session.user) || room.state.roll.isStaff(room.session.user)
+          ? "Devices erase it a day later."
+          : "Devices keep their copy, unless its author or an organiser deletes it."}
       </p>
     </FormDialog>
   );

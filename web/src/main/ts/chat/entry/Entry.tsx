@@ -15,6 +15,8 @@ import {
   takeFromAddress,
   wouldOustAnother,
 } from "./login";
+import { farewell, noteEnd } from "./farewell";
+import { FarewellPage } from "./FarewellPage";
 import { Onboarding } from "./Onboarding";
 import { keepPendingBadge, pendingBadge } from "./pendingBadge";
 import { advice } from "./signIn";
@@ -95,6 +97,7 @@ export function Entry({ children }: Props) {
         toast("That link is for someone else. To use it, sign out first.", { danger: true });
       };
       loginOf(stage.token).then(follow, (failure) => {
+        noteEnd(failure);
         const spent = failure instanceof Refusal && failure.status === 401;
         setStage(keptStage(spent ? "That link no longer signs you in." : advice(failure)));
       });
@@ -102,6 +105,7 @@ export function Entry({ children }: Props) {
   }, [stage]);
 
   if (stage.at === "start" || stage.at === "token") return null;
+  if (stage.at === "onboarding" && farewell.value) return <FarewellPage {...farewell.value} />;
   if (stage.at === "onboarding")
     return <Onboarding {...stage} onLogin={enter} onStay={() => setStage(keptStage())} />;
 

@@ -2,6 +2,7 @@ import { useSignal } from "@preact/signals";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { openDirect } from "../people/direct";
+import { ErasePerson } from "../staff/ErasePerson";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
 import { Dialog } from "../ui/Dialog";
@@ -31,8 +32,13 @@ interface Props {
 export function MemberCard({ room, member, onClose }: Props) {
   const chosen = useSignal<Deed | undefined>(undefined);
   const banning = useSignal(false);
+  const erasing = useSignal(false);
   const anyway = useAnyway("messages");
   if (banning.value) return <VenueBan room={room} user={member.user} onClose={onClose} />;
+  if (erasing.value)
+    return (
+      <ErasePerson session={room.session} user={member.user} name={member.name} onClose={onClose} />
+    );
   if (chosen.value) {
     const { question, verb, danger, consequence, perform } = chosen.value;
     return (
@@ -78,6 +84,11 @@ export function MemberCard({ room, member, onClose }: Props) {
       {mayBanFromVenue(room, member.user) && (
         <button type="button" class="action danger" onClick={() => (banning.value = true)}>
           <Icon name="shield" /> Ban from the venue
+        </button>
+      )}{" "}
+      {mayBanFromVenue(room, member.user) && (
+        <button type="button" class="action danger" onClick={() => (erasing.value = true)}>
+          <Icon name="trash" /> Erase this person
         </button>
       )}
     </Dialog>

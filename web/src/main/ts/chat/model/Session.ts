@@ -1,6 +1,7 @@
 import { batch, signal } from "@preact/signals";
 import { Files, type Unsent } from "../files/Files";
 import { Refusal, StreamEnded } from "../../common/api";
+import { ENDED } from "../roaming/ending";
 import type { Hosts } from "../roaming/Hosts";
 import { historyToSave, type SavedHistory } from "../roaming/savedHistory";
 import type { SealedRooms } from "../sealing/opening";
@@ -130,7 +131,9 @@ export class Session {
         if (!signal.aborted) await this.follow(signal, () => (failures = 0));
       } catch (failure) {
         if (signal.aborted) continue;
-        const refused = failure instanceof Refusal && failure.status === 401;
+        const refused =
+          failure instanceof Refusal &&
+          (failure.status === 401 || (!this.hosts && failure.errcode === ENDED));
         if (refused) this.refusal = failure;
         // A stream may end while all is well. Only the next try can tell.
         const mayBeWell = failure instanceof StreamEnded && failures === 0;

@@ -33,9 +33,17 @@ export class Shelf {
 
   /** Everything on it, in the order of the names. */
   all<T>(): T[] {
+    return this.names().flatMap((name) => this.get<T>(name) ?? []);
+  }
+
+  clear() {
+    for (const name of this.names()) this.remove(name);
+  }
+
+  private names(): string[] {
     return Array.from({ length: this.storage.length }, (_, i) => this.storage.key(i) ?? "")
       .filter((key) => key.startsWith(this.prefix))
       .sort()
-      .flatMap((key) => this.get<T>(key.slice(this.prefix.length)) ?? []);
+      .map((key) => key.slice(this.prefix.length));
   }
 }

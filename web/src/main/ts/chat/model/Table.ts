@@ -68,6 +68,12 @@ export function tableOf<T>(name: string, keyPath: keyof T & string): Table<T> {
   };
 }
 
+/** Those whose names begin so. */
+export async function dropTables(prefix: string) {
+  for (const { name } of await indexedDB.databases())
+    if (name?.startsWith(prefix)) indexedDB.deleteDatabase(name);
+}
+
 /** Whether a table failed since this browser has or allows none, and not for want of room. */
 export const isUnavailable = (failure: unknown) =>
   ["ReferenceError", "TypeError", "SecurityError", "InvalidStateError"].includes(

@@ -11,6 +11,7 @@ import {
 import type { Shelf } from "../model/Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import type { Told } from "../sealing/Auditor";
+import { provesEnd } from "./ending";
 import { BadDraft } from "./drafts";
 import type { Signer } from "./Signer";
 import { type DeviceKey, fromBase64, signAs, toBase64 } from "./signing";
@@ -293,9 +294,15 @@ export class Hosts {
             await attempt;
           } catch (failure) {
             if (over) return;
-            if (failure instanceof Refusal && failure.errcode === "CHAT.HARBOR_REVOKED") {
+            if (
+              failure instanceof Refusal &&
+              (failure.errcode === "CHAT.HARBOR_REVOKED" || provesEnd(failure, this.options.device))
+            ) {
+              const { errcode, message, body } = failure;
               this.abort(() => true);
-              return end(Promise.reject(new Refusal(401, failure.errcode, failure.message)));
+              return end(
+                Promise.reject(new Refusal(401, errcode, message, undefined, undefined, body)),
+              );
             }
             if (address === preferred) this.abort(({ isStream }) => isStream);
             untried.delete(address);

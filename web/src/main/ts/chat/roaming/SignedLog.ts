@@ -22,7 +22,7 @@ export interface Signed {
   isConfirmed?: boolean;
   /** Set if it is not expected to show, so that nothing waits for it or need follow it. */
   isGivenUp?: boolean;
-  /** What a host needs to store it. An earlier version dropped it once the event was safe. */
+  /** What a host needs to store it. It goes when the event is erased, or in an earlier version safe. */
   upload?: { draft: string; signature: string };
   /** The furthest that any host has said it has come, once that is beyond the first. */
   delivery?: Delivery;
@@ -124,6 +124,14 @@ export class SignedLog {
 
   needsIn(room: string): Promise<Need[]> {
     return this.tables.needs.all(`${room} `);
+  }
+
+  needs(): Promise<Need[]> {
+    return this.tables.needs.all();
+  }
+
+  dropNeed({ key }: Need): Promise<unknown> {
+    return this.tables.needs.remove(key);
   }
 
   async places(): Promise<KeptPlace[]> {

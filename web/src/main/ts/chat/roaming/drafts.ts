@@ -123,6 +123,8 @@ export interface Parsed extends Ties {
   after: string[];
   /** Its clock and its advance. Talk is ordered then, and an act no earlier. */
   declaredTime: number;
+  /** Whether its text is erased, so that its body is only a length and a hash. */
+  isStub: boolean;
   /** All before its body, the salt included. */
   head: Uint8Array;
   /** Without its salt. */
@@ -152,7 +154,7 @@ export function parse(event: Uint8Array): Parsed {
   const unsigned = event.subarray(0, -SIGNATURE_BYTES);
   const from = new Reader(unsigned);
   const flags = from.bytes(2)[1]!;
-  expect(!(flags & BODY_IS_HASHED), "flags");
+  const isStub = (flags & BODY_IS_HASHED) !== 0;
   const [user, device, sequence] = [from.varint(), from.hex(3), isTalk ? 0 : from.varint()];
   const clock = from.fixed(6);
   // A zero comes before an advance that is negative.
@@ -164,7 +166,8 @@ export function parse(event: Uint8Array): Parsed {
   if (!isTalk && flags & HAS_MEMBERSHIP) from.id();
   const after = flags & HAS_AFTER ? from.list(from.id) : [];
   from.bytes(((flags >> 4) & 3) * HINT_BYTES);
-  const isSalted = POSTS.includes(kind) || kind === (version === VERSION ? "profile" : "opaque");
+  const isSalted =
+    !isStub && (POSTS.includes(kind) || kind === (version === VERSION ? "profile" : "opaque"));
   const saltAt = from.at;
   if (isSalted) from.bytes(SALT_BYTES);
   const [head, body] = [from.since(0), from.rest()];
@@ -177,6 +180,7 @@ export function parse(event: Uint8Array): Parsed {
     target,
     after,
     declaredTime,
+    isStub,
     head,
     body,
     // A post that is only being opened needs no hash.

@@ -53,6 +53,7 @@ export const numberOf = (user: string) => parseInt(user.slice("@u".length));
 /** The events that a request of the app makes, in order. Any other request makes none. */
 export function intentsOf(method: string, path: string, body: any = {}): Intent[] {
   if (path === `${HARBOR}/ban`) return [change(VENUE, "ban", body)];
+  if (path === `${HARBOR}/erase`) return [erasing(body)];
   const restored = RESTORE.exec(path)?.[1];
   if (restored) return [keeping(decodeURIComponent(restored), body.event_ids)];
   const [area, id = "", deed = "", ...rest] = path.split("/").slice(1).map(decodeURIComponent);
@@ -84,6 +85,7 @@ export function intentsOf(method: string, path: string, body: any = {}): Intent[
 export function check(draft: Parsed, intent: Intent, room: string) {
   expect(draft.version === VERSION, "version");
   expect(draft.kind === intent.kind, "kind");
+  expect(!draft.isStub, "flags");
   // Without one it would be a server's KEEP.
   expect(chainOf(draft) !== "talk" || draft.basis !== undefined, "basis");
   expect(hexOf(room).startsWith(draft.roomPrefix), "room");
@@ -107,6 +109,18 @@ const joining = (room: string): Intent => ({
   room,
   kind: "join",
   checkBody: (body) => void body.optionalId(),
+});
+
+/** The reason of a retirement that erases. */
+const ERASED = 3;
+
+const erasing = (request: any): Intent => ({
+  room: VENUE,
+  kind: "retire",
+  checkBody(body) {
+    expect(body.varint() === numberOf(request.user_id) && body.u8() === ERASED, "subject");
+    expectCut(body, request);
+  },
 });
 
 const keeping = (room: string, ids: string[]): Intent => ({
@@ -236,11 +250,14 @@ function expectLevels(body: Reader, levels: Levels, except?: number) {
   expect(ofOthers(drafted) === ofOthers(asked), "levels");
 }
 
+export const textIn = ({ body, version }: Parsed) =>
+  new TextDecoder("utf-8", { ignoreBOM: true }).decode(readMessage(splitAttachment(body)[1], version).text);
+
 /** The request that would make a post or a deletion anew, with this target. */
 export function requestFor(event: Parsed, room: string, name: string, target: string | undefined) {
   const [file, rest] = splitAttachment(event.body);
-  const { mentioned, text: bytes } = readMessage(rest, event.version);
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  
+  const [{ mentioned }, text] = [readMessage(rest, event.version), textIn(event)];
   const deeds: Partial<Record<Kind, Deed>> = {
     message: { kind: "post", text, replyTo: target, mentioned, file },
     edit: { kind: "edit", text, target: target! },

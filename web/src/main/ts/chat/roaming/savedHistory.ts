@@ -17,11 +17,26 @@ export function historyToSave(rooms: readonly Room[], status: Status | undefined
   return { status, rooms: Object.fromEntries(saved) };
 }
 
+/** The page keeps an event as it came, and applies deletions only to what it shows. */
+function withoutDeleted(event: RoomEvent, deleted: Set<string | undefined>): RoomEvent {
+  const { event_id, unsigned } = event;
+  const isDeleted = deleted.has(event_id) || deleted.has(unsigned["chat.harbor.edits"]);
+  if (!isDeleted && !deleted.has(unsigned["m.relations"]?.["m.replace"]?.event_id)) return event;
+  return {
+    ...event,
+    content: isDeleted ? {} : event.content,
+    unsigned: { ...unsigned, "m.relations": undefined },
+  };
+}
+
 function asSync(room: Room, lengthMax: number): RoomSync {
   const { user, deliveries } = room.session;
   const events: RoomEvent[] = [];
   const latest = room.timeline.events.value.filter((event) => !verdictOf(event)).slice(-EVENTS_MAX);
-  for (const event of latest.reverse()) {
+  const deleted = new Set(
+    room.timeline.events.value.flatMap((each) => (!verdictOf(each) && each.redacts) || []),
+  );
+  for (const event of latest.reverse().map((each) => withoutDeleted(each, deleted))) {
     if ((lengthMax -= JSON.stringify(event).length) < 0) break;
     const delivery = deliveries.of(event.event_id);
     events.unshift({ ...event, unsigned: { ...event.unsigned, "chat.harbor.delivery": delivery } });

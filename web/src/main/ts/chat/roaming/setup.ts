@@ -5,6 +5,7 @@ import { storage } from "../entry/storage";
 import { type Session, shelfOf } from "../model/Session";
 import { Shelf } from "../model/Shelf";
 import { toast } from "../ui/Toasts";
+import { dropErased } from "./erasing";
 import { Hosts } from "./Hosts";
 import { shareSettings } from "./sharedSettings";
 import { logTablesOf } from "./SignedLog";
@@ -13,6 +14,8 @@ import type { DeviceKey } from "./signing";
 
 /** The history is also saved whenever the page is hidden, so this matters only in a crash. */
 const SAVE_EVERY_MILLIS = 30_000;
+
+const [FIRST_ERASURE_MILLIS, ERASE_EVERY_MILLIS] = [5_000, 1_800_000];
 
 /** The logouts that hosts are still owed, whoever is signed in now. */
 export const owedLogouts = new Shelf(storage, "harbor.logouts/");
@@ -36,6 +39,9 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
   document.addEventListener("visibilitychange", changeHeartbeat);
   document.addEventListener("visibilitychange", save);
   addEventListener("pagehide", save);
+  const erase = () => void dropErased(hosts.signer.log, hosts.request).catch(() => {});
+  const eraser = setInterval(erase, ERASE_EVERY_MILLIS);
+  const firstErasure = setTimeout(erase, FIRST_ERASURE_MILLIS);
   const stopSharing = shareSettings(session);
   const stopTelling = effect(() => {
     const name = hosts.current.value?.name;
@@ -56,6 +62,8 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
   return () => {
     stopGreeting();
     clearInterval(timer);
+    clearInterval(eraser);
+    clearTimeout(firstErasure);
     document.removeEventListener("visibilitychange", changeHeartbeat);
     document.removeEventListener("visibilitychange", save);
     removeEventListener("pagehide", save);

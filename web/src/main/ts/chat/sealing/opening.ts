@@ -93,6 +93,7 @@ function postIn(item: Item): Post | undefined {
     return postOf(item, "message", unsigned[SEALED], show);
   }
   if (isBlank || !content) return undefined;
+
   const isEdit = content["m.relates_to"]?.rel_type === "m.replace";
   const kind = type === "m.reaction" ? "reaction" : isEdit ? "edit" : "message";
   return postOf(item, kind, content[SEALED], (opened) => (item.content = opened));

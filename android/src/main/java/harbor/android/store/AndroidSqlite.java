@@ -129,6 +129,15 @@ final class AndroidSqlite implements SqliteDatabase {
         });
   }
 
+  @Override
+  public void emptyLog() {
+    run(
+        () -> {
+          syncFully();
+          ask("wal_checkpoint(TRUNCATE)");
+        });
+  }
+
   /**
    * With a log, Android syncs only at checkpoints, and it goes back to that whenever it reopens or
    * reconfigures a connection. So each transaction asks the connection that it got.

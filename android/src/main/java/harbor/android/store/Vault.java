@@ -17,9 +17,12 @@ import harbor.web.assembly.Assembly;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +159,18 @@ public final class Vault implements Closeable {
     int number = 1;
     while (Files.exists(folder.resolve("aside-" + number))) number++;
     PrivateFiles.move(storeFolder(), folder.resolve("aside-" + number));
+  }
+
+  /** For the end of the event. */
+  public void deleteStoresSetAside() throws IOException {
+    try (DirectoryStream<Path> stores = Files.newDirectoryStream(folder, "aside-*")) {
+      for (Path store : stores) {
+        try (Stream<Path> files = Files.walk(store)) {
+          for (Path file : files.sorted(Comparator.reverseOrder()).toArray(Path[]::new))
+            Files.delete(file);
+        }
+      }
+    }
   }
 
   private void checkStoreIsClosed() {

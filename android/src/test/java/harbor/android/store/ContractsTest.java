@@ -7,12 +7,14 @@ import harbor.node.store.DamagedFileContract;
 import harbor.node.store.DamagedIndexContract;
 import harbor.node.store.DamagedLogContract;
 import harbor.node.store.OldHistoryContract;
+import harbor.node.store.PurgeContract;
 import harbor.node.store.Sqlite;
 import harbor.node.store.SqliteDriver;
 import harbor.node.store.Store;
 import harbor.node.store.StoreContract;
 import harbor.node.store.WitnessContract;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
@@ -60,6 +62,11 @@ public class ContractsTest {
     assertPasses(WithOldHistory.class);
   }
 
+  @Test
+  public void whatIsErasedLeavesTheFiles() {
+    assertPasses(WithErasures.class);
+  }
+
   private static void assertPasses(Class<?> contract) {
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
     LauncherFactory.create()
@@ -84,6 +91,20 @@ public class ContractsTest {
     @Override
     protected Store open() {
       return Sqlite.open(new AndroidDriver(), folder.resolve("store.db"), Sqlite.NO_QUOTA);
+    }
+  }
+
+  static class WithErasures extends PurgeContract {
+    @TempDir Path folder;
+
+    @Override
+    protected Store open() {
+      return Sqlite.open(new AndroidDriver(), folder.resolve("store.db"), Sqlite.NO_QUOTA);
+    }
+
+    @Override
+    protected List<Path> folders() {
+      return List.of(folder);
     }
   }
 

@@ -3,6 +3,7 @@ package harbor.cli.role;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.Bundle;
+import harbor.room.Erasures;
 import harbor.room.Refused;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -155,7 +156,7 @@ final class Importer {
   private List<Event> read() throws IOException {
     Bundle bundle = Bundle.read(file);
     if (!bundle.venue().equals(venue)) throw new IOException(file + " is of another venue");
-    return bundle.events();
+    return Erasures.ordersFirst(bundle.events());
   }
 
   /** Waits until all are durable, and returns the refusals. */

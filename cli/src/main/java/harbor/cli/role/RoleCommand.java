@@ -5,6 +5,8 @@ import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.matrix.view.Ids;
 import harbor.node.Clock;
+import harbor.node.Ending;
+import harbor.node.Eraser;
 import harbor.node.Node;
 import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
@@ -97,6 +99,14 @@ abstract class RoleCommand implements Callable<Integer> {
   @Option(names = "--clock-skew-ms", hidden = true)
   long skewMillis;
 
+  // Erases sooner. It is off because the day is the organiser's time to revoke a stolen badge, and
+  // so undo its thief's deletions. Shorten it where a policy demands that. See journal/erasure.md.
+  @Option(
+      names = "--erase-after",
+      paramLabel = "SECONDS",
+      description = "How long what was deleted stays on this node's disk. Default: 86400, a day.")
+  int eraseAfterSeconds = (int) (Eraser.USUAL_DELAY_MILLIS / 1_000);
+
   @Mixin LocalLinks localLinks;
 
   List<InetSocketAddress> homeOnTheBadge = List.of();
@@ -133,7 +143,8 @@ abstract class RoleCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
-    String mistake = localLinks.mistake();
+    String mistake =
+        eraseAfterSeconds < 1 ? "--erase-after must be at least 1" : localLinks.mistake();
     if (!mistake.isEmpty()) throw new ParameterException(spec.commandLine(), mistake);
     try (StopSignal stop = new StopSignal()) {
       try (DataFolder folder = new DataFolder(data)) {
@@ -173,6 +184,15 @@ abstract class RoleCommand implements Callable<Integer> {
 
   /** Until it is told to stop, or the tenure is lost. */
   final void serve(Launch launch, Tenure tenure) throws Exception {
+    try {
+      assembleAndServe(launch, tenure);
+    } catch (Ending.StoreEmptied e) {
+      spec.commandLine().getOut().println(e.getMessage() + ".");
+      assembleAndServe(launch, tenure);
+    }
+  }
+
+  private void assembleAndServe(Launch launch, Tenure tenure) throws Exception {
     Device device = launch.device();
     try (Assembly assembly =
         new Assembly(
@@ -186,6 +206,7 @@ abstract class RoleCommand implements Callable<Integer> {
       facts.add("Matrix API on " + openApi(assembly, launch));
       openLinks(assembly, facts::add);
       launch.folder().noteRun();
+      assembly.node().tell(replica -> replica.eraser().setDelay(eraseAfterSeconds * 1_000L));
       assembly.start();
       if (isServer()) watch(assembly);
       Node node = assembly.node();

@@ -31,7 +31,9 @@ final class ListAll extends Chore {
       }
       if (data != null) listDevices(venue, data, out);
       for (Event event : venue.events()) {
-        if (event instanceof Revocation each) {
+        if (event instanceof Revocation each && each.endsTheEvent()) {
+          out.println("ended");
+        } else if (event instanceof Revocation each) {
           Revocation.Reason reason = each.reason();
           out.printf(
               "revoked  %s%s%n",

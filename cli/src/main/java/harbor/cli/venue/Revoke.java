@@ -9,6 +9,7 @@ import harbor.node.folder.LagFile;
 import harbor.room.History;
 import harbor.room.event.Cut;
 import harbor.room.event.Enrolment;
+import harbor.room.event.Event;
 import harbor.room.event.Revocation;
 import harbor.room.event.Revocation.Reason;
 import harbor.room.identity.BadgeRange;
@@ -65,6 +66,12 @@ final class Revoke extends Chore {
           "lost (the default with --history), stolen (the default with --keep-nothing), or ended.")
   @Nullable Reason givenReason;
 
+  @Option(
+      names = "--erase",
+      description =
+          "Also withdraw the holder's messages and name, and erase them from every node a day later. It asks twice.")
+  boolean erase;
+
   // Undoes all that a thief did with the badge, and needs no running node. It is off because it
   // also withdraws the owner's honest messages, for good. Turn it on for a badge that was never
   // used, or a stolen one with no history from before the theft. There is no figure for the gain.
@@ -87,7 +94,13 @@ final class Revoke extends Chore {
     require(parts.matches(), "'" + target + "' is neither a badge nor a device");
     require(keepNothing == (data == null), "Give either --history or --keep-nothing");
     Reason usual = keepNothing ? Reason.STOLEN : Reason.LOST;
-    Reason reason = Objects.requireNonNullElse(givenReason, usual);
+    require(
+        givenReason == null || givenReason.compareTo(Reason.ENDED) <= 0,
+        "The reason is lost, stolen or ended");
+    require(
+        !erase || (givenReason == null && parts.group(2) == null),
+        "--erase takes a whole badge, and no reason");
+    Reason reason = erase ? Reason.ERASED : Objects.requireNonNullElse(givenReason, usual);
     require(
         !keepNothing || reason != Reason.LOST, "A lost badge keeps its messages: give --history");
     UserId user = new UserId(Integer.parseInt(parts.group(1)));
@@ -101,8 +114,13 @@ final class Revoke extends Chore {
           deskRange == null || givenReason != null,
           target
               + " is a desk. Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
+      venue.register().requireIssued(user);
+      if (erase) confirmErasure(venue.register().entries().get(user.number()), out);
       if (data != null) nameUnheardGateways(data, venue, reason, out);
       Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
+      if (erase)
+        venue.dropCarried(
+            event -> user.equals(event.author()) && event.isErasable() && !event.isStub());
       long now = System.currentTimeMillis();
       venue.add(
           device == null
@@ -116,6 +134,15 @@ final class Revoke extends Chore {
           "Revoked %s as %s. It takes effect once a node imports %s.%n",
           target, Ids.word(reason), venue.eventsFile());
     }
+  }
+
+  private static void confirmErasure(Register.Entry badge, PrintWriter out) throws IOException {
+    Confirmation.require(
+        ("All messages of %s (%s) and that name will leave every node, and the badge will stop working."
+                + " The name stays in this folder and your own lists, and the messages in backups and exports.")
+            .formatted(badge.name(), badge.user()),
+        badge.user().toString(),
+        out);
   }
 
   /** A node that hears only its own side of a split cannot tell what it lacks. */
@@ -172,7 +199,11 @@ final class Revoke extends Chore {
           node.messageCountOf(user), user, history.displayName(user));
       Cut cut = history.cutOf(user);
       // The revocation withdraws nothing on a node that lacks these, and this one may be cut off.
-      venue.carry(node.needsNotAtHome(cut.all()));
+      List<Event> needs = node.needsNotAtHome(erase ? cut.tips() : cut.all());
+      if (erase)
+        needs.replaceAll(
+            each -> user.equals(each.author()) && each.isErasable() ? each.stub() : each);
+      venue.carry(needs);
       return cut;
     }
   }

@@ -22,6 +22,7 @@ import picocli.CommandLine.Spec;
       IssueBadges.class,
       CreateRoom.class,
       Revoke.class,
+      End.class,
       ListAll.class
     })
 public final class VenueCommand implements Runnable {

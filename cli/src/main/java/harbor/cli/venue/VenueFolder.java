@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The organiser's folder: the venue's key, the register of badges, and all the events made here.
@@ -260,6 +261,10 @@ final class VenueFolder implements Closeable {
   void carry(List<Event> needed) {
     Set<Event> held = new HashSet<>(events);
     for (Event event : needed) if (!isMadeHere(event) && held.add(event)) events.add(event);
+  }
+
+  void dropCarried(Predicate<Event> unwanted) {
+    events.removeIf(event -> !isMadeHere(event) && unwanted.test(event));
   }
 
   /** The register goes first, since events may name its badges. */

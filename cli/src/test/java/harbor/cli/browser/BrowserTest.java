@@ -1,14 +1,17 @@
 package harbor.cli.browser;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -120,6 +123,16 @@ abstract class BrowserTest {
 
   final String overheardOnAir() {
     return hall.overheard();
+  }
+
+  final List<String> filesWith(String words) throws IOException {
+    List<String> found = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList())
+        if (Files.readString(file, ISO_8859_1).contains(words))
+          found.add(folder.relativize(file).toString());
+    }
+    return found;
   }
 
   /** Opens the app as the node's owner. */

@@ -4,7 +4,6 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static com.microsoft.playwright.options.AriaRole.DIALOG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.SEARCHBOX;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,12 +16,9 @@ import harbor.cli.role.SmallVenue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -281,16 +277,6 @@ class PrivateTalkIT extends BrowserTest {
   }
 
   /** Among all nodes' folders and logs. */
-  private List<String> filesWith(String words) throws IOException {
-    List<String> found = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.filter(Files::isRegularFile).toList())
-        if (Files.readString(file, ISO_8859_1).contains(words))
-          found.add(folder.relativize(file).toString());
-    }
-    return found;
-  }
-
   private void falsifyAtEast(Chat chat, String path, Consumer<ObjectNode> lie) throws Exception {
     String atEast = east.publicAddress();
     String direct = "//127.0.0.1:" + east.apiPort();

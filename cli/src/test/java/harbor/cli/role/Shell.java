@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,15 @@ public record Shell(Path folder, List<String> prefix) {
 
   public String runHarbor(String arguments) throws IOException, InterruptedException {
     return run(harbor(arguments).toArray(String[]::new));
+  }
+
+  /** Runs a command that asks questions. Returns what it prints, whether or not it fails. */
+  public String answer(String arguments, String... lines) throws IOException {
+    Process process = builder(harbor(arguments)).start();
+    try (OutputStream in = process.getOutputStream()) {
+      in.write((String.join("\n", lines) + "\n").getBytes(UTF_8));
+    }
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
   }
 
   public static void await(String what, Callable<Boolean> condition) throws Exception {

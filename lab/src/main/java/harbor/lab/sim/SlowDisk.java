@@ -123,4 +123,9 @@ final class SlowDisk implements Store {
   public @Nullable String note(String key) {
     return contents.note(key);
   }
+
+  @Override
+  public void clear() {
+    contents.clear();
+  }
 }

@@ -77,6 +77,7 @@ public final class Api {
     UserDirectoryApi.addTo(api);
     ProfileApi.addTo(api);
     new ProgrammeApi().addTo(api);
+    ErasureApi.addTo(api);
     DirectoryApi.addTo(api);
     CreationApi.addTo(api);
     StateChanges changes = new StateChanges();

@@ -1,5 +1,6 @@
 package harbor.matrix.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +16,7 @@ import harbor.room.event.Attachment;
 import harbor.room.event.Body;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.Legibility;
 import harbor.room.event.MessageOptions;
 import harbor.room.graph.Placed;
@@ -41,6 +43,8 @@ public final class ContentJson {
   }
 
   static ObjectNode ofTalk(Placed placed, MessageOptions.Type type) {
+    if (placed.event().isStub())
+      placed = placed.with(placed.roomEvent().readAs(wordsForStub(placed), Legibility.ERASED));
     ObjectNode content = ofBody(placed, type);
     Legibility legibility = placed.roomEvent().legibility();
     if (legibility == null || legibility == Legibility.OPENED) return content;
@@ -54,6 +58,12 @@ public final class ContentJson {
     if (placed.roomEvent().legibility() == null || content.isEmpty()) return;
     content.retain("m.relates_to").put(SEALED, Secrets.text(placed.event().bytes()));
     if (content.path("m.relates_to") instanceof ObjectNode relation) relation.remove("key");
+  }
+
+  /** Its deletion has yet to come, or was undone too late. */
+  private static byte[] wordsForStub(Placed stub) {
+    return (stub.kind() == Kind.REACTION ? "?" : "The text of this message was erased.")
+        .getBytes(UTF_8);
   }
 
   private static ObjectNode ofBody(Placed placed, MessageOptions.Type type) {

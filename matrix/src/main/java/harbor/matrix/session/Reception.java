@@ -3,6 +3,7 @@ package harbor.matrix.session;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import harbor.matrix.http.Json;
 import harbor.matrix.http.MatrixError;
 import harbor.node.Clock;
 import harbor.node.Node;
@@ -12,6 +13,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.identity.Badge;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
 import java.util.concurrent.CompletableFuture;
@@ -96,15 +98,20 @@ public final class Reception {
   }
 
   private static Device browserDevice(Replica replica, Enrolment enrolment) {
+    EndNotice.throwIfDue(replica, null);
     Badge host = replica.device().enrolment().badge();
     if (host.equals(enrolment.badge())) throw notHosted("This is the node's own badge.");
     requireWelcome(host, enrolment.badge());
-    if (replica.history().isRevoked(enrolment.device())) throw revoked();
+    if (replica.history().isRevoked(enrolment.device())) throw revoked(replica, enrolment.author());
     return Session.browserDevice(replica.device().venue(), enrolment);
   }
 
-  private static MatrixError revoked() {
-    return new MatrixError(403, "CHAT.HARBOR_REVOKED", "The organiser has revoked this badge.");
+  private static MatrixError revoked(Replica replica, UserId user) {
+    MatrixError error =
+        new MatrixError(403, "CHAT.HARBOR_REVOKED", "The organiser has revoked this badge.");
+    return replica.history().erasures().isErased(user)
+        ? error.with(Json.object().put("chat.harbor.erased", true))
+        : error;
   }
 
   private Invitation invitation(Replica replica, Badge badge) {
@@ -140,11 +147,13 @@ public final class Reception {
   }
 
   private VerifyingKey keyFor(Replica replica, Badge badge) {
+    EndNotice.throwIfDue(replica, null);
     requireWelcome(replica.device().enrolment().badge(), badge);
     Device present = present(replica, badge);
     VerifyingKey key =
         (present != null ? present.key() : devices.offer(replica, badge).key()).verifyingKey();
-    if (replica.history().isRevoked(DeviceId.of(badge.user(), key))) throw revoked();
+    if (replica.history().isRevoked(DeviceId.of(badge.user(), key)))
+      throw revoked(replica, badge.user());
     return key;
   }
 

@@ -71,6 +71,8 @@ public final class Sessions {
   // By hash. Written on the node's thread alone, so a logout cannot race with a look-up.
   private final Map<String, Session> known = new ConcurrentHashMap<>();
 
+  private volatile boolean isOver;
+
   // On the node's thread.
   private final Map<UserId, Set<String>> hashesByUser = new HashMap<>();
   private Consumer<UserId> onDoubt = user -> {};
@@ -84,12 +86,17 @@ public final class Sessions {
     this.passwordHash = Sha256.of(password.getBytes(UTF_8));
     this.owner = node.ask(replica -> new Session(replica.device(), PASSWORD_CLIENT));
     node.tell(
+        replica -> {
+          if (replica.history().end() != null) endAll(replica);
+        });
+    node.tell(
         replica ->
             replica.listen(
                 new Listener() {
                   @Override
                   public void revoked() {
                     forgetRevoked(replica);
+                    if (replica.history().end() != null) endAll(replica);
                   }
 
                   @Override
@@ -112,6 +119,21 @@ public final class Sessions {
       if (replica.history().isRevoked(session.device().id())) forget(session.user());
   }
 
+  private void endAll(Replica replica) {
+    isOver = true;
+    replica
+        .ending()
+        .keep(
+            () -> {
+              Map<String, String> notes = EndNotice.notesOnUnsent(replica);
+              String ownSessions = sessionsOf(replica.device().id());
+              notes.put(ownSessions, Objects.toString(replica.note(ownSessions), ""));
+              return notes;
+            });
+    List.copyOf(hashesByUser.keySet()).forEach(this::forget);
+    onDoubt.accept(replica.device().user());
+  }
+
   private void forget(UserId user) {
     Set<String> hashes = hashesByUser.remove(user);
     if (hashes == null) return;
@@ -121,7 +143,9 @@ public final class Sessions {
 
   public CompletableFuture<Session> authenticate(@Nullable String token) {
     if (token == null) throw new MatrixError(401, "M_MISSING_TOKEN", "Log in first.");
-    if (isPassword(token)) return owner;
+    if (isPassword(token))
+      return owner.thenCompose(
+          session -> isOver ? node.ask(this::requireUnended).thenApply(never -> session) : owner);
     Matcher parts = TOKEN.matcher(token);
     if (!parts.matches()) throw unknownToken();
     UserId user = new UserId(Integer.parseInt(parts.group(1)));
@@ -138,13 +162,18 @@ public final class Sessions {
    */
   public Consumer<Replica> checkOf(String token) {
     Matcher parts = TOKEN.matcher(token);
-    if (isPassword(token) || !parts.matches()) return replica -> {};
+    if (isPassword(token) || !parts.matches()) return this::requireUnended;
     UserId user = new UserId(Integer.parseInt(parts.group(1)));
     String tag = parts.group(2);
     String hash = hash(token);
     return replica -> {
       if (!known.containsKey(hash)) attendance.note(load(replica, user, tag, hash));
     };
+  }
+
+  private boolean requireUnended(Replica replica) {
+    EndNotice.throwIfDue(replica, replica.device().user());
+    return true;
   }
 
   /** Counts a client as present that only listens. */
@@ -163,6 +192,13 @@ public final class Sessions {
   }
 
   private Session load(Replica replica, UserId user, @Nullable String tag, String hash) {
+    if (isOver) {
+      boolean mayBeTold =
+          !user.equals(replica.device().user())
+              || lines(replica.note(sessionsOf(replica.device().id()))).stream()
+                  .anyMatch(line -> line.startsWith(hash));
+      EndNotice.throwIfDue(replica, mayBeTold && tag == null ? user : null);
+    }
     DeviceId id =
         tag == null ? Devices.idOf(replica, user) : new DeviceId(user, Integer.parseInt(tag, 16));
     if (id == null) throw unknownToken();
@@ -197,6 +233,7 @@ public final class Sessions {
     String hash = hash(password);
     return node.ask(
         replica -> {
+          EndNotice.throwIfDue(replica, nodes ? replica.device().user() : null);
           if (nodes && user.equals(replica.device().user()))
             return new Proof(replica.device(), null);
           DeviceId id = Devices.idOf(replica, user);

@@ -134,6 +134,40 @@ class PostgresDatabase implements Database {
     update("DROP TABLE room_probe");
   }
 
+  /** The planner's samples would outlast an erasure. */
+  final void keepTextsOutOfStatistics() {
+    String isDone =
+        "SELECT 1 FROM pg_attribute WHERE attrelid = 'notes'::regclass AND attname = 'value' AND attstattarget = 0";
+    if (first(isDone, row -> true) != null) return;
+    update(
+"""
+ALTER TABLE events ALTER bytes SET STATISTICS 0;
+ALTER TABLE waiting ALTER bytes SET STATISTICS 0;
+ALTER TABLE notes ALTER value SET STATISTICS 0
+""");
+  }
+
+  /**
+   * A plain {@code VACUUM} frees a row's room without overwriting it. A backup under way makes this
+   * fail.
+   */
+  @Override
+  public final void purge(List<String> tables) {
+    try {
+      int patience = connection.getNetworkTimeout();
+      update("SET lock_timeout = '1s'");
+      connection.setNetworkTimeout(Runnable::run, 0);
+      try {
+        update("VACUUM FULL " + String.join(", ", tables));
+      } finally {
+        connection.setNetworkTimeout(Runnable::run, patience);
+        update("RESET lock_timeout");
+      }
+    } catch (SQLException e) {
+      throw translate(e);
+    }
+  }
+
   @Override
   public final int schemaVersion() {
     if (first("SELECT 1 WHERE to_regclass('version') IS NOT NULL", row -> true) == null) return 0;

@@ -60,6 +60,7 @@ final class Term implements Tenure {
     try {
       // Only under the lease: a standby must not change the tables beneath an older writer.
       SqlStore.migrate(writer);
+      writer.keepTextsOutOfStatistics();
       migrated = true;
       news.release();
       this.store = new SqlStore(writer);

@@ -66,6 +66,16 @@ final class CommitGroup {
     guard(database::requireRoom);
   }
 
+  void clear() {
+    begin();
+    changedTables.clear();
+    guard(() -> Schema.clear(database));
+  }
+
+  void purge(List<String> tables) {
+    guard(() -> database.purge(tables));
+  }
+
   void visit(String sql, Consumer<Row> each, @Nullable Object... arguments) {
     guard(() -> database.query(sql, each, arguments));
   }

@@ -34,6 +34,9 @@ public interface Database extends AutoCloseable {
   /** Within a transaction. Fails unless any table can grow, if each has free space of its own. */
   default void requireRoom() {}
 
+  /** Between transactions. Leaves no earlier version of any of these tables' rows in the files. */
+  default void purge(List<String> tables) {}
+
   /** 0 if it was never set. */
   int schemaVersion();
 

@@ -2,13 +2,20 @@ package harbor.node.store;
 
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of placed events. The bytes must hash to the id. */
+/**
+ * The rows of placed events. The bytes must hash to the id.
+ *
+ * <p>A row must not grow when its text is erased, or SQLite would move its neighbours to other
+ * pages and leave copies of them behind. A stub can be 13 bytes longer than its event, so its row
+ * leaves out an id that the stub itself gives.
+ */
 final class EventRows implements RowFormat<EventRows.Arrived> {
   /**
    * @param follows for talk, the positions of its device's earlier talk that it links to or names
@@ -35,7 +42,7 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
       event.id().toBytes(),
       event.clock(),
       event.bytes(),
-      placed.room().toBytes(),
+      event.isStub() && placed.room().equals(EventId.VENUE) ? null : placed.room().toBytes(),
       placed.time(),
       links(placed),
       record.arrival(),
@@ -45,16 +52,17 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
 
   @Override
   public Arrived read(Database.Row row) {
-    EventId room = id(row, 3);
+    Event event = event(row);
+    EventId room = event.isStub() && row.bytes(3) == null ? EventId.VENUE : id(row, 3);
     WireReader in = new WireReader(required(row, 5));
     EventId previous = optionalId(in);
     EventId target = optionalId(in);
     EventId power = optionalId(in);
-    EventId membership = optionalId(in);
+    EventId membership =
+        isErasedTalk(event) ? ((RoomEvent) event).citations().membership() : optionalId(in);
     long time = row.number(4);
     Placed placed =
-        new Placed(
-            event(row), room, time, previous, target, power == null ? room : power, membership);
+        new Placed(event, room, time, previous, target, power == null ? room : power, membership);
     byte[] follows = row.bytes(7);
     return new Arrived(
         placed,
@@ -95,8 +103,12 @@ final class EventRows implements RowFormat<EventRows.Arrived> {
     writeOptional(placed.previous(), out);
     writeOptional(placed.target(), out);
     writeOptional(placed.power().equals(placed.room()) ? null : placed.power(), out);
-    writeOptional(placed.membership(), out);
+    if (!isErasedTalk(placed.event())) writeOptional(placed.membership(), out);
     return out.toBytes();
+  }
+
+  private static boolean isErasedTalk(Event event) {
+    return event.isStub() && event.isTalk();
   }
 
   static EventId id(Database.Row row, int column) {

@@ -33,6 +33,11 @@ abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public void purge(List<String> tables) {
+    database.purge(tables);
+  }
+
+  @Override
   public int schemaVersion() {
     return database.schemaVersion();
   }

@@ -120,6 +120,11 @@ final class JdbcSqlite implements SqliteDatabase {
   }
 
   @Override
+  public void emptyLog() {
+    pragma("wal_checkpoint(TRUNCATE)");
+  }
+
+  @Override
   public void begin() {
     update("BEGIN IMMEDIATE");
   }

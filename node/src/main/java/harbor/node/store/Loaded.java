@@ -14,6 +14,12 @@ final class Loaded<P extends StorePart> {
     this.load = load;
   }
 
+  /** After its table was emptied. A rollback makes the new part stale in turn. */
+  void reload() {
+    part = null;
+    group.join(get().table());
+  }
+
   P get() {
     // The stale one goes first: there may not be memory for two.
     if (part != null && part.table().isStale()) part = null;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated disk. It stays usable after {@link #close}, as a disk does after a restart. */
 public final class MemoryStore implements Store {
-  private final MemoryEventStore events;
+  private MemoryEventStore events;
   private final Map<EventId, OwnEvent> own = new LinkedHashMap<>();
   private final Map<String, String> notes = new HashMap<>();
   private boolean full;
@@ -99,6 +99,21 @@ public final class MemoryStore implements Store {
   @Override
   public @Nullable String note(String key) {
     return notes.get(key);
+  }
+
+  @Override
+  public void clear() {
+    MemoryStore former = copy();
+    events = new MemoryEventStore();
+    own.clear();
+    notes.clear();
+    undoLog.clear();
+    undoLog.add(
+        store -> {
+          store.events = former.events.copy();
+          store.own.putAll(former.own);
+          store.notes.putAll(former.notes);
+        });
   }
 
   @Override

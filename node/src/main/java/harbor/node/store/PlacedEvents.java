@@ -2,6 +2,7 @@ package harbor.node.store;
 
 import harbor.node.store.EventRows.Arrived;
 import harbor.node.store.PlacedIndex.Span;
+import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.OrderKey;
@@ -71,6 +72,15 @@ final class PlacedEvents implements StorePart {
   void remove(EventId id) {
     int position = table.find(withHint(id.hint()), each -> each.placed().id().equals(id));
     if (position != 0) table.set(position, null);
+  }
+
+  void replace(Event event) {
+    int position =
+        table.find(withHint(event.id().hint()), each -> each.placed().event().equals(event));
+    if (position == 0) return;
+    Arrived former = table.get(position).get(0);
+    table.revise(
+        position, new Arrived(former.placed().with(event), former.arrival(), former.follows()));
   }
 
   @Nullable Arrived find(EventId id) {

@@ -20,6 +20,12 @@ final class Schema {
   /** In the order of their numbers in {@code lengths} and {@code summaries}. */
   static final List<String> INDEXED_TABLES = List.of("events", "waiting", "own", "notes");
 
+  static final List<String> TABLES =
+      List.of("events", "waiting", "own", "notes", "summaries", "lengths");
+
+  /** Those that can have a text or a name in them. */
+  static final List<String> TABLES_WITH_TEXT = List.of("events", "waiting", "notes");
+
   private static final List<String> DEFINITIONS =
       List.of(
           """
@@ -56,10 +62,20 @@ final class Schema {
   static void create(Database database) {
     database.begin();
     for (String definition : DEFINITIONS) database.update(definition);
-    for (int table = 0; table < INDEXED_TABLES.size(); table++)
-      database.update("INSERT INTO lengths VALUES (?, ?, ?, ?)", Checksum.seal(table, 0, 0));
+    noteNoRows(database);
     database.setSchemaVersion(VERSION);
     database.commit();
+  }
+
+  /** Within a transaction. */
+  static void clear(Database database) {
+    for (String table : TABLES) database.update("DELETE FROM " + table);
+    noteNoRows(database);
+  }
+
+  private static void noteNoRows(Database database) {
+    for (int table = 0; table < INDEXED_TABLES.size(); table++)
+      database.update("INSERT INTO lengths VALUES (?, ?, ?, ?)", Checksum.seal(table, 0, 0));
   }
 
   /** Whether these statements are the schema's, whatever their order and layout. */

@@ -56,6 +56,12 @@ final class SqlEventStore implements EventStore {
     log.get().put(placed);
   }
 
+  @Override
+  public void replace(Event event) {
+    waiting.get().replace(event);
+    log.get().replace(event);
+  }
+
   /** Makes a placed event wait again, under no particular key. */
   void unplace(Event event) {
     log.get().remove(event.id());

@@ -109,6 +109,19 @@ public final class SqlStore implements Store {
   }
 
   @Override
+  public void clear() {
+    group.clear();
+    parts.forEach(Loaded::reload);
+  }
+
+  @Override
+  public void
+      purge() { // What a store that was emptied has left of its other tables says who wrote when.
+    boolean isSmall = events.log.get().table().blockCount() <= 1;
+    group.purge(isSmall ? Schema.TABLES : Schema.TABLES_WITH_TEXT);
+  }
+
+  @Override
   public void commit() {
     group.commit();
   }

@@ -69,7 +69,7 @@ public final class Sqlite {
       Schema.migrate(resumed, () -> checkTables(database));
       limit(database, quotaBytes);
       witnessed.vouch();
-      return new SqlStore(new RationedDatabase(resumed, hasRoom));
+      return new SqlStore(new RationedDatabase(new PurgingDatabase(resumed, database), hasRoom));
     } catch (RuntimeException e) {
       // Where only room was lacking, a close may free some.
       if (e instanceof StorageException failure && failure.reason() == Reason.FULL)

@@ -11,6 +11,9 @@ public interface SqliteDatabase extends Database {
   /** Syncs the log, and then copies it into the file. Not within a transaction. */
   void checkpoint();
 
+  /** As {@link #checkpoint}, and then cuts the log to nothing. */
+  void emptyLog();
+
   @Override
   default int schemaVersion() {
     return Integer.parseInt(pragma("user_version"));

@@ -45,6 +45,18 @@ public interface Store extends AutoCloseable {
    */
   default void requireRoom() {}
 
+  /**
+   * Part of the transaction. Drops every event, record and note. Ask for {@link #events} anew after
+   * it.
+   */
+  void clear();
+
+  /**
+   * Between transactions. Rids the files of what commits have replaced or dropped. It may take
+   * seconds.
+   */
+  default void purge() {}
+
   /** Returns once all earlier writes would survive a power cut. Free if there were none. */
   void commit();
 

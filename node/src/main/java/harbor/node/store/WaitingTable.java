@@ -90,6 +90,11 @@ final class WaitingTable implements StorePart, IndexedTable.Index {
     table.set(position != 0 ? position : table.vacancy(), new Filed(event, key));
   }
 
+  void replace(Event event) {
+    int position = positionOf(event.id());
+    if (position != 0) table.revise(position, new Filed(event, byKey.keyAt(position)));
+  }
+
   void drop(EventId id) {
     int position = positionOf(id);
     if (position != 0) table.set(position, null);

@@ -129,6 +129,10 @@ final class Conference implements Clock {
         .sign(organiser, (RoomEvent) creation, clock, time, new Body.Message(text));
   }
 
+  Event end() {
+    return Revocation.ending(venueKey, wallMillis());
+  }
+
   Device enrol(String name, Role role) {
     return Device.enrol(print(name, role), SigningKey.generate(random));
   }

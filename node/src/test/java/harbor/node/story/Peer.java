@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Clock;
+import harbor.node.Ending;
 import harbor.node.OrderMarks;
 import harbor.node.Replica;
 import harbor.node.Request;
+import harbor.node.link.bluetooth.Radio;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
@@ -215,7 +217,13 @@ final class Peer implements Clock {
   void tell(Consumer<Replica> input) {
     if (replica == null) return;
     input.accept(replica);
-    long next = replica.advance();
+    long next;
+    try {
+      next = replica.advance();
+    } catch (Ending.StoreEmptied e) {
+      restart();
+      return;
+    }
     assertThat(replica.readers().faultCount()).as("faults of readers").isZero();
     if (next == wakeAt || next == Timers.NEVER) return;
     wakeAt = next;

@@ -343,10 +343,11 @@ public sealed interface Body {
     }
   }
 
-  /** An organiser's revocation of one attendee's badge, which was stolen or else lost. */
+  /** An organiser's revocation of one attendee's badge, as lost, stolen or erased. */
   record Retire(UserId subject, Revocation.Reason why, Cut cut) implements Body {
     public Retire {
-      Malformed.unless(why != Revocation.Reason.ENDED, Flaw.OUT_OF_RANGE);
+      Malformed.unless(
+          why != Revocation.Reason.ENDED && why != Revocation.Reason.OVER, Flaw.OUT_OF_RANGE);
     }
 
     @Override

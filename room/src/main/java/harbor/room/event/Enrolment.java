@@ -30,10 +30,7 @@ public final class Enrolment extends Event {
   private final int labelAt;
 
   Enrolment(byte[] bytes, WireReader in) {
-    this(bytes, in, true);
-  }
 
-  private Enrolment(byte[] bytes, WireReader in, boolean hasLabel) {
     super(Kind.ENROLMENT, bytes);
     boolean isOld = version() < VERSION;
     Badge bare = Badge.readBare(in);
@@ -42,7 +39,7 @@ public final class Enrolment extends Event {
     boolean hasEncryptionKey = isOld ? in.remaining() > 0 : in.bool();
     encryptionKey = hasEncryptionKey ? EncryptionKey.read(in) : null;
     labelAt = signatureAt() - in.remaining();
-    badge = bare.hasOldForm() || !hasLabel ? bare : bare.withLabel(in);
+    badge = bare.hasOldForm() || in.remaining() == 0 ? bare : bare.withLabel(in);
     id = EventId.of(badge.user(), signedContent(), signature());
     device = DeviceId.of(badge.user(), deviceKey);
   }
@@ -61,13 +58,19 @@ public final class Enrolment extends Event {
     return (Enrolment) Event.sign(printed.venue(), printed.secret(), out);
   }
 
-  /**
-   * The same event with the name left out, unless its badge has the old form. {@link Event#decode}
-   * refuses those bytes, or a relay could strip names.
-   */
+  @Override
+  public boolean isErasable() {
+    return !badge.hasOldForm();
+  }
+
+  @Override
+  public boolean isStub() {
+    return !badge.hasName();
+  }
+
+  @Override
   public Enrolment stub() {
-    byte[] bytes = new WireWriter().bytes(signedContent()).bytes(signature()).toBytes();
-    return new Enrolment(bytes, new WireReader(bytes, 1, labelAt), false);
+    return (Enrolment) super.stub();
   }
 
   @Override

@@ -8,5 +8,7 @@ public enum Legibility {
   /** Its writer did not know the device, or its user was not in the room. */
   NO_KEY,
   /** It does not decrypt, or was not encrypted. */
-  DAMAGED
+  DAMAGED,
+  /** Only its stub is held. That can be so in any room. */
+  ERASED
 }

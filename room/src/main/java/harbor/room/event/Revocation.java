@@ -21,8 +21,14 @@ public final class Revocation extends Event {
     LOST,
     STOLEN,
     /** Its holder has no more right to it. */
-    ENDED
+    ENDED,
+    /** Its holder's posts and names go too, whatever the cut, and then leave the disks. */
+    ERASED,
+    /** The event is over. This revokes nobody, and has every node delete its store. */
+    OVER
   }
+
+  private static final BadgeRange FOUNDER = new BadgeRange(new UserId(0), new UserId(0));
 
   private final EventId id;
   private final long clock;
@@ -43,6 +49,11 @@ public final class Revocation extends Event {
     if (device != null) user = device.user();
     else user = range != null ? range.first() : UserId.read(in);
     cut = Cut.read(version(), in);
+    Malformed.unless(!endsTheEvent() || (FOUNDER.equals(range) && cut.isEmpty()), Flaw.BAD_SHAPE);
+  }
+
+  public static Revocation ending(SigningKey organiser, long clock) {
+    return ofRange(organiser, FOUNDER, Reason.OVER, Cut.KEEPS_NOTHING, clock);
   }
 
   public static Revocation ofBadge(
@@ -73,12 +84,17 @@ public final class Revocation extends Event {
     return (Revocation) Event.sign(new Venue(organiser.verifyingKey()), organiser, out);
   }
 
+  public boolean endsTheEvent() {
+    return reason == Reason.OVER;
+  }
+
   public boolean covers(DeviceId candidate) {
     return device == null ? coversBadge(candidate.user()) : device.equals(candidate);
   }
 
   /** Whether it covers all the devices of this user. */
   public boolean coversBadge(UserId candidate) {
+    if (endsTheEvent()) return false;
     return range != null ? range.contains(candidate) : device == null && user.equals(candidate);
   }
 

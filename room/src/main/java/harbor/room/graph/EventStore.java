@@ -34,6 +34,9 @@ public interface EventStore extends ArrivalOrder {
   /** Holds a new event as placed, or moves a waiting one there. */
   void putPlaced(Placed placed);
 
+  /** Holds an event's stub in its place, or the event in its stub's. Nothing else changes. */
+  void replace(Event event);
+
   /** Whether it is waiting or placed. */
   boolean holds(EventId id);
 

@@ -73,6 +73,16 @@ final class HintTable {
     }
   }
 
+  /** What is frozen is copied first, since others share it. */
+  void replace(Placed placed) {
+    if (slots[slotOf(placed.id())] != null || frozen == null) {
+      seat(placed);
+    } else {
+      frozen = new HintTable(frozen);
+      frozen.replace(placed);
+    }
+  }
+
   private void seat(Placed placed) {
     slots[slotOf(placed.id())] = placed;
   }

@@ -132,7 +132,7 @@ public final class MemoryEventStore implements EventStore {
 
   /** Only if it is equal: a node that placed an event wrongly must not be put right. */
   private Placed shared(Placed event) {
-    if (placedByKin == null) return event;
+    if (placedByKin == null || event.event().isStub()) return event;
     Placed first = placedByKin.get(event.id());
     if (first == null) first = placedByKin.putIfAbsent(event.id(), event);
     return event.equals(first) ? Objects.requireNonNull(first) : event;
@@ -158,6 +158,27 @@ public final class MemoryEventStore implements EventStore {
     for (SortedEvents<EventId> index : related) index.remove(event);
     landmarks.remove(event);
     arrivals.removeLatest();
+  }
+
+  @Override
+  public void replace(Event event) {
+    Event former = Objects.requireNonNull(held(event.id()));
+    swap(former, event);
+    undoLog.add(store -> store.swap(event, former));
+  }
+
+  private void swap(Event former, Event event) {
+    heldBytes += event.bytes().length - former.bytes().length;
+    Waiter waiter = waiting.remove(event.id());
+    if (waiter != null) {
+      waiting.add(new Waiter(event, waiter.key()));
+      return;
+    }
+    Placed next = Objects.requireNonNull(placed.get(event.id())).with(event);
+    placed.replace(next);
+    index(next.room()).replace(next);
+    bySubject.replace(next);
+    for (SortedEvents<EventId> index : related) index.replace(next);
   }
 
   private void count(Event event) {

@@ -47,6 +47,11 @@ public record Placed(
     return (RoomEvent) event;
   }
 
+  /** In the same place, another form of the same event. */
+  public Placed with(Event other) {
+    return new Placed(other, room, time, previous, target, power, membership);
+  }
+
   public boolean isServersKeep() {
     return kind() == Kind.KEEP && roomEvent().isServersKeep();
   }

@@ -37,4 +37,9 @@ record RoomIndex(
     state.remove(placed);
     bySender.remove(placed);
   }
+
+  void replace(Placed placed) {
+    timeline.replace(placed);
+    bySender.replace(placed);
+  }
 }

@@ -53,6 +53,20 @@ final class SortedEvents<G extends Comparable<G>> {
     if (group != null) events.remove(countBefore(group, placed.key()));
   }
 
+  /** What is frozen is copied first, since others share it. */
+  void replace(Placed placed) {
+    G group = groupOf.apply(placed);
+    if (group == null) return;
+    settle();
+    int at = countBefore(group, placed.key());
+    if (at < events.size() && events.get(at).id().equals(placed.id())) {
+      events.set(at, placed);
+    } else if (frozen != null) {
+      frozen = new SortedEvents<>(frozen);
+      frozen.replace(placed);
+    }
+  }
+
   List<Placed> all(G group) {
     return after(group, null, Integer.MAX_VALUE);
   }

@@ -66,14 +66,7 @@ public final class Opener {
    */
   public Placed open(@Nullable Device reader, Room room, Placed placed) {
     if (!room.isSealed() || !placed.kind().isPost()) return placed;
-    return new Placed(
-        open(reader, room, placed.roomEvent()),
-        placed.room(),
-        placed.time(),
-        placed.previous(),
-        placed.target(),
-        placed.power(),
-        placed.membership());
+    return placed.event().isStub() ? placed : placed.with(open(reader, room, placed.roomEvent()));
   }
 
   private RoomEvent open(@Nullable Device reader, Room room, RoomEvent post) {

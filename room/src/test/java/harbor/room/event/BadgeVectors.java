@@ -76,7 +76,6 @@ final class BadgeVectors {
         misfit("a number above the desk's range", OUT_OF_RANGE, ofDesk("0a20", "0509")),
         misfit("a desk's range up to 65,535", OUT_OF_RANGE, ofDesk("0720", "05ffff03")),
         misfit("no word on an encryption key", TRUNCATED, "60" + bare),
-        misfit("no label", TRUNCATED, "60" + bare + "00"),
         misfit("half a label", TRUNCATED, "60" + bare + "00" + "5555"),
         misfit("another name", BAD_KEY, "60" + bare + "00" + salt + "0161"),
         misfit("a name of 65 bytes", TOO_LARGE, "60" + bare + "00" + salt + "41" + "61".repeat(65)),

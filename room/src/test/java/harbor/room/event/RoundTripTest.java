@@ -87,7 +87,7 @@ class RoundTripTest {
   }
 
   @Property(tries = 1_000, seed = "1")
-  void aStubHasTheIdTheWeightAndTheNeedsOfItsEventAndNoNodeTakesIt(@ForAll long seed) {
+  void aStubHasTheIdTheWeightAndTheNeedsOfItsEvent(@ForAll long seed) {
     Random random = new Random(seed);
     Kind kind =
         List.of(Kind.MESSAGE, Kind.EDIT, Kind.REACTION, Kind.PROFILE).get(random.nextInt(4));
@@ -99,7 +99,7 @@ class RoundTripTest {
     assertThat(stub.weight()).isEqualTo(event.weight());
     assertThat(stub.needs()).isEqualTo(event.needs());
     assertThat(stub.isSignedBy(Samples.VENUE, Samples.DEVICE.key().verifyingKey())).isTrue();
-    assertThatThrownBy(() -> Event.decode(stub.bytes())).hasMessage("BAD_SHAPE");
+    assertThat(Event.decode(stub.bytes()).isStub()).isTrue();
   }
 
   @Test

@@ -147,7 +147,10 @@ final class HonestAuthor {
   private void revoke(Replica replica) {
     Device device = dice.percent(15) ? Cast.GATEWAY : dice.pick(Cast.devicesOf(victim()));
     Cut cut = replica.history().cutOf(device.user());
-    Reason reason = dice.percent(50) ? Reason.LOST : dice.pick(List.of(Reason.values()));
+    Reason reason =
+        dice.percent(50)
+            ? Reason.LOST
+            : dice.pick(List.of(Reason.LOST, Reason.STOLEN, Reason.ENDED));
     long clock = habits.nextClock();
     boolean isOne = dice.percent(50);
     Event revocation =
@@ -202,7 +205,10 @@ final class HonestAuthor {
       case REDACTION -> new Action.Redact(dice.percent(10) ? someSetting(room) : recent(room));
       case PROFILE -> new Action.Rename(text);
       case KEEP -> keeping(room);
-      case RETIRE -> new Action.Retire(victim(), dice.percent(70) ? Reason.LOST : Reason.STOLEN);
+      case RETIRE ->
+          new Action.Retire(
+              victim(),
+              dice.percent(70) ? Reason.LOST : dice.pick(List.of(Reason.STOLEN, Reason.ERASED)));
       case RULES -> new Action.AnnounceRules(3);
       case HOME_RECEIPT -> new Action.Acknowledge(List.of(recent(room)));
       case ENROLMENT, REVOCATION, OPAQUE ->

@@ -91,7 +91,8 @@ final class HostileAuthor {
   private void revoke(Device device) {
     SigningKey signer = dice.percent(80) ? Cast.ORGANISER : device.key();
     Cut cut = cut(story.events.stream().filter(event -> isBy(device.user(), event)).toList());
-    Revocation.Reason reason = dice.pick(List.of(Revocation.Reason.values()));
+    Revocation.Reason reason =
+        dice.pick(List.of(Revocation.Reason.values()).subList(0, Revocation.Reason.OVER.ordinal()));
     BadgeRange range =
         new BadgeRange(device.user(), new UserId(device.user().number() + dice.below(2)));
     long clock = habits.nextClock();

@@ -87,11 +87,23 @@ final class Sanctions {
     boolean affectsOthers =
         (Terms.isState(event) && !is(event, SETTING)) || is(event, REDACTION, KEEP);
     return placement.isVoid(event)
+        || (is(event, Kind.MESSAGE, Kind.EDIT, Kind.REACTION, PROFILE) && isErased(sender(event)))
         || against(sender(event), BAN)
             .anyMatch(ban -> !affectsOthers || !placement.keeps(Terms.cut(ban), event))
         || revoking(event).anyMatch(each -> each.reason() != Revocation.Reason.LOST)
         || retiring(event)
             .anyMatch(each -> ((Body.Retire) body(each)).why() != Revocation.Reason.LOST);
+  }
+
+  private boolean isErased(UserId user) {
+    return against(user, RETIRE)
+            .anyMatch(each -> ((Body.Retire) body(each)).why() == Revocation.Reason.ERASED)
+        || revocations.stream()
+            .anyMatch(
+                each ->
+                    each.reason() == Revocation.Reason.ERASED
+                        && each.device() == null
+                        && isInRange(each, user));
   }
 
   private Stream<Revocation> revoking(Placed event) {

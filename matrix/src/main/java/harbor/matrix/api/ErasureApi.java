@@ -1,0 +1,60 @@
+package harbor.matrix.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.http.Json;
+import harbor.matrix.http.MatrixError;
+import harbor.matrix.view.Ids;
+import harbor.room.Action;
+import harbor.room.History;
+import harbor.room.event.EventId;
+import harbor.room.event.Revocation;
+import harbor.room.graph.Placed;
+import harbor.room.identity.Badge;
+import harbor.room.identity.UserId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Erasing a person, and telling a browser which of its copies to drop. */
+final class ErasureApi {
+  private static final int ASKED_MAX = 512;
+
+  private ErasureApi() {}
+
+  static void addTo(Api api) {
+    api.addExtension("POST", "/erase", ErasureApi::erase);
+    api.addExtension("POST", "/erased", ErasureApi::erased);
+  }
+
+  private static CompletableFuture<JsonNode> erase(Exchange exchange) {
+    UserId user = Ids.parseUser(exchange.call().body().text("user_id"));
+    return exchange
+        .submit(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED))
+        .thenApply(Exchange::receipt);
+  }
+
+  private static CompletableFuture<JsonNode> erased(Exchange exchange) {
+    List<String> asked = exchange.call().body().texts("ids");
+    if (asked.size() > ASKED_MAX) throw MatrixError.tooLarge("Ask about fewer.");
+    return exchange.read(
+        replica ->
+            asked.stream()
+                .filter(id -> isErased(replica.history(), id))
+                .collect(Collectors.toList()),
+        ids -> {
+          ObjectNode json = Json.object();
+          ids.forEach(json.putArray("erased")::add);
+          return json;
+        });
+  }
+
+  private static boolean isErased(History history, String id) {
+    if (Ids.isUser(id)) {
+      Badge badge = history.badgeOf(Ids.parseUser(id));
+      return badge != null && !badge.hasName() && history.erasures().isErased(badge.user());
+    }
+    Placed placed = history.placed(Ids.parseEvent(id));
+    return placed != null && placed.event().isStub() && history.erasures().isDeleted(placed.id());
+  }
+}

@@ -1,0 +1,152 @@
+package harbor.node;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.node.store.Delivery;
+import harbor.node.store.OwnEvent;
+import harbor.room.Erasures;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.DeviceId;
+import harbor.sync.lane.Arrival;
+import harbor.sync.time.Timers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces what was deleted by its stub, a day after the order was placed here. The day lets the
+ * organiser revoke a stolen badge, which brings back all that its thief has deleted.
+ */
+public final class Eraser implements Duty {
+  public static final long USUAL_DELAY_MILLIS = 86_400_000;
+
+  private static final int STEPS_PER_COMMIT = 256;
+
+  private final Archive archive;
+  private final Clock clock;
+  private final MissingTexts missing;
+  private final PurgeSchedule purges;
+  private final DeviceId self;
+  private ErasureQueue queue;
+  private long delayMillis = USUAL_DELAY_MILLIS;
+
+  /** What is left to erase for the queue's first entry. */
+  private final Deque<EventId> underway = new ArrayDeque<>(0);
+
+  Eraser(Archive archive, DeviceId self, MissingTexts missing, Clock clock) {
+    this.self = self;
+    this.archive = archive;
+    this.missing = missing;
+    this.clock = clock;
+    purges = new PurgeSchedule(archive.store, clock);
+    queue = new ErasureQueue(archive.store);
+    queue.forEachStub(missing::suspect);
+  }
+
+  public void setDelay(long millis) {
+    delayMillis = millis;
+  }
+
+  @Override
+  public void reload() {
+    queue = new ErasureQueue(archive.store);
+    underway.clear();
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    // An order's day begins anew when it is placed, since until then nobody could see it.
+    for (Arrival each : archive.group().stored) consider(each.event());
+    for (Placed each : archive.group().placed) {
+      consider(each.event());
+      if (each.event().isStub()) missing.suspect(each.id());
+      if (each.kind().revokes()) queue.forEachStub(missing::suspect);
+    }
+    for (int steps = 0; steps < STEPS_PER_COMMIT && waitMillis() <= 0; steps++) step();
+    if (purges.dueAt() > clock.steadyMillis()) return;
+    erasures().waitingEditsOfStubs().forEach(this::erase);
+    purges.runAfter(archive.group(), delayMillis);
+  }
+
+  private void consider(Event event) {
+    if (event.isStub() || erasures().isOrder(event) || mayBeLate(event)) enqueue(event);
+  }
+
+  /** Whether its order may have been carried out before it came. */
+  private boolean mayBeLate(Event event) {
+    if (!event.isErasable()) return false;
+    if (erasures().isErased(event.id().author())) return true;
+    if (event.kind() != Kind.EDIT) return false;
+    Event message = archive.store.events().held(requireNonNull(((RoomEvent) event).target()));
+    return message != null && (message.isStub() || !message.isErasable());
+  }
+
+  private void enqueue(Event event) {
+    queue.add(new ErasureQueue.Entry(event.id(), archive.venueClock.nowMillis(), event.isStub()));
+  }
+
+  private long waitMillis() {
+    ErasureQueue.Entry first = queue.peek();
+    if (first == null) return Long.MAX_VALUE;
+    // One that was noted by a clock far ahead must not hold up the rest.
+    return delayMillis - Math.abs(archive.venueClock.nowMillis() - first.since());
+  }
+
+  private void step() {
+    ErasureQueue.Entry first = requireNonNull(queue.peek());
+    if (!underway.isEmpty()) erase(underway.remove());
+    else if (queue.counts(first)) begin(archive.store.events().held(first.id()));
+    if (underway.isEmpty()) queue.remove();
+  }
+
+  /**
+   * An order that is not in force, and a stub that nothing has deleted, are looked at every day.
+   */
+  private void begin(@Nullable Event event) {
+    if (event == null) return;
+    if (erasures().isOrder(event)) {
+      List<EventId> ordered = erasures().orderedBy(event);
+      if (ordered == null) enqueue(event);
+      else underway.addAll(ordered);
+    } else if (erasures().isDeleted(event.id())) {
+      underway.add(event.id());
+    } else if (event.isStub()) {
+      enqueue(event);
+      missing.suspect(event.id());
+    }
+  }
+
+  private void erase(EventId id) {
+    if (archive.store.events().held(id) instanceof RoomEvent event && isOwnersOnlyCopy(event)) {
+      enqueue(event);
+    } else if (erasures().erase(id)) {
+      archive.group().erased.add(id);
+      purges.owe();
+    }
+  }
+
+  /** Whoever is erased keeps what never left their own phone, until it has. */
+  private boolean isOwnersOnlyCopy(RoomEvent event) {
+    if (!event.device().equals(self)
+        || event.kind() != Kind.MESSAGE
+        || !erasures().isErased(self.user())) return false;
+    OwnEvent own = archive.own(event.id());
+    return own != null && own.delivery() == Delivery.ONLY_ON_THIS_DEVICE;
+  }
+
+  @Override
+  public long dueAt() {
+    long erasesAt =
+        queue.peek() == null ? Timers.NEVER : clock.steadyMillis() + Math.max(0, waitMillis());
+    return Math.min(erasesAt, purges.dueAt());
+  }
+
+  private Erasures erasures() {
+    return archive.history().erasures();
+  }
+}

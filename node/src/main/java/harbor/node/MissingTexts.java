@@ -1,0 +1,91 @@
+package harbor.node;
+
+import harbor.room.event.EventId;
+import harbor.room.graph.Placed;
+import harbor.sync.time.Timers;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Asks the neighbours for the texts of stubs that nothing accepted has deleted. So a relay gains
+ * nothing by a stub whose order is rejected, such as a revoked organiser's.
+ */
+final class MissingTexts implements Duty {
+  /** Most stubs are only a moment ahead of their redactions' places. */
+  private static final long GAP_MIN_MILLIS = 3_000;
+
+  /** A text that every node has erased never comes. */
+  private static final long GAP_MAX_MILLIS = 600_000;
+
+  private static final int READ_AT_ONCE = 512;
+  private static final int ASKED_AT_ONCE = 24;
+
+  private final Archive archive;
+  private final Clock clock;
+  private final Consumer<List<Integer>> ask;
+  private final Set<EventId> suspects = new LinkedHashSet<>();
+
+  /** Those that were asked for in this round. */
+  private final Set<EventId> asked = new LinkedHashSet<>();
+
+  private long gapMillis = GAP_MIN_MILLIS;
+  private long dueAt = Timers.NEVER;
+
+  MissingTexts(Archive archive, Clock clock, Consumer<List<Integer>> ask) {
+    this.archive = archive;
+    this.clock = clock;
+    this.ask = ask;
+  }
+
+  void suspect(EventId stub) {
+    suspects.add(stub);
+    gapMillis = GAP_MIN_MILLIS;
+    dueAt = Math.min(dueAt, clock.steadyMillis() + GAP_MIN_MILLIS);
+  }
+
+  /** Whether only a stub is held where a text should be. */
+  boolean includes(EventId id) {
+    return dueAt != Timers.NEVER && (suspects.contains(id) || asked.contains(id)) && isMissing(id);
+  }
+
+  private boolean isMissing(EventId id) {
+    Placed placed = archive.history().placed(id);
+    return placed != null && placed.event().isStub() && !archive.history().erasures().isDeleted(id);
+  }
+
+  @Override
+  public void write(boolean maySign) {
+    if (dueAt > clock.steadyMillis()) return;
+    List<Integer> hints = new ArrayList<>();
+    Iterator<EventId> each = suspects.iterator();
+    for (int read = 0;
+        each.hasNext() && read < READ_AT_ONCE && hints.size() < ASKED_AT_ONCE;
+        read++) {
+      EventId id = each.next();
+      if (isMissing(id) && asked.add(id)) hints.add(id.hint());
+      each.remove();
+    }
+    if (!hints.isEmpty()) archive.group().answers.add(() -> ask.accept(hints));
+    dueAt = clock.steadyMillis() + GAP_MIN_MILLIS;
+    if (suspects.isEmpty()) endRound();
+  }
+
+  private void endRound() {
+    suspects.addAll(asked);
+    asked.clear();
+    dueAt = suspects.isEmpty() ? Timers.NEVER : clock.steadyMillis() + gapMillis;
+    gapMillis = Math.min(2 * gapMillis, GAP_MAX_MILLIS);
+  }
+
+  @Override
+  public long dueAt() {
+    return dueAt;
+  }
+
+  @Override
+  public void reload() {}
+}

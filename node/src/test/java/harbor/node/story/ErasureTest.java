@@ -1,0 +1,208 @@
+package harbor.node.story;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harbor.room.Action;
+import harbor.room.Refused;
+import harbor.room.event.Cut;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
+import harbor.room.event.PowerLevels;
+import harbor.room.event.Revocation.Reason;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ErasureTest {
+  private static final long HOUR = 3_600_000;
+
+  private final Conference venue = new Conference(1);
+  private final Peer ana = venue.member("Ana");
+  private final Peer ben = venue.member("Benedikt");
+  private final Peer gateway = venue.gateway("gateway");
+  private final Peer olga = new Peer(venue, venue.enrol("Olga", Role.ORGANISER));
+
+  @Test
+  void aDeletedMessageAndItsEditsGoADayAfterEachNodeHeardOfIt() {
+    RoomEvent message = ana.post("walrus");
+    ana.act(new Action.Edit(message.id(), "walrus again"));
+    venue.meet(ana, ben, gateway);
+    Event reply = ben.act(new Action.Post("penguin", message.id()));
+    ana.act(new Action.Redact(message.id()));
+    venue.meet(ana, gateway);
+
+    pass(23, ana, ben, gateway);
+    assertThat(has(gateway, "walrus")).isTrue();
+    pass(1, ana, ben, gateway);
+    assertThat(List.of(ana, gateway)).noneMatch(each -> has(each, "walrus"));
+    venue.meet(ana, ben, gateway);
+    assertThat(List.of(ana, gateway)).noneMatch(each -> has(each, "walrus"));
+    assertThat(has(ben, "walrus")).isTrue();
+    pass(24, ana, ben, gateway);
+
+    assertThat(List.of(ana, ben, gateway))
+        .noneMatch(each -> has(each, "walrus"))
+        .allMatch(each -> each.shows(reply) && has(each, "penguin"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"phone", "gateway", "home"})
+  void aNewcomerGetsAHistoryThatIsFullOfStubs(String role) {
+    List<RoomEvent> messages = new ArrayList<>();
+    for (int i = 0; i < 300; i++) messages.add(ana.post("walrus " + i));
+    for (RoomEvent each : messages.subList(0, 20)) ana.act(new Action.Edit(each.id(), "walrus"));
+    for (RoomEvent each : messages) ana.act(new Action.Redact(each.id()));
+    RoomEvent bens = ben.post("walrus");
+    venue.meet(ana, ben, gateway, olga);
+    Event last = ana.act(new Action.Post("penguin", bens.id()));
+    olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
+    venue.meet(ana, gateway, olga);
+    pass(24, gateway);
+
+    Peer newcomer =
+        role.equals("phone")
+            ? venue.member("Cy")
+            : role.equals("home") ? venue.home() : venue.gateway("new");
+    if (role.equals("home")) venue.internet.connect(gateway);
+    else venue.air.hall(gateway, newcomer);
+
+    venue.within(120_000, () -> newcomer.held().containsAll(gateway.held()));
+    assertThat(newcomer.timeline()).isEqualTo(gateway.timeline()).contains(last);
+    assertThat(has(newcomer, "walrus") || has(newcomer, "Benedikt")).isFalse();
+  }
+
+  @Test
+  void aModeratorsDeletionOnlyHidesAndAnOrganisersErases() {
+    RoomEvent hidden = ana.post("penguin");
+    RoomEvent erased = ana.post("walrus");
+    olga.act(new Action.Join());
+    venue.meet(ana, ben, olga);
+    olga.act(new Action.SetPower(PowerLevels.USUAL.with(ben.device.user(), 50)));
+    olga.act(new Action.Redact(erased.id()));
+    venue.meet(ana, ben, olga);
+    ben.act(new Action.Redact(hidden.id()));
+
+    pass(24, ben);
+
+    assertThat(has(ben, "penguin")).isTrue();
+    assertThat(has(ben, "walrus")).isFalse();
+  }
+
+  @Test
+  void anErasedPersonLosesNamesAndLateTalkButNotWhatNeverLeftTheirPhone() {
+    Event early = ben.post("walrus");
+    ben.actIn(EventId.VENUE, new Action.Rename("Walrus Ben"));
+    venue.meet(ana, ben, gateway, olga);
+    ben.post("late walrus");
+    venue.meet(ana, ben);
+    ben.post("unsent");
+    Event order = olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
+    ben.publish(order);
+    venue.meet(gateway, olga);
+    assertThat(gateway.shows(early)).isFalse();
+    assertThat(gateway.replica().history().displayName(ben.device.user()))
+        .isEqualTo("Erased person");
+
+    pass(24, ana, ben, gateway);
+    venue.meet(ana, gateway);
+    pass(24, ana, ben, gateway);
+
+    for (String words : List.of("alrus", "Benedikt"))
+      assertThat(List.of(ana, ben, gateway)).noneMatch(each -> has(each, words));
+    assertThat(has(ben, "unsent")).isTrue();
+  }
+
+  @Test
+  void revokingAThiefWithinTheDaySavesWhatHeErased() {
+    Event message = ben.post("walrus");
+    venue.meet(ben, gateway, olga);
+    olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
+    venue.meet(gateway, olga);
+    pass(23, gateway);
+
+    gateway.publish(venue.revoke(olga.device.user(), Reason.STOLEN, Cut.KEEPS_NOTHING));
+    pass(48, gateway);
+
+    assertThat(gateway.shows(message) && has(gateway, "walrus") && has(gateway, "Benedikt"))
+        .isTrue();
+  }
+
+  @Test
+  void aRelaysStubsAreNotStoredAndTheTextsStillCome() {
+    Event message = ana.post("walrus");
+    venue.meet(ana, ben);
+    strip(ben, message, ana.device.enrolment());
+    Set<Peer> hall = venue.air.hall(ben, gateway);
+    venue.pass(60_000);
+    assertThat(gateway.holds(message) || gateway.holds(ana.device.enrolment())).isFalse();
+
+    hall.add(ana);
+
+    venue.within(60_000, () -> gateway.shows(message) && has(gateway, "walrus"));
+  }
+
+  @Test
+  void aStubWhoseOrderIsRejectedHasItsTextSought() {
+    Event message = ben.post("walrus ".repeat(100));
+    venue.meet(ana, ben, olga);
+    olga.actIn(EventId.VENUE, new Action.Retire(ben.device.user(), Reason.ERASED));
+    strip(olga, message, ben.device.enrolment());
+    venue.meet(olga, gateway);
+    assertThat(has(gateway, "walrus")).isFalse();
+
+    gateway.publish(venue.revoke(olga.device.user(), Reason.STOLEN, Cut.KEEPS_NOTHING));
+    gateway.restart();
+    venue.air.hall(ana, gateway);
+
+    venue.within(120_000, () -> has(gateway, "walrus") && has(gateway, "Benedikt"));
+    assertThat(gateway.replica().history().displayName(ben.device.user())).isEqualTo("Benedikt");
+    assertThat(gateway.shows(message)).isTrue();
+  }
+
+  @Test
+  void onlyTheEndEmptiesAStoreAndEmptyNodesPassItOn() {
+    ana.post("walrus");
+    venue.meet(ana, ben, gateway);
+    pass(24 * 365, ana, ben, gateway);
+    assertThat(has(gateway, "walrus")).isTrue();
+
+    Event end = venue.end();
+    gateway.publish(end);
+    venue.pass(60_000);
+    Set<Peer> hall = venue.air.hall(gateway, ana);
+    venue.pass(120_000);
+    hall.clear();
+    venue.air.hall(ana, ben);
+    venue.pass(120_000);
+
+    for (Peer each : List.of(ana, ben, gateway))
+      assertThat(each.held()).containsExactlyInAnyOrder(end.id(), each.device.enrolment().id());
+    assertThat(ana.ask(new Action.Rename("Late"), null).refusal())
+        .isEqualTo(Refused.Reason.RESTRICTED);
+  }
+
+  /** All are switched off meanwhile, and these are started again. */
+  private void pass(long hours, Peer... peers) {
+    List.of(ana, ben, gateway, olga).forEach(Peer::switchOff);
+    venue.pass(hours * HOUR);
+    for (Peer each : peers) each.restart();
+    venue.pass(10_000);
+  }
+
+  private static void strip(Peer relay, Event... events) {
+    for (Event each : events) relay.disk.events().replace(each.stub());
+    relay.disk.commit();
+  }
+
+  private static boolean has(Peer peer, String words) {
+    List<Event> events = new ArrayList<>();
+    peer.disk.events().forEachEvent(events::add);
+    return events.stream().anyMatch(each -> new String(each.bytes(), ISO_8859_1).contains(words));
+  }
+}

@@ -1,0 +1,54 @@
+import { useSignal } from "@preact/signals";
+import { HARBOR } from "../../common/api";
+import { badgeOf } from "../model/Roll";
+import type { Session } from "../model/Session";
+import { FormDialog } from "../ui/FormDialog";
+
+interface Props {
+  session: Session;
+  user: string;
+  name: string;
+  onClose(): void;
+}
+
+/** Asks twice: first with what it means, and then for the badge's number. */
+export function ErasePerson({ session, user, name, onClose }: Props) {
+  const hasAgreed = useSignal(false);
+  const badge = badgeOf(user);
+  if (!hasAgreed.value) {
+    return (
+      <FormDialog
+        key="first"
+        title={`Erase ${name}?`}
+        verb="Continue"
+        danger
+        onSubmit={() => void (hasAgreed.value = true)}
+        onClose={() => hasAgreed.value || onClose()}
+      >
+        <p>
+          Their name and all their messages and reactions are hidden at once, and leave every device
+          a day later. Their badge stops working.
+        </p>
+        <p>Their rooms stay, and so do other people’s replies, reports, backups and exports.</p>
+      </FormDialog>
+    );
+  }
+  return (
+    <FormDialog
+      key="second"
+      title={`Erase ${name} for good?`}
+      verb="Erase"
+      danger
+      onSubmit={() => session.request("POST", `${HARBOR}/erase`, { user_id: user })}
+      onClose={onClose}
+    >
+      <p>
+        <b>You cannot undo this.</b>
+      </p>
+      <label class="field">
+        Type their badge number, {badge}
+        <input pattern={`[uU]?${badge.slice(1)}`} autocomplete="off" required />
+      </label>
+    </FormDialog>
+  );
+}
