@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { SEALED, UNREADABLE } from "../../../main/ts/chat/model/events";
 import type { Request } from "../../../main/ts/chat/model/requests";
+import { exhibitsOf } from "../../../main/ts/chat/reports/evidence";
 import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
 import { userOf, wordsIn } from "../../../main/ts/chat/roaming/intents";
 import { toBase64 } from "../../../main/ts/chat/roaming/signing";
@@ -170,4 +171,40 @@ test("a body keeps its text and mentions, and one that a node would refuse is re
   fillContent(opened, "message", bodyOf("message", content));
   assert.deepEqual(opened, { ...content, msgtype: "m.text" });
   assert.throws(() => bodyOf("message", { body: "é".repeat(4_001) }), /too long/);
+});
+
+test("a report proves one private message, with a key that opens no other", () => {
+  const [post, other] = vectors.posts;
+  const epoch = keysOf(ANA).openAny(ROOM, [base64(vectors.share)])!;
+  const keyOf = (hex: string) => toBase64(epoch.keyOf(parse(hexToBytes(hex))));
+  const enrolmentOf = (reader: number) => base64(vectors.readers[reader]!.enrolment);
+  const truth = {
+    bytes: post!.bytes,
+    enrolment: enrolmentOf(ANA),
+    key: keyOf(post!.bytes),
+    subject: userOf(parse(hexToBytes(post!.bytes)).user),
+    room: ROOM,
+    event: `$${post!.id}`,
+  };
+  const shown = (lie: Partial<typeof truth>) => {
+    const { bytes, enrolment, key, ...rest } = { ...truth, ...lie };
+    const evidence = [base64(bytes), enrolment, key].join(".");
+    return exhibitsOf({ ...rest, evidence, reason: "" }, base64(vectors.venue))[0]?.text;
+  };
+
+  assert.equal(shown({}), post!.reads);
+  for (const lie of [
+    { key: keyOf(other!.bytes) },
+    { key: "" },
+    { enrolment: enrolmentOf(HOSTED) },
+    { subject: "@u999:harbor" },
+    { room: `!${"ab".repeat(20)}:harbor` },
+    { event: `$${other!.id}` },
+  ])
+    assert.equal(shown(lie), undefined, JSON.stringify(lie));
+  for (let at = 0; at < post!.bytes.length; at += 14) {
+    const bytes =
+      post!.bytes.slice(0, at) + (post!.bytes[at] === "0" ? "1" : "0") + post!.bytes.slice(at + 1);
+    assert.equal(shown({ bytes }), undefined);
+  }
 });

@@ -49,7 +49,9 @@ final class MatrixSpec {
     // The schema of a piece of state is "one of any object and an event", which no event can meet.
     boolean isWholeEvent =
         method.equals("GET") && path.contains("/state/") && response.has("event_id");
-    if (!isWholeEvent) validate(operationOf(method, path).schema(), response);
+    // A report's answer may be any object.
+    if (!isWholeEvent && !path.matches(".*/report(/[^/]+)?"))
+      validate(operationOf(method, path).schema(), response);
     checkEventsIn(response);
   }
 

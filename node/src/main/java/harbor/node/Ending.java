@@ -72,7 +72,7 @@ public final class Ending implements Duty {
     emptied.add(end);
     notes.forEach(store::putNote);
     store.putNote(NOTE, "yes");
-    new PurgeSchedule(store, clock).owe();
+    new PurgeSchedule(archive, clock).owe();
     store.commit();
     throw new StoreEmptied();
   }

@@ -43,7 +43,7 @@ public final class Eraser implements Duty {
     this.archive = archive;
     this.missing = missing;
     this.clock = clock;
-    purges = new PurgeSchedule(archive.store, clock);
+    purges = new PurgeSchedule(archive, clock);
     queue = new ErasureQueue(archive.store);
     queue.forEachStub(missing::suspect);
   }

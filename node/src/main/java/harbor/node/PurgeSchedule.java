@@ -21,12 +21,14 @@ final class PurgeSchedule {
 
   private final Store store;
   private final Clock clock;
+  private final boolean evicts;
   private boolean isOwed;
   private boolean isNoted;
   private long restsUntil;
 
-  PurgeSchedule(Store store, Clock clock) {
-    this.store = store;
+  PurgeSchedule(Archive archive, Clock clock) {
+    this.store = archive.store;
+    this.evicts = !archive.isHost;
     this.clock = clock;
     isNoted = store.note(NOTE) != null;
     isOwed = isNoted;
@@ -57,7 +59,7 @@ final class PurgeSchedule {
   private void run(long restMaxMillis) {
     long beganAt = clock.steadyMillis();
     try {
-      store.purge();
+      store.purge(evicts);
       isOwed = false;
     } catch (StorageException failure) {
       if (failure.isFatal()) throw failure;

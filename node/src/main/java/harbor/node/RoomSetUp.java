@@ -35,7 +35,8 @@ public final class RoomSetUp {
           author.sign(
               new Draft(EventId.VENUE, 0, null, 0, null, Citations.INHERITED, List.of(), body)));
       // With the longest advance, so that the true events weigh no more than these.
-      for (Action step : steps) events.add(next(author, events, step, WireReader.VARLONG_MAX / 2));
+      for (Action step : steps)
+        if (!step.isPost()) events.add(next(author, events, step, WireReader.VARLONG_MAX / 2));
     } catch (Malformed e) {
       throw new Refused(Refused.Reason.MALFORMED, "cannot be written as an event: " + e.flaw());
     }

@@ -38,13 +38,15 @@ public final class Erasures {
   private final EventStore store;
   private final Keyring keyring;
   private final Rooms rooms;
+  private final People people;
 
   /** What the orders that were found waiting are about. Read when the first stub comes. */
   private record Waiting(Set<EventId> targets, Set<UserId> subjects) {}
 
   private @Nullable Waiting waiting;
 
-  Erasures(EventStore store, Keyring keyring, Rooms rooms) {
+  Erasures(EventStore store, Keyring keyring, Rooms rooms, People people) {
+    this.people = people;
     this.store = store;
     this.keyring = keyring;
     this.rooms = rooms;
@@ -200,6 +202,7 @@ public final class Erasures {
     Event event = store.held(id);
     if (event == null || event.isStub() || !mayErase(event)) return false;
     store.replace(event.stub());
+    people.forget(id.author());
     return true;
   }
 }

@@ -3,13 +3,13 @@ import type { RefObject } from "preact";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { firstFrom, orderOf } from "../model/events";
 import { keepViewing } from "../model/gaps";
-import { isReadable } from "../model/messages";
 import type { Room } from "../model/Room";
 import { UNEXPLAINED } from "../model/Timeline";
+import { ReportDialog } from "../reports/ReportDialog";
 import { Icon } from "../ui/Icon";
 import { toast } from "../ui/Toasts";
 import { GapRow } from "./GapRow";
-import { DeleteDialog, MessageMenu } from "./MessageMenu";
+import { DeleteDialog, hasActions, MessageMenu } from "./MessageMenu";
 import { MessageRow } from "./MessageRow";
 import { Notice, Start, Withdrawn } from "./Notices";
 import { OutgoingRow } from "./OutgoingRow";
@@ -53,6 +53,7 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
   const [menu, setMenu] = useState<{ id: string; anchor: Element }>();
   const [deleting, setDeleting] = useState<string>();
   const [banning, setBanning] = useState<string>();
+  const [reporting, setReporting] = useState<{ id: string; sender: string }>();
   const [person, setPerson] = useState<string>();
   const onMenu = useCallback((id: string, anchor: Element) => setMenu({ id, anchor }), []);
   const live = session.connection.value === "live";
@@ -153,12 +154,13 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
           <Icon name="down" size={20} />
         </button>
       )}
-      {chosen && isReadable(chosen) && (
+      {chosen && hasActions(room, chosen) && (
         <MessageMenu
           room={room}
           message={chosen}
           anchor={menu.anchor}
           onDelete={() => setDeleting(chosen.id)}
+          onReport={() => setReporting(chosen)}
           onBan={() => setBanning(chosen.sender)}
           onPerson={() => setPerson(chosen.sender)}
           onClose={() => setMenu(undefined)}
@@ -172,6 +174,14 @@ export function History({ room, list }: { room: Room; list: RefObject<RowWindow<
         />
       )}
       {banning && <VenueBan room={room} user={banning} onClose={() => setBanning(undefined)} />}
+      {reporting && (
+        <ReportDialog
+          room={room}
+          user={reporting.sender}
+          event={reporting.id}
+          onClose={() => setReporting(undefined)}
+        />
+      )}
       {deleting && (
         <DeleteDialog room={room} id={deleting} onClose={() => setDeleting(undefined)} />
       )}

@@ -4,7 +4,6 @@ import { EmojiPicker } from "./EmojiPicker";
 import { Icon } from "../ui/Icon";
 import { isReadable, type Message } from "../model/messages";
 import { mayBeBy } from "../model/events";
-
 import type { Room } from "../model/Room";
 import { FormDialog, reasonOf } from "../ui/FormDialog";
 import { Menu } from "../ui/Menu";
@@ -25,11 +24,25 @@ interface Props {
   onDelete(): void;
   onBan(): void;
   onPerson(): void;
+  onReport(): void;
   onClose(): void;
 }
 
+/** A private threat can be reported even if its author has deleted it. */
+export const hasActions = (room: Room, message: Message) =>
+  isReadable(message) || (room.readers.isSealed.value && message.sender !== room.session.user);
+
 /** What can be done with a message. */
-export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, onClose }: Props) {
+export function MessageMenu({
+  room,
+  message,
+  anchor,
+  onDelete,
+  onBan,
+  onPerson,
+  onReport,
+  onClose,
+}: Props) {
   const { user } = room.session;
   const own = message.sender === user;
   const joined = room.membership.value === "join";
@@ -46,6 +59,9 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, 
   const [isPicking, setPicking] = useState(false);
   if (isPicking)
     return <EmojiPicker onPick={(key) => toggleReaction(room, message, key)} onClose={onClose} />;
+  const report = { label: "Report", icon: "warning", onSelect: onReport } as const;
+  if (!isReadable(message))
+    return <Menu label="Message actions" anchor={anchor} onClose={onClose} items={[report]} />;
   return (
     <Menu
       label="Message actions"
@@ -62,6 +78,7 @@ export function MessageMenu({ room, message, anchor, onDelete, onBan, onPerson, 
           },
         { label: "Copy text", icon: "copy", onSelect: () => copy(message.text) },
         !own && { label: "About the sender", icon: "person", onSelect: onPerson },
+        !own && report,
         mayPin(room) && { label: pinned ? "Unpin" : "Pin", icon: "pin", onSelect: togglePin },
         joined &&
           (own || room.state.may(user, "redact")) && {

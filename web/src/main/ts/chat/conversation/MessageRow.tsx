@@ -7,6 +7,7 @@ import { UNEXPLAINED } from "../model/Timeline";
 import { Avatar, tintOf } from "../ui/Avatar";
 import { Icon } from "../ui/Icon";
 import { AbsentMark, DeliveryMark } from "./DeliveryMark";
+import { hasActions } from "./MessageMenu";
 import { Quote } from "./Quote";
 import { Reactions } from "./Reactions";
 import { awaitsRestoring } from "./Restorable";
@@ -36,7 +37,8 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
   const delivery =
     own && !message.withdrawn ? session.deliveries.of(id, change?.event_id ?? id) : undefined;
   const readable = isReadable(message);
-  const openMenu = (anchor: EventTarget | null) => readable && onMenu(id, anchor as Element);
+  const hasMenu = hasActions(room, message);
+  const openMenu = (anchor: EventTarget | null) => hasMenu && onMenu(id, anchor as Element);
   const onTap = (event: MouseEvent) => {
     const onControl = (event.target as Element).closest("a, button, dialog, .person");
     const selecting = getSelection()?.isCollapsed === false;
@@ -108,7 +110,7 @@ export function MessageRow({ room, message, continued, last, late, onMenu, onPer
         </div>
         {message.reactions && <Reactions room={room} message={message} />}
       </div>
-      {readable && (
+      {hasMenu && (
         <button
           class="icon-button message-more"
           aria-label="Message actions"

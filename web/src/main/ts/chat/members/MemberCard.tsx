@@ -2,6 +2,7 @@ import { useSignal } from "@preact/signals";
 import type { Room } from "../model/Room";
 import { badgeOf, type Member, isVenueItself } from "../model/Roll";
 import { openDirect } from "../people/direct";
+import { ReportDialog } from "../reports/ReportDialog";
 import { ErasePerson } from "../staff/ErasePerson";
 import { ActionButton } from "../ui/ActionButton";
 import { Avatar } from "../ui/Avatar";
@@ -33,12 +34,14 @@ export function MemberCard({ room, member, onClose }: Props) {
   const chosen = useSignal<Deed | undefined>(undefined);
   const banning = useSignal(false);
   const erasing = useSignal(false);
+  const reporting = useSignal(false);
   const anyway = useAnyway("messages");
   if (banning.value) return <VenueBan room={room} user={member.user} onClose={onClose} />;
   if (erasing.value)
     return (
       <ErasePerson session={room.session} user={member.user} name={member.name} onClose={onClose} />
     );
+  if (reporting.value) return <ReportDialog room={room} user={member.user} onClose={onClose} />;
   if (chosen.value) {
     const { question, verb, danger, consequence, perform } = chosen.value;
     return (
@@ -71,6 +74,11 @@ export function MemberCard({ room, member, onClose }: Props) {
           <Icon name="lock" /> Write privately
         </ActionButton>
       )}
+      {member.user !== session.user && !isVenueItself(member.user) && (
+        <button type="button" class="action" onClick={() => (reporting.value = true)}>
+          <Icon name="warning" /> Report to the staff
+        </button>
+      )}
       {[...deedsUpon(room, member), ...blocking].map((deed) => (
         <button
           key={deed.label}
@@ -85,7 +93,7 @@ export function MemberCard({ room, member, onClose }: Props) {
         <button type="button" class="action danger" onClick={() => (banning.value = true)}>
           <Icon name="shield" /> Ban from the venue
         </button>
-      )}{" "}
+      )}
       {mayBanFromVenue(room, member.user) && (
         <button type="button" class="action danger" onClick={() => (erasing.value = true)}>
           <Icon name="trash" /> Erase this person

@@ -12,11 +12,12 @@ export const mayBanFromVenue = ({ session, state }: Room, user: string) =>
 interface Props {
   room: Room;
   user: string;
+  name?: string;
   onClose(): void;
 }
 
 /** It cannot be undone, so the organiser types the badge's number as well. */
-export function VenueBan({ room, user, onClose }: Props) {
+export function VenueBan({ room, user, name = room.state.nameOf(user), onClose }: Props) {
   const badge = badgeOf(user);
   const anyway = useAnyway("bans, invitations or deletions");
   const { session } = room;
@@ -26,7 +27,7 @@ export function VenueBan({ room, user, onClose }: Props) {
   };
   return (
     <FormDialog
-      title={`Ban ${room.state.nameOf(user)} from the venue?`}
+      title={`Ban ${name} from the venue?`}
       verb="Ban from the venue"
       danger
       onSubmit={anyway.submit(ban)}

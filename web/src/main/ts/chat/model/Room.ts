@@ -1,5 +1,7 @@
 import { computed, signal } from "@preact/signals";
 import type { Readers } from "../sealing/Readers";
+import { asConversation, REPORT_ROOM } from "../reports/report";
+import { hexOf, userOf } from "../roaming/intents";
 import { Draft, type Fate } from "./Draft";
 import { EarlierMentions } from "./EarlierMentions";
 import {
@@ -42,13 +44,25 @@ export class Room {
   readonly draft: Draft;
   readonly mentions: Mentions;
   readonly earlierMentions = new EarlierMentions(this);
+  /** The room's creator, if it is a report. A room's id ends in that user's number. */
+  readonly reporter = computed(() =>
+    this.readers.isSealed.value &&
+    this.state.name.value === REPORT_ROOM &&
+    !this.state.partner.value
+      ? userOf(parseInt(hexOf(this.id).slice(-4), 16))
+      : undefined,
+  );
   /** The messages that are loaded, in the one true order. */
-  readonly messages = computed<readonly Message[]>(() =>
+  readonly posts = computed<readonly Message[]>(() =>
     messagesIn(
       [...this.timeline.earlierEdits.value, ...this.timeline.events.value].filter(
         (event) => !this.hides(event),
       ),
     ),
+  );
+  /** The same, as the conversation shows them. */
+  readonly messages = computed<readonly Message[]>(() =>
+    this.reporter.value ? asConversation(this.posts.value, this.reporter.value) : this.posts.value,
   );
   readonly latest = computed(() => [...this.messages.value].reverse().find(isReadable));
   readonly outgoing = computed(() =>

@@ -250,7 +250,11 @@ export class Session {
         if (!isMessage(event) || event.sender === this.user || this.blocked.has(event.sender))
           continue;
         const message = loneMessage(event);
-        if (isReadable(message) && !message.isRestored)
+        if (
+          isReadable(message) &&
+          !message.isRestored &&
+          (!room.reporter.value || room.message(message.id)?.text === message.text)
+        )
           this.listeners.forEach((listener) => listener(room, message));
       }
     }

@@ -251,12 +251,14 @@ function expectLevels(body: Reader, levels: Levels, except?: number) {
 }
 
 export const textIn = ({ body, version }: Parsed) =>
-  new TextDecoder("utf-8", { ignoreBOM: true }).decode(readMessage(splitAttachment(body)[1], version).text);
+  new TextDecoder("utf-8", { ignoreBOM: true }).decode(
+    readMessage(splitAttachment(body)[1], version).text,
+  );
 
 /** The request that would make a post or a deletion anew, with this target. */
 export function requestFor(event: Parsed, room: string, name: string, target: string | undefined) {
   const [file, rest] = splitAttachment(event.body);
-  
+
   const [{ mentioned }, text] = [readMessage(rest, event.version), textIn(event)];
   const deeds: Partial<Record<Kind, Deed>> = {
     message: { kind: "post", text, replyTo: target, mentioned, file },

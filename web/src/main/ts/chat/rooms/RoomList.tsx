@@ -2,6 +2,7 @@ import { Gist } from "../conversation/Text";
 import type { Room } from "../model/Room";
 import type { Session } from "../model/Session";
 import { ProgrammeLink } from "../programme/Programme";
+import { ReportsLink } from "../reports/Reports";
 import { Lock } from "../sealing/Privacy";
 import { shortened } from "../text/scripts";
 import { Blank, IconLink } from "../ui/Pane";
@@ -25,6 +26,7 @@ export function RoomList({ session }: { session: Session }) {
       </div>
       <div class="scroll">
         <ProgrammeLink session={session} />
+        <ReportsLink session={session} />
         <Rows rooms={present} />
         {session.ready.value && present.length === 0 && (
           <Blank icon="compass" title="No rooms yet">

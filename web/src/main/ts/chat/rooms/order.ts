@@ -1,5 +1,6 @@
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { isQueued } from "../reports/queue";
 
 /** What `venue make` has written into the announcements: the event's name, the app's address or the programme. */
 export const venueSetting = (session: Session, key: "event" | "address" | "programme") =>
@@ -8,7 +9,7 @@ export const venueSetting = (session: Session, key: "event" | "address" | "progr
 /** Invitations, the announcements, and then the other rooms by their latest message. */
 export function listedRooms(session: Session): { present: Room[]; past: Room[] } {
   const rooms = session.rooms.value
-    .filter((room) => !room.unwanted.value)
+    .filter((room) => !room.unwanted.value && !isQueued(room))
     .sort((a, b) => (rankOf(a) < rankOf(b) ? 1 : -1));
   return { present: rooms.filter((room) => !isPast(room)), past: rooms.filter(isPast) };
 }

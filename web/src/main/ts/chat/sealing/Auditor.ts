@@ -28,7 +28,7 @@ export class Auditor {
   private readonly devices = new Map<string, Enrolled>();
   private readonly verified = new Set<string>();
 
-  constructor(private readonly venue: string) {}
+  constructor(readonly venue: string) {}
 
   readonly genuine = (enrolment: string): Enrolled => {
     const device = this.devices.get(enrolment) ?? readEnrolment(enrolment, fromBase64(this.venue));

@@ -1,6 +1,6 @@
 /** Epoch keys, key shares and sealed posts, as in docs/encryption.md. */
 import { gcmsiv } from "@noble/ciphers/aes.js";
-import { hkdf } from "@noble/hashes/hkdf.js";
+import { expand, extract } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { splitPrefix } from "../files/attachment";
@@ -57,14 +57,15 @@ export function shareOf({ body, after }: Parsed): string | undefined {
 export class Epoch {
   /** It commits to the secret, so that no post can read differently for two members. */
   readonly id: string;
-  private readonly postKey: Uint8Array;
+  /** HKDF's first step, which is the same for all that is derived. */
+  private readonly extracted: Uint8Array;
 
   constructor(
     private readonly room: string,
     private readonly secret: Uint8Array,
   ) {
+    this.extracted = extract(sha256, secret, hexToBytes(hexOf(room)));
     this.id = bytesToHex(this.derive("id", [], ID_BYTES));
-    this.postKey = this.derive("post", [], 16);
   }
 
   /** Undefined unless the share gives this device the very secret that it names. */
@@ -98,18 +99,21 @@ export class Epoch {
   /** The body for a post whose `after` names this share. */
   seal({ head, after }: Parsed, share: string, plain: Uint8Array): Uint8Array {
     const [prefix, rest] = splitPrefix(plain);
-    return join(prefix, [POST, after.indexOf(hexOf(share))], this.cipherFor(head).encrypt(rest));
+    return join(
+      prefix,
+      [POST, after.indexOf(hexOf(share))],
+      cipherOf(this.keyOf({ head }), head).encrypt(rest),
+    );
   }
 
   /** Undefined if it is damaged, or was sealed for another envelope. */
-  open({ head, body }: Parsed): Uint8Array | undefined {
-    const [prefix, rest] = splitPrefix(body);
-    const plain = unlessDamaged(() => this.cipherFor(head).decrypt(rest.subarray(2)));
-    return plain && prefix.length > 0 ? join(prefix, plain) : plain;
+  open(post: Parsed): Uint8Array | undefined {
+    return openWith(this.keyOf(post), post);
   }
 
-  private cipherFor(head: Uint8Array) {
-    return gcmsiv(this.postKey, head.subarray(-NONCE_BYTES), head);
+  /** Each post has its own, so that a report can disclose one and no other. */
+  keyOf({ head }: Pick<Parsed, "head">): Uint8Array {
+    return this.derive("post", head.subarray(-NONCE_BYTES), 16);
   }
 
   /** A key of small order gets zeros. It must neither give the secret away nor stop the room. */
@@ -121,8 +125,17 @@ export class Epoch {
 
   private derive(purpose: string, input: Iterable<number>, length: number): Uint8Array {
     const info = join(sized(`harbor/3/${purpose}`), input);
-    return hkdf(sha256, this.secret, hexToBytes(hexOf(this.room)), info, length);
+    return expand(sha256, this.extracted, info, length);
   }
+}
+
+const cipherOf = (key: Uint8Array, head: Uint8Array) =>
+  gcmsiv(key, head.subarray(-NONCE_BYTES), head);
+
+export function openWith(key: Uint8Array, { head, body }: Parsed): Uint8Array | undefined {
+  const [prefix, rest] = splitPrefix(body);
+  const plain = unlessDamaged(() => cipherOf(key, head).decrypt(rest.subarray(2)));
+  return plain && prefix.length > 0 ? join(prefix, plain) : plain;
 }
 
 const infoOf = (room: string, header: Uint8Array) =>

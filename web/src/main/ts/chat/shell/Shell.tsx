@@ -4,6 +4,7 @@ import { People } from "../people/People";
 import { Programme } from "../programme/Programme";
 import { useOpeningOnProgramme } from "../programme/useProgramme";
 import { loadWhatCountsNeed } from "../rooms/counts";
+import { Reports } from "../reports/Reports";
 import { Directory } from "../rooms/Directory";
 import { RoomList } from "../rooms/RoomList";
 import { RoomPane } from "./RoomPane";
@@ -56,6 +57,7 @@ function Page({ session, signOut }: Props) {
   if (page === "browse") return <Directory session={session} />;
   if (page === "programme") return <Programme session={session} />;
   if (page === "people") return <People session={session} />;
+  if (page === "reports") return <Reports session={session} />;
   if (page === "search") return <Search session={session} />;
   if (page === "room" && id) return <RoomPane key={id} session={session} id={id} rest={rest} />;
   return (

@@ -5,6 +5,7 @@ import type { Membership } from "../model/events";
 import type { Message } from "../model/messages";
 import { isAnnouncements, type Room } from "../model/Room";
 import type { Session } from "../model/Session";
+import { isQueued } from "../reports/queue";
 import { chooseInterest } from "../roaming/sharedSettings";
 import { shortened } from "../text/scripts";
 import { toast } from "../ui/Toasts";
@@ -57,7 +58,11 @@ export function notify(session: Session): () => void {
 
 function isWanted(interest: Interest, room: Room, message: Message): boolean {
   if (interest !== "mentions") return interest === "everything";
-  return room.mentionsUser(message) || isAnnouncements(room) || !!room.state.partner.value;
+  return (
+    room.mentionsUser(message) ||
+    isAnnouncements(room) ||
+    !!(room.state.partner.value ?? room.reporter.value)
+  );
 }
 
 /** Tells of an invitation, a kick or a ban that comes while the page is open. */
@@ -80,9 +85,11 @@ function tellOfStanding(room: Room, was: Membership | undefined) {
   const { membership, state, session } = room;
   if (room.unwanted.value || (!document.hidden && openRoomId() === room.id)) return;
   const href = hrefOf("room", room.id);
-  if (membership.value === "invite" && interestOf(session) !== "nothing")
-    tell(state.name.value, `${state.nameOf(room.inviter.value)} invites you.`, room, href);
-  else if (was === "join" && room.removal.value)
+  if (membership.value === "invite" && interestOf(session) !== "nothing") {
+    if (isQueued(room))
+      tell("New report", `From ${state.nameOf(room.inviter.value)}.`, room, hrefOf("reports"));
+    else tell(state.name.value, `${state.nameOf(room.inviter.value)} invites you.`, room, href);
+  } else if (was === "join" && room.removal.value)
     tell(state.name.value, `${removalFrom(room)!.replace(/^y/, "Y")}.`, room, href);
 }
 

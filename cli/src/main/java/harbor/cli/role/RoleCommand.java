@@ -111,6 +111,8 @@ abstract class RoleCommand implements Callable<Integer> {
 
   List<InetSocketAddress> homeOnTheBadge = List.of();
 
+  private int portInUse;
+
   abstract Set<Role> badges();
 
   InetAddress apiHost() {
@@ -188,6 +190,7 @@ abstract class RoleCommand implements Callable<Integer> {
       assembleAndServe(launch, tenure);
     } catch (Ending.StoreEmptied e) {
       spec.commandLine().getOut().println(e.getMessage() + ".");
+      apiPort = portInUse;
       assembleAndServe(launch, tenure);
     }
   }
@@ -262,10 +265,10 @@ abstract class RoleCommand implements Callable<Integer> {
     pages = pages.andThen(ownPages(assembly));
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
     assembly.setOtherHosts(otherHosts());
-    int port =
+    portInUse =
         assembly.serve(asked, launch.https(), password, pages.andThen(offers(assembly))).getPort();
     return (launch.https() == null ? "http://" : "https://")
-        + Network.name(new InetSocketAddress(apiHost(), port));
+        + Network.name(new InetSocketAddress(apiHost(), portInUse));
   }
 
   /** What only this role serves. */

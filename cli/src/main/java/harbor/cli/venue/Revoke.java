@@ -114,8 +114,8 @@ final class Revoke extends Chore {
           deskRange == null || givenReason != null,
           target
               + " is a desk. Give --reason stolen to revoke all the badges that it issued too, or --reason ended to keep them");
-      venue.register().requireIssued(user);
-      if (erase) confirmErasure(venue.register().entries().get(user.number()), out);
+
+      if (erase) confirmErasure(user, venue.nameOf(user), out);
       if (data != null) nameUnheardGateways(data, venue, reason, out);
       Cut cut = data == null ? Cut.KEEPS_NOTHING : cutFrom(data, venue, user, device, out);
       if (erase)
@@ -136,12 +136,12 @@ final class Revoke extends Chore {
     }
   }
 
-  private static void confirmErasure(Register.Entry badge, PrintWriter out) throws IOException {
+  private static void confirmErasure(UserId user, String name, PrintWriter out) throws IOException {
     Confirmation.require(
         ("All messages of %s (%s) and that name will leave every node, and the badge will stop working."
                 + " The name stays in this folder and your own lists, and the messages in backups and exports.")
-            .formatted(badge.name(), badge.user()),
-        badge.user().toString(),
+            .formatted(name, user),
+        user.toString(),
         out);
   }
 

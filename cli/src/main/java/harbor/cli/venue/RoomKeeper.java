@@ -114,6 +114,10 @@ record RoomKeeper(VenueFolder venue, LiveVenue live, Allotment allotment, Consum
   private void describeVenue(Room announcements, Plan plan) throws Refused {
     set(announcements, Setting.HOME, Objects.requireNonNullElse(plan.home(), ""));
     set(announcements, Setting.GATEWAYS, String.join(",", plan.gatewayHosts()));
+    set(
+        announcements,
+        Setting.STAFF,
+        String.join(",", venue.organisers().stream().map(UserId::toString).toList()));
     set(announcements, Setting.EVENT, plan.name());
     set(announcements, Setting.ADDRESS, Objects.toString(plan.address(), ""));
   }

@@ -8,6 +8,7 @@ import harbor.lab.bench.WorkMeter.Steps;
 import harbor.lab.setup.CredulousNotary;
 import harbor.node.store.MemoryStore;
 import harbor.room.Action;
+import harbor.room.Admission;
 import harbor.room.Entry;
 import harbor.room.History;
 import harbor.room.Refused;
@@ -20,7 +21,6 @@ import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.Kind;
 import harbor.room.event.Revocation;
-import harbor.room.event.RoomEvent;
 import harbor.room.event.Version2;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.MemoryEventStore;
@@ -61,6 +61,7 @@ public final class CostTrial implements Function<String, String> {
   private final List<Device> people = conference.enrol(5);
   private final Session hall = conference.convene(people);
   private History history = open();
+  private boolean erasesPosts;
 
   /**
    * For a name in {@link HostileGraph#KNOWN}, or a seed. It may be followed by " in version 2" or "
@@ -77,8 +78,7 @@ public final class CostTrial implements Function<String, String> {
     var victim = new HostileSigner.Victim(hall.id(), people.get(0).user(), hall.recent().get(0));
     Form form = title.endsWith(" in version 2") ? new Form(Version2::sign, false) : Form.PRESENT;
     List<Event> events = HostileSigner.sign(graph, badges, victim, form, Conference.START_MILLIS);
-    if (title.endsWith(" as stubs"))
-      events.replaceAll(event -> event.kind().isPost() ? ((RoomEvent) event).stub() : event);
+    erasesPosts = title.endsWith(" as stubs");
     if (name.equals("retained-levels")) addACrowdThatCitesTheLevelsOf(badges.get(1), events);
 
     if (name.startsWith("lost-")) events.addAll(events.size() - 1, lossOfTheAttendees(badges));
@@ -134,7 +134,10 @@ public final class CostTrial implements Function<String, String> {
 
   private void takeIn(List<Event> batch) {
     history.placeBacklog();
-    batch.forEach(history::addUnsettled);
+    for (Event event : batch) {
+      if (history.addUnsettled(event) == Admission.STORED && erasesPosts && event.kind().isPost())
+        history.erasures().erase(event.id());
+    }
     history.settle();
     store.commit();
     for (Event event : batch) if (event.kind() == Kind.CREATE) history.room(event.id());

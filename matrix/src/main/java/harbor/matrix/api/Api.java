@@ -78,6 +78,7 @@ public final class Api {
     ProfileApi.addTo(api);
     new ProgrammeApi().addTo(api);
     ErasureApi.addTo(api);
+    ReportApi.addTo(api);
     DirectoryApi.addTo(api);
     CreationApi.addTo(api);
     StateChanges changes = new StateChanges();

@@ -83,7 +83,7 @@ final class CreationApi {
     return made.thenApply(room -> Json.object().put("room_id", Ids.room(room.id())));
   }
 
-  private static CompletableFuture<RoomEvent> foundHere(
+  static CompletableFuture<RoomEvent> foundHere(
       Exchange exchange, Request creation, List<Action> steps) {
     CompletableFuture<RoomEvent> made = new CompletableFuture<>();
     exchange.node().tell(replica -> replica.found(creation, steps, Answer.completing(made)));

@@ -26,7 +26,9 @@ public final class Devices {
   /** A key that waits for its enrolment. */
   record Offer(byte[] salt, SigningKey key) {
     String noteWith(Enrolment enrolment) {
-      return Secrets.text(salt) + " " + Secrets.text(enrolment.bytes());
+      // Without the name, which no erasure would find here.
+      Event kept = enrolment.isErasable() ? enrolment.stub() : enrolment;
+      return Secrets.text(salt) + " " + Secrets.text(kept.bytes());
     }
   }
 

@@ -101,7 +101,7 @@ public final class Names implements Listener {
   }
 
   /** The organisers whose badges are valid. */
-  Set<UserId> staff() {
+  public Set<UserId> staff() {
     load();
     return staff;
   }

@@ -152,7 +152,7 @@ ALTER TABLE notes ALTER value SET STATISTICS 0
    * fail.
    */
   @Override
-  public final void purge(List<String> tables) {
+  public final void purge(List<String> tables, boolean eventsHaveMoved) {
     try {
       int patience = connection.getNetworkTimeout();
       update("SET lock_timeout = '1s'");

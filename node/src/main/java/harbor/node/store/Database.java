@@ -35,7 +35,7 @@ public interface Database extends AutoCloseable {
   default void requireRoom() {}
 
   /** Between transactions. Leaves no earlier version of any of these tables' rows in the files. */
-  default void purge(List<String> tables) {}
+  default void purge(List<String> tables, boolean eventsHaveMoved) {}
 
   /** 0 if it was never set. */
   int schemaVersion();

@@ -33,8 +33,8 @@ abstract class ForwardingDatabase implements Database {
   }
 
   @Override
-  public void purge(List<String> tables) {
-    database.purge(tables);
+  public void purge(List<String> tables, boolean eventsHaveMoved) {
+    database.purge(tables, eventsHaveMoved);
   }
 
   @Override

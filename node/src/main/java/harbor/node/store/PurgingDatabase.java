@@ -17,10 +17,11 @@ final class PurgingDatabase extends ForwardingDatabase {
   }
 
   @Override
-  public void purge(List<String> tables) {
+  public void purge(List<String> tables, boolean eventsHaveMoved) {
     begin();
-    // Placed events never move: see EventRows.
-    for (String table : tables) if (!table.equals("events")) moveToFreshPages(table);
+    // Only eviction moves placed events: see EventRows.
+    for (String table : tables)
+      if (eventsHaveMoved || !table.equals("events")) moveToFreshPages(table);
     commit();
     sqlite.emptyLog();
   }

@@ -115,10 +115,12 @@ public final class SqlStore implements Store {
   }
 
   @Override
-  public void
-      purge() { // What a store that was emptied has left of its other tables says who wrote when.
+  public void purge(
+      boolean
+          mayHaveEvicted) { // What a store that was emptied has left of its other tables says who
+    // wrote when.
     boolean isSmall = events.log.get().table().blockCount() <= 1;
-    group.purge(isSmall ? Schema.TABLES : Schema.TABLES_WITH_TEXT);
+    group.purge(isSmall ? Schema.TABLES : Schema.TABLES_WITH_TEXT, mayHaveEvicted);
   }
 
   @Override

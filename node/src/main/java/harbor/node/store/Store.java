@@ -54,8 +54,10 @@ public interface Store extends AutoCloseable {
   /**
    * Between transactions. Rids the files of what commits have replaced or dropped. It may take
    * seconds.
+   *
+   * @param mayHaveEvicted whether events may ever have been removed, which moves the others
    */
-  default void purge() {}
+  default void purge(boolean mayHaveEvicted) {}
 
   /** Returns once all earlier writes would survive a power cut. Free if there were none. */
   void commit();

@@ -205,6 +205,9 @@ public sealed interface Body {
     /** In the announcements: the gateways' IPv4 addresses, with commas between. */
     public static final String GATEWAYS = "gateways";
 
+    /** In the announcements: the organisers' badges, as u3, with commas between. */
+    public static final String STAFF = "staff";
+
     /** "true" in the room that every newcomer joins, and that speaks for the venue. */
     public static final String ANNOUNCEMENTS = "announcements";
 

@@ -31,12 +31,10 @@ final class Epoch {
 
   private final EventId room;
   private final byte[] secret;
-  private final KeyParameter postKey;
 
   private Epoch(EventId room, byte[] secret) {
     this.room = room;
     this.secret = secret;
-    postKey = new KeyParameter(derive("post", new byte[0], KEY_BYTES));
   }
 
   /**
@@ -103,7 +101,8 @@ final class Epoch {
   /** The body that takes the place of a post's own. The post must name the share in its after. */
   byte[] seal(RoomEvent plain, EventId share) {
     try {
-      return SealedBody.of(plain, share, crypt(true, plain, SealedBody.withoutPrefix(plain)));
+      return SealedBody.of(
+          plain, share, crypt(true, keyOf(plain), plain, SealedBody.withoutPrefix(plain)));
     } catch (InvalidCipherTextException e) {
       throw new IllegalStateException("only opening checks a tag", e);
     }
@@ -114,19 +113,28 @@ final class Epoch {
     byte[] ciphertext = SealedBody.ciphertextOf(sealed);
     try {
       if (ciphertext.length < TAG_BITS / 8) return null;
-      return SealedBody.withPrefixOf(sealed, crypt(false, sealed, ciphertext));
+      return SealedBody.withPrefixOf(sealed, crypt(false, keyOf(sealed), sealed, ciphertext));
     } catch (InvalidCipherTextException damaged) {
       return null;
     }
   }
 
-  /** The nonce ends with the event's salt. AES-GCM-SIV stays safe even if one is repeated. */
-  private byte[] crypt(boolean seals, RoomEvent event, byte[] input)
+  /** Each post has its own, so that a report can disclose one and no other. */
+  byte[] keyOf(RoomEvent post) {
+    return derive("post", nonceOf(post.head()), KEY_BYTES);
+  }
+
+  /** It ends with the event's salt. AES-GCM-SIV stays safe even if one is repeated. */
+  private static byte[] nonceOf(byte[] head) {
+    return Arrays.copyOfRange(head, head.length - NONCE_BYTES, head.length);
+  }
+
+  private static byte[] crypt(boolean seals, byte[] key, RoomEvent event, byte[] input)
       throws InvalidCipherTextException {
     byte[] head = event.head();
-    byte[] nonce = Arrays.copyOfRange(head, head.length - NONCE_BYTES, head.length);
+
     GCMSIVBlockCipher cipher = new GCMSIVBlockCipher();
-    cipher.init(seals, new AEADParameters(postKey, TAG_BITS, nonce, head));
+    cipher.init(seals, new AEADParameters(new KeyParameter(key), TAG_BITS, nonceOf(head), head));
     byte[] output = new byte[cipher.getOutputSize(input.length)];
     cipher.doFinal(output, cipher.processBytes(input, 0, input.length, output, 0));
     return output;

@@ -81,6 +81,13 @@ public final class Opener {
         : post.readAs(plain, Legibility.OPENED);
   }
 
+  /** The key that opens this post and no other, if the device has its epoch. */
+  public byte @Nullable [] keyOf(Device reader, Room room, RoomEvent post) {
+    EventId share = SealedBody.shareOf(post);
+    Epoch epoch = share == null ? null : keyOf(reader, room, share).epoch();
+    return epoch == null ? null : epoch.keyOf(post);
+  }
+
   private static RoomEvent illegible(RoomEvent post, Legibility why) {
     String words =
         switch (why) {

@@ -83,7 +83,8 @@ final class BadgeVectors {
             "a label for an old badge",
             TRAILING_BYTES,
             "60" + "070000" + KEY + SIGNATURE + KEY + "00" + salt + "00"),
-        misfit("reason 3", OUT_OF_RANGE, revocation("03", "0707")),
+        misfit("reason 5", OUT_OF_RANGE, revocation("05", "0707")),
+        misfit("an end that names a badge", Flaw.BAD_SHAPE, revocation("04", "0707")),
         misfit("a range that runs backwards", OUT_OF_RANGE, revocation("00", "0807")),
         misfit("a range up to 65,535", OUT_OF_RANGE, revocation("00", "07ffff03")));
   }

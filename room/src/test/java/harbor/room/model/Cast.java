@@ -59,8 +59,7 @@ final class Cast {
         }
         case 2 -> devices.addAll(twinsWithOneTag(badge));
         default -> {
-          Device other = Device.enrol(atDesk(user, "a desk's second"), SigningKey.generate(KEYS));
-          devices.add(new Device(VENUE, other.enrolment().stub(), other.key()));
+          devices.add(Device.enrol(atDesk(user, "a desk's second"), SigningKey.generate(KEYS)));
         }
       }
     }

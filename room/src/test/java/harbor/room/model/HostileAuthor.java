@@ -42,6 +42,7 @@ import harbor.room.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -92,7 +93,7 @@ final class HostileAuthor {
     SigningKey signer = dice.percent(80) ? Cast.ORGANISER : device.key();
     Cut cut = cut(story.events.stream().filter(event -> isBy(device.user(), event)).toList());
     Revocation.Reason reason =
-        dice.pick(List.of(Revocation.Reason.values()).subList(0, Revocation.Reason.OVER.ordinal()));
+        dice.pick(List.copyOf(EnumSet.range(Revocation.Reason.LOST, Revocation.Reason.ERASED)));
     BadgeRange range =
         new BadgeRange(device.user(), new UserId(device.user().number() + dice.below(2)));
     long clock = habits.nextClock();

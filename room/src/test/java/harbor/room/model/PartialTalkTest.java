@@ -6,7 +6,9 @@ import harbor.room.event.Event;
 import harbor.room.event.RoomEvent;
 import harbor.room.limit.Allowance;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -73,13 +75,16 @@ class PartialTalkTest {
     Allowance allowance = dice.percent(50) ? new Allowance(spent - 1) : Allowance.USUAL;
     Replica withTexts = new Replica(story.witness, allowance);
     Replica withStubs = new Replica(story.witness, allowance);
+    Set<Event> erased = new HashSet<>();
 
     for (Event event : ConvergenceTest.jumbled(story.events, dice)) {
       boolean isErased = Needs.isTalk(event) && event.kind().isPost() && dice.percent(70);
       Event kept = isErased ? ((RoomEvent) event).stub() : event;
       assertThat(kept.weight()).isEqualTo(event.weight());
       withTexts.offer(event);
-      withStubs.offer(kept);
+      withStubs.offer(event);
+      if (isErased) erased.add(event);
+      withStubs.erase(erased);
     }
     withStubs.restart();
 

@@ -95,7 +95,7 @@ final class Sanctions {
             .anyMatch(each -> ((Body.Retire) body(each)).why() != Revocation.Reason.LOST);
   }
 
-  private boolean isErased(UserId user) {
+  boolean isErased(UserId user) {
     return against(user, RETIRE)
             .anyMatch(each -> ((Body.Retire) body(each)).why() == Revocation.Reason.ERASED)
         || revocations.stream()

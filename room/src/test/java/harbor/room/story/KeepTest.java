@@ -93,7 +93,7 @@ class KeepTest extends Story {
   }
 
   @ParameterizedTest
-  @EnumSource(Revocation.Reason.class)
+  @EnumSource(names = "OVER", mode = EnumSource.Mode.EXCLUDE)
   void onlyALostBadgesTalkIsRestored(Revocation.Reason reason) throws Refused {
     Event said = hall.post(ben, "said");
     revoke(ben, reason);

@@ -1,0 +1,87 @@
+package harbor.matrix.api;
+
+import static java.util.Objects.requireNonNull;
+
+import harbor.matrix.session.Secrets;
+import harbor.matrix.session.Session;
+import harbor.matrix.view.Ids;
+import harbor.matrix.view.RoomView;
+import harbor.node.Replica;
+import harbor.room.Entry;
+import harbor.room.History;
+import harbor.room.Room;
+import harbor.room.event.Device;
+import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.room.seal.Sealing;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A message as its author signed it, for a report: docs/reports.md.
+ *
+ * @param versions the message and some of its edits. Each is the event, its device's enrolment and
+ *     its key, in base64url with full stops between. The key is empty unless this node has it
+ */
+record Evidence(UserId author, List<String> versions) {
+  /** Of the latest. */
+  private static final int EDITS_MAX = 3;
+
+  /** Of the event in the request's path. An edit stands for its message. */
+  static Evidence of(Exchange exchange, Replica replica) {
+    RoomView view = exchange.readable(replica);
+    Room room = view.room();
+    History history = replica.history();
+    Placed named = history.placed(Ids.parseEvent(exchange.call().path("event")));
+    if (named == null || !named.room().equals(room.id()) || !view.mayRead(named))
+      throw Exchange.missing(replica, Refusals.unknownEvent());
+    Session session = exchange.session();
+    // Whoever was sent a threat in private can still report it once it is deleted.
+    boolean getsHidden = room.isSealed() || history.isStaff(session.user());
+    List<String> versions = new ArrayList<>();
+    for (EventId id : versionsOf(named, room)) {
+      Placed each = history.placed(id);
+      if (each == null
+          || !each.room().equals(room.id())
+          || each.event().isStub()
+          || !view.mayRead(each)) continue;
+      Entry entry = room.entry(each);
+      if (getsHidden || (entry.verdict().isAccepted() && entry.redaction() == null))
+        versions.add(encode(each.roomEvent(), room, session, history));
+    }
+    return new Evidence(named.id().author(), versions);
+  }
+
+  private static Set<EventId> versionsOf(Placed named, Room room) {
+    if (!named.kind().isPost()) return Set.of();
+    EventId message = named.kind() == Kind.EDIT ? requireNonNull(named.target()) : named.id();
+    Set<EventId> ids = new LinkedHashSet<>(List.of(message, named.id()));
+    List<EventId> edits = room.editsOf(message);
+    ids.addAll(edits.subList(Math.max(0, edits.size() - EDITS_MAX), edits.size()));
+    return ids;
+  }
+
+  private static String encode(RoomEvent post, Room room, Session session, History history) {
+    Device reader = session.device();
+    String enrolment =
+        history.enrolments(post.device()).stream()
+            .filter(each -> post.isSignedBy(reader.venue(), each.deviceKey()))
+            .findFirst()
+            .map(each -> Secrets.text(each.bytes()))
+            .orElse("");
+    byte[] key =
+        room.isSealed() && !session.keyInBrowser()
+            ? Sealing.of(history).opener.keyOf(reader, room, post)
+            : null;
+    return Secrets.text(post.bytes())
+        + "."
+        + enrolment
+        + "."
+        + (key == null ? "" : Secrets.text(key));
+  }
+}

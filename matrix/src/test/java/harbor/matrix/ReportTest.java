@@ -1,0 +1,71 @@
+package harbor.matrix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Matrix's endpoints for reports. */
+class ReportTest {
+  private final Phone gateway = Phone.gateway(1);
+  private final Phone olga = Phone.organiser(2);
+  private final Client ana = new Browser(3, "Ana").signIn(gateway);
+  private final Client ben = new Browser(4, "Ben").signIn(gateway);
+
+  @AfterEach
+  void stop() {
+    gateway.close();
+    olga.close();
+  }
+
+  @Test
+  void aReportIsRefusedOpenlyIfNobodyButItsSubjectCouldTakeIt() {
+    assertThat(ana.call("POST", Client.V3 + "/users/@u4:harbor/report", "{}").status())
+        .isEqualTo(409);
+    introduceOlga();
+    assertThat(ana.call("POST", Client.V3 + "/users/@u2:harbor/report", "{}").status())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void aPrivateThreatCanBeReportedAfterItsDeletionAndOnlyByAMember() {
+    introduceOlga();
+    String room = ben.post("/createRoom", "{'invite': ['@u3:harbor']}").path("room_id").asText();
+    String path = threatenAndDelete(room);
+    Client stranger = new Browser(5, "Cy").signIn(gateway);
+
+    assertThat(stranger.call("POST", Client.V3 + path, "{}").status()).isEqualTo(403);
+    List<String> texts = reportToOlga(path);
+
+    assertThat(texts).hasSize(2);
+    assertThat(texts.get(0)).startsWith("Report about @u4:harbor " + room).endsWith("\nHelp");
+    assertThat(texts.get(1)).matches("harbor:evidence/[\\w-]+\\.[\\w-]+\\.[\\w-]{22}");
+  }
+
+  @Test
+  void reportingGivesNobodyAPublicTextThatWasDeleted() {
+    introduceOlga();
+
+    assertThat(reportToOlga(threatenAndDelete(ben.createRoom()))).hasSize(1);
+  }
+
+  private void introduceOlga() {
+    gateway.receive(olga.eventsIn(olga.owner().createRoom()));
+  }
+
+  /** Returns the path at which to report it. */
+  private String threatenAndDelete(String room) {
+    ana.post("/join/" + room, "");
+    String threat = ben.say(room, "Watch out");
+    ben.put("/rooms/" + room + "/redact/" + threat + "/1", "{}");
+    return "/rooms/" + room + "/report/" + threat;
+  }
+
+  private List<String> reportToOlga(String path) {
+    String report = ana.post(path, "{'reason': 'Help'}").path("chat.harbor.room_id").asText();
+    olga.receive(gateway.eventsIn(report));
+    olga.owner().post("/join/" + report, "");
+    return olga.owner().texts(report);
+  }
+}

@@ -1,0 +1,174 @@
+import { useSignal } from "@preact/signals";
+import { useEffect, useMemo } from "preact/hooks";
+import { briefTime } from "../ui/words";
+import { FileView } from "../files/FileView";
+import { isFinal, keepTrying, roomPath } from "../model/requests";
+import { badgeOf } from "../model/Roll";
+import type { Room } from "../model/Room";
+import type { Session } from "../model/Session";
+import { ActionButton } from "../ui/ActionButton";
+import { Icon } from "../ui/Icon";
+import { hrefOf } from "../ui/route";
+import { type Exhibit, exhibitsOf, gather } from "./evidence";
+import { copy, postIn } from "./filing";
+import { caseOf } from "./queue";
+import { type Status, textOfStatus } from "./report";
+import { Sanctions } from "./Sanctions";
+
+interface Props {
+  room: Room;
+  venue?: string;
+  opensUnasked: boolean;
+}
+
+/** What the node answers, once it does. Undefined if it refuses. */
+function useAnswer<T>(ask: () => Promise<T> | undefined, inputs: unknown[]): T | undefined {
+  const answer = useSignal<T | undefined>(undefined);
+  useEffect(() => {
+    answer.value = undefined;
+    return keepTrying(async () => {
+      answer.value = await ask()?.catch((failure) =>
+        isFinal(failure) ? undefined : Promise.reject(failure),
+      );
+    });
+  }, inputs);
+  return answer.value;
+}
+
+export function ReportCard({ room, venue, opensUnasked }: Props) {
+  const { session, state } = room;
+  const isIn = room.membership.value === "join";
+  const join = () => session.request("POST", roomPath(room.id, "join"), {});
+  useAnswer(
+    () => (isIn ? room.timeline.loadAll() : opensUnasked ? join() : undefined),
+    [isIn, room.timeline.gaps.value],
+  );
+
+  const { report: filed, status, by, isCopied } = caseOf(room);
+  const { subject = "", room: scene, event } = filed ?? {};
+  const name =
+    useAnswer(
+      () =>
+        filed &&
+        session.request<{ displayname: string }>("GET", `/profile/${encodeURIComponent(subject)}`),
+      [subject],
+    )?.displayname ?? badgeOf(subject);
+  const sceneName = useAnswer(
+    () =>
+      scene
+        ? session.request<{ name: string }>("GET", roomPath(scene, "state", "m.room.name"))
+        : undefined,
+    [scene],
+  )?.name;
+  // A public message that was deleted before the report is given only to the staff.
+  const lacksEvidence = scene && event && !filed?.evidence;
+  const found = useAnswer(
+    () => (lacksEvidence ? gather(session, scene, event) : undefined),
+    [lacksEvidence, event],
+  );
+  const report = filed && { ...filed, evidence: filed.evidence || (found ?? "") };
+  const exhibits = useMemo(
+    () => (report && venue ? exhibitsOf(report, venue) : []),
+    [report?.evidence, subject, scene, event, venue],
+  );
+
+  const mark = (next: Status) => async () => {
+    if (report && !isCopied) await copy(room, report);
+    await postIn(room, [textOfStatus(next)]);
+  };
+  const [first] = room.posts.value;
+  return (
+    <article class="card report">
+      <h3>
+        {report ? (
+          <>
+            <bdi>{name}</bdi> <span class="tag">{badgeOf(subject)}</span>
+          </>
+        ) : (
+          "A report"
+        )}
+      </h3>
+      <p class="quiet">
+        Reported by <bdi>{state.nameOf(room.reporter.value!)}</bdi>
+        {first && ` · ${briefTime(first.time)}`}
+        {sceneName && (
+          <>
+            {" "}
+            · in <bdi>{sceneName}</bdi>
+          </>
+        )}
+        {by && status !== "open" && (
+          <>
+            {" "}
+            · {status} by <bdi>{state.nameOf(by)}</bdi>
+          </>
+        )}
+      </p>
+      {report?.reason && (
+        <p class="said" dir="auto">
+          {report.reason}
+        </p>
+      )}
+      {!report && isIn && (
+        <p>
+          {first?.isLocked
+            ? `${first.text} A colleague who can read it can share it again.`
+            : "Its text has not come yet, or was withdrawn."}
+        </p>
+      )}
+      {exhibits.map((exhibit) => (
+        <Quotation session={session} exhibit={exhibit} />
+      ))}
+      {event && exhibits.length === 0 && <p class="quiet">The message itself is not at hand.</p>}
+      <div class="report-buttons">
+        {!isIn && (
+          <ActionButton class="primary" act={join}>
+            Read
+          </ActionButton>
+        )}
+        {isIn && status === "open" && (
+          <ActionButton class="primary" act={mark("taken")}>
+            Take
+          </ActionButton>
+        )}
+        {isIn && status !== "done" && <ActionButton act={mark("done")}>Mark as done</ActionButton>}
+        {isIn && status !== "open" && <ActionButton act={mark("open")}>Reopen</ActionButton>}
+        {isIn && (
+          <a class="pill" href={hrefOf("room", room.id)}>
+            Conversation{room.reading.unread.value > 0 && ` (${room.reading.unread.value} new)`}
+          </a>
+        )}
+        {report && isCopied && (
+          <ActionButton act={() => copy(room, report).then(mark(status))}>Share again</ActionButton>
+        )}
+      </div>
+      {report && status !== "done" && (
+        <Sanctions
+          room={room}
+          report={{ ...report, event: exhibits.some(Boolean) ? event : undefined }}
+          name={name}
+          isPublic={sceneName !== undefined && !session.readersOf(scene!).isSealed.value}
+        />
+      )}
+    </article>
+  );
+}
+
+function Quotation({ session, exhibit }: { session: Session; exhibit?: Exhibit }) {
+  if (!exhibit)
+    return <p class="problem">A part of the evidence cannot be verified, and is not shown.</p>;
+  return (
+    <figure>
+      {exhibit.file && <FileView session={session} file={exhibit.file} text={exhibit.text} />}
+      <blockquote class="said" dir="auto">
+        {exhibit.text}
+      </blockquote>
+      <figcaption class="quiet">
+        <Icon name="check" size={14} /> Signed by this person · {exhibit.isEdit ? "edit of " : ""}
+        {briefTime(exhibit.clock)}
+        {exhibit.isPrivate && " · in a private room"}
+        {exhibit.file && " · Save the file to keep it: it is erased with its message"}
+      </figcaption>
+    </figure>
+  );
+}

@@ -1,0 +1,85 @@
+import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import { keepTrying } from "../model/requests";
+import type { Session } from "../model/Session";
+import { Icon } from "../ui/Icon";
+import { Bar, Blank } from "../ui/Pane";
+import { hrefOf } from "../ui/route";
+import { staffOf } from "./filing";
+import { caseOf, isStaff, queueOf } from "./queue";
+import type { Status } from "./report";
+import { ReportCard } from "./ReportCard";
+
+const HEADINGS: [Status, string][] = [
+  ["open", "Open"],
+  ["taken", "Taken"],
+  ["done", "Done"],
+];
+
+/** Each join counts against the organiser's allowance, so more of one person's wait for a tap. */
+const OPENED_UNASKED_MAX = 5;
+
+/** The staff's queue. */
+export function Reports({ session }: { session: Session }) {
+  const venue = useSignal(session.hosts?.signer.sealer.keys.auditor.venue);
+  useEffect(
+    () => keepTrying(async () => void (venue.value ??= (await staffOf(session)).venue)),
+    [],
+  );
+  const rooms = queueOf(session);
+  const countOf = (user?: string) => rooms.filter((room) => room.reporter.value === user).length;
+  return (
+    <section class="pane">
+      <Bar>
+        <h1>Reports</h1>
+      </Bar>
+      <div class="scroll">
+        <div class="column reports">
+          {rooms.length === 0 && (
+            <Blank icon="shield" title="No reports">
+              <p>Anyone can report a message or a person. Only organisers see that here.</p>
+            </Blank>
+          )}
+          {HEADINGS.map(([status, heading]) => {
+            const those = rooms.filter((room) => caseOf(room).status === status);
+            return (
+              those.length > 0 && (
+                <section key={status} aria-label={heading}>
+                  <h2>
+                    {heading} ({those.length})
+                  </h2>
+                  {those.map((room) => (
+                    <ReportCard
+                      key={room.id}
+                      room={room}
+                      venue={venue.value}
+                      opensUnasked={countOf(room.reporter.value) <= OPENED_UNASKED_MAX}
+                    />
+                  ))}
+                </section>
+              )
+            );
+          })}
+        </div>
+      </div>
+    </section>
+  );
+}
+
+export function ReportsLink({ session }: { session: Session }) {
+  if (!isStaff(session)) return null;
+  const open = queueOf(session).filter((room) => caseOf(room).status === "open").length;
+  return (
+    <a class="row browse" href={hrefOf("reports")}>
+      <span class="avatar square">
+        <Icon name="shield" />
+      </span>
+      Reports
+      {open > 0 && (
+        <span class="count" role="img" aria-label={`${open} open`}>
+          {open}
+        </span>
+      )}
+    </a>
+  );
+}

@@ -1,0 +1,69 @@
+import { useSignal } from "@preact/signals";
+import { VenueBan } from "../members/VenueBan";
+import { roomPath } from "../model/requests";
+import type { Room } from "../model/Room";
+import { SEEN } from "../model/requests";
+import { ErasePerson } from "../staff/ErasePerson";
+import { ActionButton } from "../ui/ActionButton";
+import { Icon } from "../ui/Icon";
+import { toast } from "../ui/Toasts";
+import type { Report } from "./report";
+
+interface Props {
+  /** The report's own. */
+  room: Room;
+  report: Report;
+  name: string;
+  /** Whether it happened in a room in which an organiser has every right. */
+  isPublic: boolean;
+}
+
+/** What an organiser can do about a report. */
+export function Sanctions({
+  room,
+  report: { subject, room: scene = "", event },
+  name,
+  isPublic,
+}: Props) {
+  const { session } = room;
+  const asking = useSignal<"ban" | "erase" | undefined>(undefined);
+  const close = () => (asking.value = undefined);
+  const inScene = (act: () => Promise<unknown>, outcome: string) => async () => {
+    await session.request("POST", roomPath(scene, "join"), {});
+    await act();
+    toast(outcome);
+  };
+  const remove = () =>
+    session.request("PUT", roomPath(scene, "redact", event!, `report-${event!.slice(1)}`), {});
+  const ban = () =>
+    session.request("POST", roomPath(scene, "ban"), {
+      user_id: subject,
+      [SEEN]: session.room(scene)?.seenOf(subject) ?? [],
+    });
+  return (
+    <>
+      {isPublic && event && (
+        <ActionButton class="action danger" act={inScene(remove, "The message is deleted.")}>
+          <Icon name="trash" /> Delete the message
+        </ActionButton>
+      )}
+      {isPublic && (
+        <ActionButton class="action danger" act={inScene(ban, `${name} is banned from that room.`)}>
+          <Icon name="ban" /> Ban from the room
+        </ActionButton>
+      )}
+      <button type="button" class="action danger" onClick={() => (asking.value = "ban")}>
+        <Icon name="shield" /> Ban from the venue
+      </button>
+      <button type="button" class="action danger" onClick={() => (asking.value = "erase")}>
+        <Icon name="trash" /> Erase this person
+      </button>
+      {asking.value === "ban" && (
+        <VenueBan room={room} user={subject} name={name} onClose={close} />
+      )}
+      {asking.value === "erase" && (
+        <ErasePerson session={session} user={subject} name={name} onClose={close} />
+      )}
+    </>
+  );
+}
