@@ -30,7 +30,15 @@ It is a revocation with its own reason, because those need nothing, are in every
 `VACUUM` is the one documented way. It copies the whole store, in memory with our settings, while the node stands still, and in a large venue something is due every few seconds. So the purge is made of parts.
 `SqlitePurgeTest` erases a third of 600 to 2,400 messages in each of four rounds, and counts the erased ones that are still in the files:
 
-ABLATIONS
+| The purge | Left, of 1,404 |
+| --- | --- |
+| None | 1,404 |
+| Without cutting the log | 1,404 |
+| Without `secure_delete` | 321 |
+| Without rewriting the tables whose rows move | 0 |
+| Whole | 0 |
+
+So the rewriting looked needless, and so it did in a model of the waiting events with rows of one size: 0 of 17,435. With mixed sizes and fuller pages, SQLite 3.40 left 10 to 13 of about 12,800 on three seeds, and 11 to 16 of 15,600 when rows were deleted as eviction does it. That workload is now a test too.
 
 `secure_delete` zeroes what is freed, but not the copy that stays in a page's gap when the tree is rebalanced. A row that shrinks causes no rebalancing, and nor does an append. So a server's events never move, provided that a stub's row is no longer than its event's.
 A stub is longer for texts under 13 bytes, such as every reaction, so its row leaves out an id of 20 bytes that the stub itself gives. Eviction does move rows, so a phone rewrites its events too.

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,31 @@ public abstract class PurgeContract {
         assertThat(requireNonNull(store.events().held(each.id())).isStub()).isTrue();
         if (!waiting.contains(each)) assertThat(store.events().placed(each.id())).isEqualTo(each);
       }
+    }
+  }
+
+  /** SQLite's own zeroing misses about one in a thousand of these. */
+  @Test
+  void nothingStaysOfEventsThatTookTurnsInTheRowsOfThoseThatWait() throws IOException {
+    Random random = new Random(1);
+    List<Placed> waiting = new ArrayList<>();
+    try (Store store = open()) {
+      for (int number = 1; number <= 9_000; number++) {
+        int repeats = new int[] {1, 1, 1, 3, 30, 200}[random.nextInt(6)];
+        Placed message = message(number, ("<<" + number + ">>").repeat(repeats));
+        store.events().putWaiting(message.event(), number);
+        waiting.add(message);
+        if (number % 300 > 0) continue;
+        store.commit();
+        Collections.shuffle(waiting, random);
+        List<Placed> due = waiting.subList(0, waiting.size() / (number == 9_000 ? 1 : 10));
+        for (Placed each : due) store.events().putPlaced(each.with(each.event().stub()));
+        due.clear();
+        store.commit();
+      }
+      store.purge(false);
+
+      assertThat(marksInFiles()).isEmpty();
     }
   }
 

@@ -63,10 +63,23 @@ public final class EventFuzzer {
     // The salt is any bytes, so it is copied.
     int bodyAt = event.signatureAt() - event.bodyLength();
     UnaryOperator<byte[]> salter =
-        unsalted -> Arrays.copyOfRange(event.bytes(), bodyAt - RoomEvent.SALT_BYTES, bodyAt);
+        unsalted ->
+            event.isStub()
+                ? new byte[RoomEvent.SALT_BYTES]
+                : Arrays.copyOfRange(event.bytes(), bodyAt - RoomEvent.SALT_BYTES, bodyAt);
     if (event.version() == 2) return Version2.encode(event.device(), draft, salter).toBytes();
     byte[] encoded = RoomEvent.encode(event.device(), draft, salter).toBytes();
     byte[] read = BodyCodec.encode(event.body());
+    if (event.isStub()) {
+      encoded[1] |= (byte) Envelope.BODY_IS_HASHED;
+      return new WireWriter()
+          .bytes(Arrays.copyOf(encoded, encoded.length - read.length - RoomEvent.SALT_BYTES))
+          .varint(event.bodyLength())
+          .bytes(
+              Arrays.copyOfRange(
+                  event.bytes(), event.signatureAt() - EventId.BYTES, event.signatureAt()))
+          .toBytes();
+    }
     // So are a body that cannot be read, and what follows the version of the rules.
     boolean isUnread = event.isErasable() && new String(read, UTF_8).equals("\uFFFD");
     if (!isUnread && event.kind() != Kind.RULES) return encoded;

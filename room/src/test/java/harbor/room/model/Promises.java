@@ -31,6 +31,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
+import harbor.room.event.Kind;
 import harbor.room.event.PowerLevels;
 import harbor.room.event.Revocation;
 import harbor.room.event.Right;
@@ -145,6 +146,11 @@ final class Promises {
                 .anyMatch(keep -> !Needs.isServersKeep(keep.event())),
         event,
         "is restored by a server, against a ban");
+  }
+
+  private static boolean erases(Placed sanction) {
+    return is(sanction, Kind.RETIRE)
+        && ((Body.Retire) body(sanction)).why() == Revocation.Reason.ERASED;
   }
 
   static boolean isOnlyLost(Placed sanction) {
@@ -399,7 +405,10 @@ final class Promises {
     Predicate<Placed> lost = grant -> !outcome.isAccepted(grant) && isExcused(outcome, grant);
     return switch (outcome.verdict(event)) {
       case ACCEPTED, OVERRULED -> true;
-      case REVOKED -> outcome.revocationsOf(event).anyMatch(blindCut.or(act -> is(act, BAN)));
+      case REVOKED ->
+          outcome
+              .revocationsOf(event)
+              .anyMatch(blindCut.or(act -> is(act, BAN) || (event.kind().isPost() && erases(act))));
       case KICKED ->
           outcome.aboutSender(event, KICK).anyMatch(blindCut)
               && (!is(event, MESSAGE, JOIN) || wasEverClosed(outcome, event));
