@@ -20,6 +20,8 @@ Three traps were found by reading, before any test:
 - **An order that waits is invisible.** A thief could sign one, hold back its link for 23 hours, and leave the organiser one hour. The day begins anew when an order is placed.
 - **A stub has other bytes than its event,** so in a repair stream it would spoil the transcript of whoever has the text. Stubs always travel as catch-up.
 
+The fuzzer found a fourth: bytes after a stub's hash were read as its body, which no erasure would have removed.
+
 ## Who ends the event?
 
 Only the venue's key. An organiser's badge can be photographed, and an end cannot be undone by revoking it, since the nodes that would take the revocation have emptied themselves. With the venue's key a day's delay would protect nothing, so a node waits only ten seconds, to pass the end on.
