@@ -8,7 +8,6 @@ import harbor.matrix.http.MatrixError;
 import harbor.matrix.session.Secrets;
 import harbor.matrix.session.Session;
 import harbor.matrix.view.Ids;
-import harbor.matrix.view.RoomView;
 import harbor.node.Replica;
 import harbor.node.Request;
 import harbor.room.Action;
@@ -137,7 +136,8 @@ final class ReportApi {
   private static Set<UserId> staffOf(Exchange exchange, Replica replica) {
     History history = replica.history();
     Set<UserId> staff = new TreeSet<>(exchange.reads().cache.names().staff());
-    List<EventId> followed = replica.followers().followedByAll(); Room announcements = followed.isEmpty() ? null : replica.room(followed.get(0));
+    List<EventId> followed = replica.followers().followedByAll();
+    Room announcements = followed.isEmpty() ? null : replica.room(followed.get(0));
     Placed list = announcements == null ? null : announcements.settings().get(Body.Setting.STAFF);
     if (list != null && history.isStaff(list.id().author())) {
       for (String badge : ((Body.Setting) list.roomEvent().body()).value().split(",", -1))
