@@ -34,10 +34,12 @@ class FullPresenceTest {
   void aHubRepeatsItselfForAnOrphanButNotForANeighbourWithNoRoomToNameIt() {
     rig.pass(120_000);
     assertThat(offices()).last().matches(Item.Office::isHub);
+    // With its first listener it becomes a settled hub, and says so three times.
+    beaconsBeside(Item.Office.LEAF, 0);
 
     // One every 7 s or so is its usual pace.
     int usual = beaconsBeside(Item.Office.LEAF, FULL);
-    assertThat(usual).isLessThan(12);
+    assertThat(usual).isLessThan(11);
     assertThat(2 * usual).isLessThan(beaconsBeside(Item.Office.ORPHAN, 0));
   }
 
