@@ -15,7 +15,10 @@ import harbor.room.Admission;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Body;
+import harbor.room.event.Citations;
 import harbor.room.event.Device;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.JoinRule;
@@ -219,7 +222,10 @@ class VenueCommandTest {
     List<Event> held = new ArrayList<>(Bundle.read(folder.resolve("venue.events")).events());
     held.addAll(List.of(ana.enrolment(), ben.enrolment(), home.enrolment()));
     Event atHome = act(east, ana, hall, new Action.Join(), held);
-    act(east, home, EventId.VENUE, new Action.Acknowledge(List.of(atHome.id())), held);
+    Body receipt = new Body.HomeReceipt(List.of(atHome.id().high()));
+    held.add(
+        home.sign(
+            new Draft(EventId.VENUE, 0, null, 0, null, Citations.INHERITED, List.of(), receipt)));
     act(east, ben, hall, new Action.Join(), held);
     Event question = act(east, ben, hall, new Action.Post("Anyone?", null), held);
     Event kept = act(east, ana, hall, new Action.Post("Here", question.id()), held);

@@ -4,15 +4,10 @@ import static java.util.stream.Collectors.toList;
 
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
-import harbor.room.History;
-import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Kind;
-import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
-import harbor.room.identity.DeviceId;
-import harbor.room.identity.Role;
 import harbor.sync.custody.Receipted;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,15 +24,17 @@ import java.util.Set;
 final class Deliveries {
   private final Archive archive;
   private final boolean atHome;
-  final HeldAtHome heldAtHome;
 
-  /** By the prefix that the home server's receipts use. */
+  /** By the prefix that {@link ReceiptEvents} use. */
   private final Map<Long, EventId> underway = new HashMap<>();
 
   private final Set<EventId> onlyHere = new HashSet<>();
 
   /** At the home server: own events that another node holds, and that still wait here. */
   private final Set<EventId> receiptedEarly = new HashSet<>();
+
+  /** Own events that a home server holds, until the store says so. It may be full meanwhile. */
+  private final Set<EventId> reachedHome = new LinkedHashSet<>();
 
   private final LeftMarks leftMarks;
 
@@ -47,7 +44,6 @@ final class Deliveries {
   Deliveries(Archive archive, boolean atHome, OrderMarks marks) {
     this.archive = archive;
     this.atHome = atHome;
-    heldAtHome = new HeldAtHome(archive.store.events(), this::isHome);
     leftMarks = new LeftMarks(marks);
   }
 
@@ -72,7 +68,9 @@ final class Deliveries {
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) onlyHere.add(own.id());
     else onlyHere.remove(own.id());
     leftMarks.reserve(onlyHere.size());
-    if (own.delivery() == Delivery.REACHED_HOME) receiptedEarly.remove(own.id());
+    if (own.delivery() != Delivery.REACHED_HOME) return;
+    receiptedEarly.remove(own.id());
+    reachedHome.remove(own.id());
   }
 
   /** The home server's own events are at home, though they may lack a second holder. */
@@ -93,20 +91,36 @@ final class Deliveries {
     return messages;
   }
 
-  void take(Receipted receipt) {
+  /** Call it before any write can fail, since a home server's receipt is given only once. */
+  void remember(List<Receipted> receipts) {
+    for (Receipted receipt : receipts)
+      if (receipt.byHome() && !atHome && isUnderway(receipt.id())) reachedHome.add(receipt.id());
+  }
+
+  /** Passes over the receipts for other people's events. */
+  void take(List<Receipted> receipts, boolean canStore) {
+    List<Receipted> own = new ArrayList<>(receipts);
+    own.removeIf(receipt -> !isUnderway(receipt.id()));
+    if (!canStore) {
+      takeWhileFull(own);
+      return;
+    }
+    for (EventId id : reachedHome) raise(id, Delivery.REACHED_HOME);
+    own.forEach(this::take);
+  }
+
+  private void take(Receipted receipt) {
     EventId id = receipt.id();
     if (atHome && archive.history().placed(id) == null) {
       // A browser brought it without its needs. It is not at home until those are.
       if (onlyHere.contains(id)) receiptedEarly.add(id);
       return;
     }
-    raise(
-        receipt.id(),
-        atHome || receipt.byHome() ? Delivery.REACHED_HOME : Delivery.LEFT_THIS_DEVICE);
+    raise(id, archive.deliveryOnceLeft);
   }
 
-  /** In place of {@link #take} while the store is full. It shows only that events have left. */
-  void takeWhileFull(List<Receipted> receipts) {
+  /** It shows only that events have left. */
+  private void takeWhileFull(List<Receipted> receipts) {
     if (receipts.isEmpty()) return;
     Set<EventId> left = new LinkedHashSet<>(archive.leftWhileFull);
     List<OwnEvent> raised = new ArrayList<>();
@@ -140,18 +154,11 @@ final class Deliveries {
 
   void takeIfHomeReceipt(Event event) {
     // The home server's own events lack a second holder, which its own receipt does not prove.
-    if (atHome || underway.isEmpty() || !(event instanceof RoomEvent signed)) return;
-    if (!(signed.body() instanceof Body.HomeReceipt receipt) || !isHome(signed.device())) return;
-    for (long prefix : receipt.prefixes()) {
+    if (atHome || underway.isEmpty()) return;
+    for (long prefix : ReceiptEvents.namedBy(event, archive.history())) {
       EventId id = underway.get(prefix);
       if (id != null) raise(id, Delivery.REACHED_HOME);
     }
-  }
-
-  private boolean isHome(DeviceId device) {
-    History history = archive.history();
-    return !history.isRevoked(device)
-        && history.enrolments(device).stream().anyMatch(each -> each.badge().role() == Role.HOME);
   }
 
   private void raise(EventId latest, Delivery delivery) {

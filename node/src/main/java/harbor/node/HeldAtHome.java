@@ -1,75 +1,164 @@
 package harbor.node;
 
-import harbor.room.event.Body;
+import harbor.node.store.Store;
+import harbor.room.History;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
-import harbor.room.graph.EventStore;
-import harbor.room.graph.OrderKey;
+import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
-import harbor.room.identity.DeviceId;
-import java.util.HashSet;
+import harbor.room.identity.Role;
+import harbor.sync.Sync;
+import harbor.sync.custody.Receipted;
+import harbor.sync.lane.Arrival;
+import harbor.sync.link.Link;
+import harbor.sync.time.Latest;
+import harbor.sync.time.Timers;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * The events that the home server's receipts name, whoever wrote them. It holds each with all its
- * needs. Only a host of browsers asks, so no other node spends memory on them.
+ * Which of a store's events a home server holds with all their needs, whoever wrote them. A gateway
+ * tells its browsers that, and an organiser's desk leaves such events out of a revocation's file.
+ * Attendees' phones do not keep track.
+ *
+ * <p>It goes through the events in the order of their arrival. Each either came from a home server
+ * or gets its receipt, so one arrival number is all that has to be stored.
  */
-final class HeldAtHome {
-  private static final int PAGE_EVENTS = 256;
+public final class HeldAtHome implements Duty {
+  private static final String NOTE = "home.holds";
+  private static final int PAGE_EVENTS = 1_024;
+  private static final int PENDING_MAX = 32_768;
+  private static final long PAGE_GAP_MILLIS = 100;
+  private static final long NOTE_GAP_MILLIS = 10_000;
 
-  /** Of the venue's room, at the first question. What older receipts name counts as not at home. */
-  private static final int PAGES_MAX = 64;
+  private final Archive archive;
+  private final Sync sync;
+  private final Clock clock;
+  private final boolean keepsTrack;
+  private final ReceiptEvents oldReceipts;
+  private final Map<EventId, Boolean> cameFromHome = new Latest<>(PENDING_MAX);
 
-  /** A receipt names only the last of a chain's new events. It is looked for among so many. */
-  private static final int SUCCESSORS_MAX = 32;
+  /** The events that await a receipt, each with an arrival number before its own. */
+  private final Map<EventId, Long> pending = new LinkedHashMap<>();
 
-  private final EventStore store;
-  private final Predicate<DeviceId> isHome;
-  private final Set<Long> prefixes = new HashSet<>();
-  private boolean isLoaded;
+  private long readUpTo;
+  private long noted;
+  private long notedAt = Timers.LONG_AGO;
 
-  HeldAtHome(EventStore store, Predicate<DeviceId> isHome) {
-    this.store = store;
-    this.isHome = isHome;
+  HeldAtHome(Archive archive, Role role, Sync sync, Clock clock) {
+    this.archive = archive;
+    this.sync = sync;
+    this.clock = clock;
+    keepsTrack = role != Role.ATTENDEE;
+    oldReceipts = new ReceiptEvents(archive.store.events(), archive::history);
+    noted = notedIn(archive.store);
+    readUpTo = noted;
   }
 
-  void note(Event event) {
-    if (isLoaded
-        && event instanceof RoomEvent signed
-        && signed.body() instanceof Body.HomeReceipt receipt
-        && isHome.test(signed.device())) prefixes.addAll(receipt.prefixes());
+  /** For a store whose node need not be running. */
+  public static Predicate<Event> in(Store store, History history) {
+    long upTo = notedIn(store);
+    ReceiptEvents old = new ReceiptEvents(store.events(), () -> history);
+    return event -> hasArrivedBy(upTo, event, store) || old.names(event.id());
   }
 
-  boolean names(EventId id) {
-    if (!isLoaded) load();
-    return prefixes.contains(id.high());
+  /** For a store that was prepared together with the home server's. */
+  public static void noteAllOf(Store store) {
+    store.putNote(NOTE, Long.toString(store.events().latestArrival()));
   }
 
-  /** Whether a receipt names the event, or one that soon follows it in its chain. */
-  boolean covers(Placed placed) {
-    EventId last = placed.id();
-    if (names(last)) return true;
-    if (prefixes.isEmpty()) return false;
-    for (Placed later :
-        store.pageOfSender(placed.room(), last.author(), placed.key(), SUCCESSORS_MAX)) {
-      if (!last.equals(later.previous())) continue;
-      last = later.id();
-      if (names(last)) return true;
+  private static long notedIn(Store store) {
+    String note = store.note(NOTE);
+    long number = note == null ? ArrivalOrder.START : Long.parseLong(note);
+    return store.events().hasArrival(number) ? number : ArrivalOrder.START;
+  }
+
+  private static boolean hasArrivedBy(long number, Event event, Store store) {
+    long arrival = store.events().arrivalOf(event.id());
+    return event instanceof RoomEvent && arrival != ArrivalOrder.START && arrival <= number;
+  }
+
+  /**
+   * @param looksAhead see {@link ReceiptEvents#covers}
+   */
+  boolean includes(Placed placed, boolean looksAhead) {
+    if (!pending.containsKey(placed.id()) && hasArrivedBy(readUpTo, placed.event(), archive.store))
+      return true;
+    return looksAhead ? oldReceipts.covers(placed) : oldReceipts.names(placed.id());
+  }
+
+  void take(Receipted receipt) {
+    if (receipt.byHome()) pending.remove(receipt.id());
+  }
+
+  /** Once the group is durable. */
+  void note(Group group) {
+    for (Arrival each : group.stored) oldReceipts.note(each.event());
+    if (archive.isHome) readUpTo = archive.store.events().latestArrival();
+    if (archive.isHome || !keepsTrack) return;
+    for (Arrival each : group.stored)
+      if (each.cameBy(Link.Medium.INTERNET)) cameFromHome.put(each.event().id(), true);
+    if (mayRead()) read(PAGE_EVENTS + group.placed.size());
+  }
+
+  private boolean mayRead() {
+    return keepsTrack
+        && readUpTo != archive.store.events().latestArrival()
+        && pending.size() < PENDING_MAX
+        && sync.hasStream();
+  }
+
+  private void read(int limit) {
+    List<Placed> page = archive.store.events().placedAfter(readUpTo, limit);
+    for (Placed placed : page) {
+      // The home server may have passed it on while it still lacked a need.
+      boolean isThere =
+          cameFromHome.remove(placed.id()) != null
+              && !pending.containsKey(placed.previous())
+              && placed.event().needs().stream().noneMatch(pending::containsKey)
+              && !archive.linkGaps.isAnyBefore(placed);
+      if (isThere || !(placed.event() instanceof RoomEvent)) continue;
+      pending.put(placed.id(), readUpTo);
+      sync.awaitHomeReceipt(placed.id(), page.size() == limit);
     }
-    return false;
+    readUpTo =
+        page.size() < limit
+            ? archive.store.events().latestArrival()
+            : archive.store.events().arrivalOf(page.get(limit - 1).id());
   }
 
-  private void load() {
-    isLoaded = true;
-    OrderKey before = null;
-    for (int pages = 0; pages < PAGES_MAX; pages++) {
-      List<Placed> page = store.pageBefore(EventId.VENUE, before, PAGE_EVENTS);
-      for (Placed each : page) note(each.event());
-      if (page.size() < PAGE_EVENTS) return;
-      before = page.get(PAGE_EVENTS - 1).key();
+  private long confirmedUpTo() {
+    for (Iterator<Map.Entry<EventId, Long>> all = pending.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<EventId, Long> first = all.next();
+      if (!archive.history().isVoid(first.getKey())) return first.getValue();
+      all.remove();
     }
+    return readUpTo;
   }
+
+  @Override
+  public void write(boolean maySign) {
+    if (noteDueAt() > clock.steadyMillis()) return;
+    long upTo = confirmedUpTo();
+    notedAt = clock.steadyMillis();
+    archive.store.putNote(NOTE, Long.toString(upTo));
+    archive.group().answers.add(() -> noted = upTo);
+  }
+
+  private long noteDueAt() {
+    return confirmedUpTo() == noted ? Timers.NEVER : notedAt + NOTE_GAP_MILLIS;
+  }
+
+  @Override
+  public long dueAt() {
+    long now = clock.steadyMillis();
+    return Math.max(now, Math.min(noteDueAt(), mayRead() ? now + PAGE_GAP_MILLIS : Timers.NEVER));
+  }
+
+  @Override
+  public void reload() {}
 }

@@ -63,7 +63,7 @@ public final class Replica {
   private final Contact contact;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
-  private final @Nullable HomeReceipts homeReceipts;
+  private final HeldAtHome heldAtHome;
   private final RulesVersion rulesVersion;
   private final Eraser eraser;
   private final Ending ending;
@@ -109,7 +109,7 @@ public final class Replica {
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
     requests = new RequestQueue(readiness, clock);
     deliveries = new Deliveries(archive, isHome(device), marks);
-    homeReceipts = isHome(device) ? new HomeReceipts(archive, device, clock) : null;
+    heldAtHome = new HeldAtHome(archive, device.enrolment().badge().role(), sync, clock);
     rulesVersion = new RulesVersion(archive, device, readiness, clock);
     eraser = new Eraser(archive, device.id(), missingTexts, clock);
     ending = new Ending(archive, device, clock);
@@ -126,7 +126,7 @@ public final class Replica {
     if (archive.isHome) duties.add(new ModerationRetainer(archive, clock, signer));
     if (archive.isHost) duties.add(new LinkReleaser(archive, readiness, sync, clock, signer));
     if (archive.isHost) duties.add(new TalkRestorer(archive, readiness, sync, clock, signer));
-    if (homeReceipts != null) duties.add(homeReceipts);
+    duties.add(heldAtHome);
   }
 
   /** Says, before it starts, that the device has run before: an empty store is then a lost one. */
@@ -369,7 +369,10 @@ public final class Replica {
   private void write(List<Write> writes) {
     Group group = archive.group();
     List<Arrival> arrivals = sync.takeArrivals();
-    List<Receipted> receipts = sync.takeReceipts();
+    List<Receipted> receipts = new ArrayList<>(sync.takeReceipts());
+    receipts.addAll(sync.takeServerReceipts());
+    receipts.forEach(heldAtHome::take);
+    deliveries.remember(receipts);
     if (canStore()) {
       // Before all else, so that a salvage can tell from the first row whose store this is.
       if (!enrolled) archive.add(new Arrival(device.enrolment(), null, false, false, 0));
@@ -380,10 +383,8 @@ public final class Replica {
       for (Arrival arrival : arrivals) {
         if (archive.add(arrival) == Admission.STORED) deliveries.takeIfHomeReceipt(arrival.event());
       }
-      receipts.forEach(deliveries::take);
-    } else {
-      deliveries.takeWhileFull(receipts);
     }
+    deliveries.take(receipts, canStore());
     for (Write write : writes) {
       try {
         group.answers.add(write.apply(group));
@@ -409,9 +410,9 @@ public final class Replica {
     group.refused.forEach(sync::refused);
     if (group.overdrawn) sync.overdrawn();
     else group.retained.forEach(sync::retained);
-    for (Placed placed : group.placed) sync.placed(placed.id());
+    for (Placed placed : group.placed) sync.placed(placed);
     group.deliveries.forEach(this::track);
-    for (Arrival each : group.stored) deliveries.heldAtHome.note(each.event());
+    heldAtHome.note(group);
     inquiry.note(group);
     readiness.note(group);
     readers.run(beforeAnswers);
@@ -474,7 +475,8 @@ public final class Replica {
     deliveries.note(own);
     if (own.delivery() == Delivery.ONLY_ON_THIS_DEVICE) sync.seekCustody(own.id());
     else sync.hasLeft(own.id());
-    sync.setAwaitsHome(own.id(), own.delivery() != Delivery.REACHED_HOME);
+    if (own.delivery() != Delivery.REACHED_HOME && !archive.isHome)
+      sync.awaitHomeReceipt(own.id(), false);
   }
 
   private Sync sync() {
@@ -555,11 +557,6 @@ public final class Replica {
     return archive.venueClock.isConfirmed();
   }
 
-  /** Whether this is the home server, and its badge may sign no more receipts. */
-  public boolean hasSpentItsReceipts() {
-    return homeReceipts != null && homeReceipts.areSpent();
-  }
-
   /** The nodes of a release from before this protocol that were lately heard, and refused. */
   public Set<DeviceId> outdatedNeighbours() {
     return sync().outlook().outdated();
@@ -586,8 +583,7 @@ public final class Replica {
    * @param looksAhead whether to look for a receipt for the later events of its chain too
    */
   public boolean isAtHome(Placed placed, boolean looksAhead) {
-    HeldAtHome held = deliveries.heldAtHome;
-    return isHome(device) || (looksAhead ? held.covers(placed) : held.names(placed.id()));
+    return isHome(device) || heldAtHome.includes(placed, looksAhead);
   }
 
   /** The time in the order for an event that this node drafts now. */

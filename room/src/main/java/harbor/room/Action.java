@@ -121,7 +121,4 @@ public sealed interface Action {
 
   /** In {@link EventId#VENUE}. */
   record Rename(String name) implements Action {}
-
-  /** In {@link EventId#VENUE}: the home server's receipt for these events. */
-  record Acknowledge(List<EventId> events) implements Action {}
 }

@@ -22,6 +22,9 @@ final class FrameAllowance {
   /** It has an event and its room looked up. */
   private static final long ROOM_TIME_QUERY = 3 * READ;
 
+  /** It has a signature checked, or up to three made. */
+  private static final long SIGNATURE = 8 * READ;
+
   private static final long PER_FRAME = 500 * READ;
 
   /** A request names an event in four bytes. */
@@ -48,6 +51,7 @@ final class FrameAllowance {
     if (item instanceof Item.Span) forItems += SPAN;
     if (item instanceof Item.Recall) forItems += RECALL;
     if (item instanceof Item.RoomTimeQuery) forItems += ROOM_TIME_QUERY;
+    if (item instanceof Item.ServerReceipt || item instanceof Item.Awaited) forItems += SIGNATURE;
     return true;
   }
 

@@ -2,11 +2,12 @@ package harbor.sync;
 
 import harbor.room.identity.DeviceId;
 import harbor.room.wire.Malformed;
+import harbor.sync.custody.AwaitedReceipts;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
 import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
-import harbor.sync.custody.ReceiptFinder;
+import harbor.sync.custody.ReceiptRouter;
 import harbor.sync.custody.Reminder;
 import harbor.sync.fetch.Listener;
 import harbor.sync.frame.Frame;
@@ -26,7 +27,8 @@ final class Reception {
       Claimant claimant,
       Custodian custodian,
       Porter porter,
-      ReceiptFinder receiptFinder,
+      ReceiptRouter receipts,
+      AwaitedReceipts awaited,
       Recall recall) {}
 
   private final Local local;
@@ -96,6 +98,8 @@ final class Reception {
       return;
     }
     if (wasAlone) custody.claimant.restart();
+    if (wasAlone && (station.lane.isBroadcast() || station.lane.isStream()))
+      custody.awaited.restart();
     exchanges.heard(from);
     if (station.lane.isBroadcast() && station.isResponsible())
       gatherer.reconciler.compareOnce(from);
@@ -135,7 +139,8 @@ final class Reception {
   }
 
   private void take(Item item, Neighbour from, Station station) {
-    if (item instanceof Item.Cargo cargo) custody.porter.heard(cargo, from);
+    if (item instanceof Item.ServerReceipt receipt) custody.receipts.heard(receipt.ids(), from);
+    else if (item instanceof Item.Cargo cargo) custody.porter.heard(cargo, from);
     if (isLeftToOthers(item, from, station)) {
       gatherer.reconciler.noteGaps(item, from);
       return;
@@ -215,7 +220,8 @@ final class Reception {
   }
 
   private void answer(Item.Addressed item, Neighbour from, Station station) {
-    if (item.to() == null && !station.isResponsible()) return;
+    boolean isForServers = local.isServer && item instanceof Item.Awaited;
+    if (item.to() == null && !station.isResponsible() && !isForServers) return;
     if (item instanceof Item.Want want) {
       station.answer(want, from);
     } else if (item instanceof Item.Pulling pulling) {
@@ -225,8 +231,7 @@ final class Reception {
     } else if (item instanceof Item.WhoIs question) {
       station.server.take(question);
     } else if (item instanceof Item.Awaited question) {
-      custody.receiptFinder.heard(question, from);
-
+      custody.receipts.heard(question, from);
     } else if (item instanceof Item.Claim claim) {
       custody.custodian.pressed(claim.hint(), from);
       gatherer.heardOf(claim.hint(), from, false, 0);

@@ -5,11 +5,13 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.Notary;
+import harbor.room.graph.Placed;
+import harbor.sync.custody.AwaitedReceipts;
 import harbor.sync.custody.Claimant;
 import harbor.sync.custody.Custodian;
 import harbor.sync.custody.Porter;
 import harbor.sync.custody.Recall;
-import harbor.sync.custody.ReceiptFinder;
+import harbor.sync.custody.ReceiptRouter;
 import harbor.sync.custody.Receipted;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
@@ -47,7 +49,8 @@ public final class Sync {
   private final Custodian custodian;
   private final Appetites appetites;
   private final Porter porter;
-  private final ReceiptFinder receiptFinder;
+  private final AwaitedReceipts awaited;
+  private final ReceiptRouter receipts;
   private final Claimant claimant;
   private final Recall recall;
   private final Pull pull;
@@ -67,16 +70,23 @@ public final class Sync {
     gatherer = new Gatherer(local, notary, this::stationOf, appetites, air, bearings);
     pull = gatherer.pull;
     gatherer.reconciler.homeLag().relyOn(pull);
-    porter = new Porter(local, gatherer.fetcher, appetites, air, ports::ways, pull::isBehind);
-    receiptFinder = new ReceiptFinder(local, appetites::isPartial, ports::ways);
-    custodian = new Custodian(local, gatherer.fetcher, appetites, air);
+    awaited =
+        new AwaitedReceipts(
+            local,
+            ports::ways,
+            () ->
+                local.held.hasHeardOfDelivery() || (appetites.isPartial() && air.reachesNetwork()));
+    receipts = new ReceiptRouter(local, awaited);
+    porter =
+        new Porter(local, gatherer.fetcher, appetites, air, receipts, ports::ways, pull::isBehind);
+    custodian = new Custodian(local, gatherer.fetcher, appetites, air, awaited);
     claimant = new Claimant(local, this::custodians);
     recall = new Recall(local, this::lanes, ports.links());
 
     gatherer.isLeftToNetwork = this::isLeftToNetwork;
     census = new Census(local.timers, this::lanes);
     outlook = new Outlook(local, this::lanes);
-    var custody = new Reception.Custody(claimant, custodian, porter, receiptFinder, recall);
+    var custody = new Reception.Custody(claimant, custodian, porter, receipts, awaited, recall);
     reception =
         new Reception(
             local, gatherer, appetites, air, bearings, custody, exchanges, census, outlook);
@@ -186,10 +196,17 @@ public final class Sync {
     return gatherer.intake.size();
   }
 
+  /** What neighbours have said that they hold. */
   public List<Receipted> takeReceipts() {
-    List<Receipted> receipts = claimant.takeReceipts();
-    if (exchanges.badgeCheck != null && !receipts.isEmpty()) exchanges.badgeCheck.noteContact();
-    return receipts;
+    List<Receipted> sealed = claimant.takeReceipts();
+    if (exchanges.badgeCheck != null && !sealed.isEmpty()) exchanges.badgeCheck.noteContact();
+    for (Receipted each : sealed) if (each.byHome()) awaited.confirm(each.id(), true);
+    return sealed;
+  }
+
+  /** What servers are proved to hold, of the events that awaited that. */
+  public List<Receipted> takeServerReceipts() {
+    return awaited.takeReceipts();
   }
 
   /** These events are new, and durable. */
@@ -208,7 +225,6 @@ public final class Sync {
       else local.held.add(arrival.event(), !arrival.bulk());
       local.rooms.add(arrival.event());
       gatherer.fetcher.got(arrival.event().id().hint());
-      receiptFinder.stored(arrival.event());
       if (arrival.event() instanceof Enrolment enrolment)
         gatherer.intake.enrolled(enrolment.device());
     }
@@ -217,6 +233,7 @@ public final class Sync {
       if (!arrival.bulk()) appetites.noteTalk();
       boolean wasPulled = pull.wasPulled(arrival.event());
       if (!wasPulled) porter.stored(arrival);
+      receipts.stored(arrival, wasPulled);
       if (!wasPulled && arrival.bulk() && !wants(arrival.event())) appetites.noteTaken();
       // The mesh learns this node's rooms from its user's own acts.
       boolean isOwnAct =
@@ -258,8 +275,9 @@ public final class Sync {
   }
 
   /** All that this event needs is now durable too. */
-  public void placed(EventId id) {
-    custodian.placed(id);
+  public void placed(Placed placed) {
+    custodian.placed(placed.id());
+    receipts.placed(placed);
   }
 
   /** The event could not be checked, for want of its device's enrolment. */
@@ -320,9 +338,13 @@ public final class Sync {
     claimant.add(id);
   }
 
-  /** Whether an own event has yet to be named by a receipt of the home server. */
-  public void setAwaitsHome(EventId id, boolean awaits) {
-    receiptFinder.setAwaited(id.hint(), awaits);
+  /**
+   * Seeks a home server's receipt for an event, until {@link #takeServerReceipts} has given it.
+   *
+   * @param isOverdue none is on its way
+   */
+  public void awaitHomeReceipt(EventId id, boolean isOverdue) {
+    awaited.add(id, true, isOverdue);
   }
 
   public void hasLeft(EventId id) {

@@ -10,6 +10,7 @@ import harbor.sync.frame.Piece;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
 import harbor.sync.frame.Root;
+import harbor.sync.frame.SignedIds;
 import harbor.sync.link.Demand;
 import harbor.sync.sketch.PowerSums;
 import java.util.ArrayList;
@@ -99,7 +100,12 @@ public final class RandomItems {
     List<Integer> hints = new ArrayList<>(some(Item.Manifest.SUMS_MAX - 1, this::hint));
     hints.add(hint());
     if (flag()) return new Item.Manifest(to(), flag(), flag(), range(), hints);
-    if (flag()) return new Item.Awaited(to(), hints);
+    if (random.nextInt(4) == 0)
+      return new Item.ServerReceipt(
+          new SignedIds(
+              flag() ? Samples.HOME : Samples.BEN,
+              some(SignedIds.COUNT_MAX, () -> events.get(random.nextInt(events.size())).id())));
+    if (flag()) return new Item.Awaited(to(), flag(), hints);
     return flag() ? new Item.Offer(to(), flag(), hints) : new Item.Delivered(hints);
   }
 

@@ -9,6 +9,7 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.link.Link;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 
@@ -45,6 +46,10 @@ public final class Rig {
   public void hear(Tap tap, Device sender, Item... items) {
     Frame frame = new Frame(Frame.tagOf(sender.venue()), sender.id(), false, List.of(items));
     sync.heard(tap, PEER, frame.encode());
+  }
+
+  public void place(Event event) {
+    sync.placed(Objects.requireNonNull(shelf.placed(event.id())));
   }
 
   public void pass(long millis) {

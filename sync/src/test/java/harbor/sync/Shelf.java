@@ -164,7 +164,7 @@ public final class Shelf implements Holdings {
 
   @Override
   public List<Enrolment> enrolments(DeviceId device) {
-    return Stream.of(Samples.ANA, Samples.BEN, Samples.CY, Samples.HOME)
+    return Stream.of(Samples.ANA, Samples.BEN, Samples.CY, Samples.HOME, Samples.GATEWAY)
         .filter(each -> each.id().equals(device))
         .map(Device::enrolment)
         .toList();

@@ -98,10 +98,6 @@ final class Exposition {
 
   private void addBacklog(Reading reading) {
     gauge("catching_up", "1 while the history may have holes.", reading.status().catchingUp());
-    gauge(
-        "receipts_spent",
-        "1 if the home server may sign no more receipts.",
-        reading.receiptsSpent());
     gauge("time_confirmed", "1 if other nodes have borne out its time.", reading.timeConfirmed());
     gauge("needs_upgrade", "1 if the venue follows later rules.", reading.status().needsUpgrade());
     gauge("events_held", "Events in the store.", reading.status().eventsHeld());

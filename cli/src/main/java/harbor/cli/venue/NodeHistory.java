@@ -1,5 +1,6 @@
 package harbor.cli.venue;
 
+import harbor.node.HeldAtHome;
 import harbor.node.Replica;
 import harbor.node.folder.DataFolder;
 import harbor.node.folder.Scratch;
@@ -9,7 +10,6 @@ import harbor.node.postgres.Postgres;
 import harbor.node.store.Sqlite;
 import harbor.node.store.Store;
 import harbor.room.History;
-import harbor.room.event.Body;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
@@ -19,7 +19,6 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
 import harbor.room.graph.Pages;
 import harbor.room.graph.Placed;
-import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import java.io.Closeable;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /**
  * What a node held a moment ago. It is read from a copy or a snapshot, so the node may go on
@@ -97,14 +97,14 @@ public final class NodeHistory implements Closeable {
    */
   List<Event> needsNotAtHome(List<EventId> tips) {
     History history = history();
-    Set<Long> atHome = namedByHomeReceipts(history);
+    Predicate<Event> atHome = HeldAtHome.in(store, history);
     Set<Event> enrolments = new LinkedHashSet<>();
     List<Event> events = new ArrayList<>();
     Set<EventId> met = new HashSet<>(tips);
     for (Deque<EventId> open = new ArrayDeque<>(tips); !open.isEmpty(); ) {
       EventId id = open.remove();
-      Event event = atHome.contains(id.high()) ? null : store.events().held(id);
-      if (event == null) continue;
+      Event event = store.events().held(id);
+      if (event == null || atHome.test(event)) continue;
       events.add(event);
       if (event instanceof RoomEvent signed) enrolments.addAll(history.enrolments(signed.device()));
       for (EventId need : event.needs()) if (met.add(need)) open.add(need);
@@ -115,19 +115,6 @@ public final class NodeHistory implements Closeable {
     }
     events.addAll(0, enrolments);
     return events;
-  }
-
-  private Set<Long> namedByHomeReceipts(History history) {
-    Set<Long> prefixes = new HashSet<>();
-    for (UserId user : history.users()) {
-      if (enrolmentsOf(user).stream().noneMatch(each -> each.badge().role() == Role.HOME)) continue;
-      for (Placed each : Pages.ofSender(store.events(), EventId.VENUE, user)) {
-        if (each.event() instanceof RoomEvent signed
-            && signed.body() instanceof Body.HomeReceipt receipt
-            && !history.isRevoked(signed.device())) prefixes.addAll(receipt.prefixes());
-      }
-    }
-    return prefixes;
   }
 
   /** Only those of this venue, so another venue's history has none. */

@@ -7,6 +7,7 @@ import harbor.lab.scenario.NodeSpec;
 import harbor.lab.scenario.RoomSpec;
 import harbor.lab.scenario.Scenario;
 import harbor.lab.scenario.Step;
+import harbor.node.HeldAtHome;
 import harbor.node.store.Store;
 import harbor.room.Action;
 import harbor.room.Admission;
@@ -77,6 +78,7 @@ public final class Setup {
     eventsBefore.put(Double.NEGATIVE_INFINITY, 0);
     steps.forEach(this::perform);
     eventsBefore.put(0.0, events.size());
+    HeldAtHome.noteAllOf(store);
     store.commit();
   }
 

@@ -14,6 +14,7 @@ import harbor.room.wire.Malformed;
 import harbor.sync.frame.Fragments;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
+import harbor.sync.frame.SignedIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -70,6 +71,11 @@ final class NodeAudit implements Audit {
             .noneMatch(each -> keeps(events, each.id()))) {
           breach("gives a receipt for an event that is not synced, with all it needs");
         }
+      } else if (item instanceof Item.ServerReceipt receipt) {
+        if (device != null
+            && receipt.ids().signer().equals(device.id())
+            && !keepsAll(receipt.ids()))
+          breach("signs a receipt for an event that is not synced, with all it needs");
       } else if (item instanceof Item.Have have && lacksAny(durable(), have.hints())) {
         breach("offers an event that is not synced");
       }
@@ -155,6 +161,14 @@ final class NodeAudit implements Audit {
                     || isSanction(each))
         .filter(each -> durable().placed(each.id()) == null)
         .count();
+  }
+
+  private boolean keepsAll(SignedIds ids) {
+    return ids.hints().stream()
+        .allMatch(
+            hint ->
+                durable().placedWithHint(hint).stream()
+                    .anyMatch(each -> ids.names(each.id()) && keeps(durable(), each.id())));
   }
 
   private EventStore durable() {

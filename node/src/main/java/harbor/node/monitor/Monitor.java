@@ -176,7 +176,6 @@ public final class Monitor {
             clients.get(),
             attendance.count(),
             replica.isTimeConfirmed(),
-            replica.hasSpentItsReceipts(),
             outdatedNear(replica));
     trail.add(reading);
     Function<Reading, String> words = report;

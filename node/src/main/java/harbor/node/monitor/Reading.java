@@ -18,7 +18,6 @@ import java.util.Map;
  * @param messagesSinceCut anyone's, stored here since the node was last online, or else its start
  * @param unknownItems items of frames that were skipped, being of a later version
  * @param people none on a phone
- * @param receiptsSpent this is the home server, and its badge may sign no more receipts
  * @param outdated the names of the nodes that were lately refused, being of an old release
  * @param readerFaults failures of listeners and the like, which the node has survived
  */
@@ -38,7 +37,6 @@ public record Reading(
     Clients clients,
     People people,
     boolean timeConfirmed,
-    boolean receiptsSpent,
     List<String> outdated) {
 
   /** Of frames alone: what the link wraps them in, and its own greetings, are not counted. */

@@ -110,6 +110,16 @@ final class IndexedTable<R> {
     return null;
   }
 
+  /** The first positions after this one that are not vacant. */
+  int[] filledAfter(int position, int limit) {
+    int[] found = new int[Math.min(limit, length - position)];
+    int count = 0;
+    for (int at = vacant.nextClearBit(position + 1);
+        at <= length && count < found.length;
+        at = vacant.nextClearBit(at + 1)) found[count++] = at;
+    return Arrays.copyOf(found, count);
+  }
+
   /** The position after the last. */
   int end() {
     return length + 1;

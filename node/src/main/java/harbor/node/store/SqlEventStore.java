@@ -249,6 +249,12 @@ final class SqlEventStore implements EventStore {
   }
 
   @Override
+  public List<Placed> placedAfter(long number, int limit) {
+    int last = index().arrivals.lastUpTo(number).position();
+    return log.get().at(log.get().table().filledAfter(last, limit));
+  }
+
+  @Override
   public List<EventId> arrivedAfter(EventId room, long number, int limit) {
     List<EventId> ids = new ArrayList<>();
     log.get().forEachAt(index().arrivedAfter(room, number, limit), each -> ids.add(each.id()));

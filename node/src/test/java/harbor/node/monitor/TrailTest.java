@@ -44,7 +44,6 @@ class TrailTest {
         new Reading.Clients(0, 0, 0, Map.of()),
         new Reading.People(0, 0),
         true,
-        false,
         List.of());
   }
 }

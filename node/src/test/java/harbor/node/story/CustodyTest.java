@@ -6,7 +6,6 @@ import static harbor.node.store.Delivery.REACHED_HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.Listener;
-import harbor.node.Request;
 import harbor.node.Upload;
 import harbor.node.store.Delivery;
 import harbor.node.store.MemoryStore;
@@ -95,23 +94,6 @@ class CustodyTest {
     ana.restart();
 
     assertThat(ana.deliveryOf(later)).isEqualTo(ONLY_ON_THIS_DEVICE);
-  }
-
-  @Test
-  void aHomeServerSaysSoWhenItsReceiptsAreSpentAndKeepsAReserve() {
-    Peer home = venue.home();
-    venue.internet.connect(ana);
-    home.act(new Action.Join());
-    while (!home.replica().hasSpentItsReceipts()) home.post("x".repeat(7_000));
-    long left = home.replica().history().honestShareLeft(home.device.user());
-
-    Event note = ana.post("Acknowledged by no event");
-    venue.within(600_000, () -> ana.deliveryOf(note) == REACHED_HOME);
-    venue.pass(120_000);
-
-    assertThat(home.replica().history().honestShareLeft(home.device.user()))
-        .isEqualTo(left)
-        .isGreaterThan(10_000_000);
   }
 
   private Event leavesAFullNode() {
@@ -247,18 +229,6 @@ class CustodyTest {
     ben.disk.setFull(false);
     venue.within(120_000, () -> ana.deliveryOf(note) == LEFT_THIS_DEVICE);
     assertThat(ben.timeline()).containsExactly(note);
-  }
-
-  @Test
-  void onlyTheHomeServersAcknowledgementCounts() {
-    Event note = ana.post("Did it arrive?");
-    Action claim = new Action.Acknowledge(List.of(note.id()));
-    Reply forged = new Reply();
-    ben.tell(
-        replica -> replica.submit(new Request(ben.device, EventId.VENUE, claim, null), forged));
-    venue.meet(ana, ben);
-    assertThat(ana.holds(forged.event())).isTrue();
-    assertThat(ana.deliveryOf(note)).isEqualTo(LEFT_THIS_DEVICE);
   }
 
   @Test

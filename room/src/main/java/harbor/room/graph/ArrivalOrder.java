@@ -29,4 +29,7 @@ public interface ArrivalOrder {
 
   /** The first {@code limit} events of a room whose numbers are greater, in order of arrival. */
   List<EventId> arrivedAfter(EventId room, long number, int limit);
+
+  /** As {@link #arrivedAfter}, in all rooms. */
+  List<Placed> placedAfter(long number, int limit);
 }

@@ -65,6 +65,14 @@ final class MemoryArrivals {
     return ids.subList(0, Math.min(limit, ids.size()));
   }
 
+  List<Placed> after(long number, int limit) {
+    int first = size();
+    for (long at = latest; first > 0 && at > number; ) at -= ArrivalOrder.step(get(--first).id());
+    List<Placed> found = new ArrayList<>();
+    for (int i = first; i < size() && found.size() < limit; i++) found.add(get(i));
+    return found;
+  }
+
   private int size() {
     return frozen.size() + recent.size();
   }

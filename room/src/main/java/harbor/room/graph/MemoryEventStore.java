@@ -358,6 +358,11 @@ public final class MemoryEventStore implements EventStore {
   }
 
   @Override
+  public List<Placed> placedAfter(long number, int limit) {
+    return arrivals.after(number, limit);
+  }
+
+  @Override
   public List<EventId> arrivedAfter(EventId room, long number, int limit) {
     return arrivals.after(room, number, limit);
   }

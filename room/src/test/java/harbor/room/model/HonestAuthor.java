@@ -210,7 +210,7 @@ final class HonestAuthor {
               victim(),
               dice.percent(70) ? Reason.LOST : dice.pick(List.of(Reason.STOLEN, Reason.ERASED)));
       case RULES -> new Action.AnnounceRules(3);
-      case HOME_RECEIPT -> new Action.Acknowledge(List.of(recent(room)));
+      case HOME_RECEIPT -> null; // No action writes one, so they are left to the hostile author.
       case ENROLMENT, REVOCATION, OPAQUE ->
           throw new IllegalArgumentException(kind + " is no action");
     };

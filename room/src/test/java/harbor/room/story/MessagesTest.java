@@ -86,7 +86,6 @@ class MessagesTest extends Story {
   void eachActionHasItsRoom() {
     EventId venue = EventId.VENUE;
     assertRefused(Verdict.WRONG_ROOM, () -> hall.act(ben, new Action.Rename("Benjamin")));
-    assertRefused(Verdict.WRONG_ROOM, () -> hall.act(ben, new Action.Acknowledge(List.of())));
     assertRefused(
         Verdict.WRONG_ROOM, () -> hall.act(ben, new Action.Create(JoinRule.PUBLIC, levels)));
     assertRefused(Verdict.WRONG_ROOM, () -> hall.actIn(venue, ben, new Action.Post("hi", null)));

@@ -112,15 +112,6 @@ class VenueTest extends Story {
   }
 
   @Test
-  void aReceiptNamesEachEventOnce() throws Refused {
-    EventId id = hall.roomId;
-
-    RoomEvent receipt = hall.actIn(EventId.VENUE, ana, new Action.Acknowledge(List.of(id, id)));
-
-    assertThat(receipt.body()).isEqualTo(new Body.HomeReceipt(List.of(id.high())));
-  }
-
-  @Test
   void twoLikeCreationsInOneMillisecondGiveTwoRooms() throws Refused {
     Action create = new Action.Create(JoinRule.PUBLIC, levels);
 

@@ -23,6 +23,7 @@ import java.util.Set;
 /** Gives receipts: only for an event that is durable here together with all that it needs. */
 public final class Custodian {
   private static final int PENDING_MAX = 1_024;
+  private static final int AWAITED_MAX = 1_024;
   private static final int STEPS_MAX = 64;
   private static final int CROWD_FROM = 16;
 
@@ -37,12 +38,19 @@ public final class Custodian {
   /** What is being fetched so that a claim can be answered, and from whom. */
   private final Map<Integer, Neighbour> sought = new Latest<>(PENDING_MAX);
 
+  private final AwaitedReceipts awaited;
   private final Fetcher fetcher;
   private final Appetites appetites;
   private final Appetites.Air air;
   private final Map<Integer, Long> pressedAt = new Latest<>(64);
 
-  public Custodian(Local local, Fetcher fetcher, Appetites appetites, Appetites.Air air) {
+  public Custodian(
+      Local local,
+      Fetcher fetcher,
+      Appetites appetites,
+      Appetites.Air air,
+      AwaitedReceipts awaited) {
+    this.awaited = awaited;
     this.fetcher = fetcher;
     this.appetites = appetites;
     this.air = air;
@@ -106,6 +114,7 @@ public final class Custodian {
   private void answer(Neighbour claimant, EventId id) {
     pending.remove(id.hint());
     if (!local.canStore()) return;
+    if (!local.isServer && awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
     if (local.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
     for (Enrolment enrolment : local.trustedEnrolments(claimant.device)) {
       Item receipt = new Item.Receipt(id.hint(), seals.issue(enrolment, id));

@@ -68,6 +68,7 @@ public final class Porter {
   private final Fetcher fetcher;
   private final Appetites appetites;
   private final Appetites.Air air;
+  private final ReceiptRouter receipts;
   private final Supplier<List<Way>> ways;
   private final BooleanSupplier isPulling;
   private final Map<Lane, Said> said = new HashMap<>();
@@ -81,6 +82,7 @@ public final class Porter {
       Fetcher fetcher,
       Appetites appetites,
       Appetites.Air air,
+      ReceiptRouter receipts,
       Supplier<List<Way>> ways,
       BooleanSupplier isPulling) {
     this.isPulling = isPulling;
@@ -88,6 +90,7 @@ public final class Porter {
     this.fetcher = fetcher;
     this.appetites = appetites;
     this.air = air;
+    this.receipts = receipts;
     this.ways = ways;
     this.round = local.timers.alarm(this::runRound);
     this.reply = local.timers.alarm(this::sendReply);
@@ -213,8 +216,10 @@ public final class Porter {
         isDelivered &= local.isServer || local.held.raise(event, Stage.CARGO) == Stage.DELIVERED;
       if (isDelivered) delivered.add(hint);
     }
-    if (!delivered.isEmpty() && isForThisNode(offer.to(), from))
-      send(new Item.Delivered(delivered), from.lane);
+    if (delivered.isEmpty() || !isForThisNode(offer.to(), from)) return;
+    // Their authors and custodians may be cut off still, and the carrier may go back there.
+    if (offer.cutOff()) receipts.answer(delivered, false, from);
+    send(new Item.Delivered(delivered), from.lane);
   }
 
   /** With a server in reach, cargo takes one path. Without, everyone wants a copy. */

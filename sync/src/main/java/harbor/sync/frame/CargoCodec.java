@@ -13,15 +13,17 @@ final class CargoCodec {
   private static final int OFFER = 21;
   private static final int DELIVERED = 22;
   private static final int AWAITED = 19;
+  private static final int SERVER_RECEIPT = 23;
 
   private static final int NAMES_DEVICE = 0x80;
   private static final int CUT_OFF = 1;
   private static final int REPLY = 2;
+  private static final int NEEDS_HOME = 4;
 
   private CargoCodec() {}
 
   static boolean knows(int kind) {
-    return kind >= AWAITED && kind <= DELIVERED;
+    return kind >= AWAITED && kind <= SERVER_RECEIPT;
   }
 
   static Item unwrap(Item.Extension extension) {
@@ -32,6 +34,8 @@ final class CargoCodec {
   }
 
   static Item.Extension wrap(Item.Cargo item) {
+    if (item instanceof Item.ServerReceipt receipt)
+      return new Item.Extension(SERVER_RECEIPT, receipt.ids().toBytes());
     WireWriter out = new WireWriter();
     if (item instanceof Item.Manifest manifest) {
       head(manifest.to(), (manifest.cutOff() ? CUT_OFF : 0) | (manifest.reply() ? REPLY : 0), out);
@@ -45,7 +49,7 @@ final class CargoCodec {
       return new Item.Extension(OFFER, out.toBytes());
     }
     if (item instanceof Item.Awaited awaited) {
-      head(awaited.to(), 0, out);
+      head(awaited.to(), awaited.needsHome() ? NEEDS_HOME : 0, out);
       Fields.hints(awaited.hints(), out);
       return new Item.Extension(AWAITED, out.toBytes());
     }
@@ -55,11 +59,13 @@ final class CargoCodec {
 
   private static Item read(int kind, WireReader in) {
     if (kind == DELIVERED) return new Item.Delivered(Fields.hints(in));
+    if (kind == SERVER_RECEIPT) return new Item.ServerReceipt(new SignedIds(in));
     int flags = in.u8();
-    int known = NAMES_DEVICE | (kind == AWAITED ? 0 : CUT_OFF) | (kind == MANIFEST ? REPLY : 0);
+    int known =
+        NAMES_DEVICE | (kind == AWAITED ? NEEDS_HOME : CUT_OFF) | (kind == MANIFEST ? REPLY : 0);
     Malformed.unless((flags & ~known) == 0, Flaw.BAD_SHAPE);
     DeviceId to = (flags & NAMES_DEVICE) != 0 ? DeviceId.read(in) : null;
-    if (kind == AWAITED) return new Item.Awaited(to, Fields.hints(in));
+    if (kind == AWAITED) return new Item.Awaited(to, (flags & NEEDS_HOME) != 0, Fields.hints(in));
     boolean cutOff = (flags & CUT_OFF) != 0;
     return kind == OFFER
         ? new Item.Offer(to, cutOff, Fields.hints(in))

@@ -265,14 +265,22 @@ public sealed interface Item {
     }
   }
 
-  /** Name me the home server's receipts for these events. */
-  record Awaited(@Nullable DeviceId to, List<Integer> hints) implements Cargo, Addressed {
+  /** The signer, a gateway or a home server, has these on disk with all that they need. */
+  record ServerReceipt(SignedIds ids) implements Cargo {}
+
+  /**
+   * Get me a server's receipts for these events.
+   *
+   * @param needsHome a gateway's will not do
+   */
+  record Awaited(@Nullable DeviceId to, boolean needsHome, List<Integer> hints)
+      implements Cargo, Addressed {
     public Awaited {
       Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);
     }
   }
 
-  /** A server has these. */
+  /** A server has these, as far as I know. Unlike a receipt, this relieves nobody of custody. */
   record Delivered(List<Integer> hints) implements Cargo {
     public Delivered {
       Malformed.unless(hints.size() <= Offer.HINTS_MAX, Flaw.TOO_MANY);

@@ -334,6 +334,10 @@ public final class HeldSet extends RoomHints {
     return Math.min(i, end) - indexOf(range);
   }
 
+  public boolean hasHeardOfDelivery() {
+    return deliveryAt != Timers.LONG_AGO;
+  }
+
   /** How long ago this node last learnt that an event had reached a server. */
   public long millisSinceDelivery() {
     return timers.since(deliveryAt);

@@ -61,9 +61,13 @@ public final class Neighbour {
 
   /** Asks for its enrolment, without which no seal between the two can be made or checked. */
   public void askWhoItIs() {
+    askWhoIs(device);
+  }
+
+  public void askWhoIs(DeviceId other) {
     if (timers.since(questionedAt) < lane.roundTripMillis()) return;
     questionedAt = timers.now();
-    lane.send(Priority.CONTROL, new Item.WhoIs(address(), List.of(device)));
+    lane.send(Priority.CONTROL, new Item.WhoIs(address(), List.of(other)));
   }
 
   /** News came in this name. If it was signed in it too, the name is not made up. */

@@ -13,7 +13,6 @@ import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -37,7 +36,6 @@ final class Overflow {
   private static final int FRAMES_AHEAD_OF_PARCELS_MAX = 5;
 
   private static final int ROOMS_MAX = 16;
-  private static final int PUT_OFF_MAX = 64;
   private static final long LULL_MILLIS = 1_000;
   private static final long PRELUDE_MILLIS = 5_000;
   private static final double URGENT_PER_SECOND_MAX = 1;
@@ -48,9 +46,7 @@ final class Overflow {
   private final Local local;
   private final Map<Integer, Fading> talk = new Latest<>(ROOMS_MAX);
   private final Fading quietTalk;
-  private final List<Arrival> putOff = new ArrayList<>(0);
   private final ArrayDeque<Live> prelude = new ArrayDeque<>(0);
-  private long putOffSince;
   private long overflowedAt = Timers.LONG_AGO;
 
   Overflow(Lane lane, Local local) {
@@ -99,24 +95,6 @@ final class Overflow {
     List<Arrival> all = prelude.stream().map(Live::arrival).collect(Collectors.toList());
     prelude.clear();
     return all;
-  }
-
-  /** The home server's receipts wait for a heavy rush to ebb. Returns whether this one does. */
-  boolean putsOff(Arrival arrival) {
-    if (arrival.event().kind() != Kind.HOME_RECEIPT
-        || !arrival.cameQuickly()
-        || !lane.rush.isHeavy()
-        || putOff.size() == PUT_OFF_MAX) return false;
-    if (putOff.isEmpty()) putOffSince = local.timers.now();
-    return putOff.add(arrival);
-  }
-
-  /** What has been put off for long enough. */
-  List<Arrival> takeDue() {
-    if (lane.rush.isHeavy() && local.timers.since(putOffSince) < Rush.WAKE_MILLIS) return List.of();
-    List<Arrival> due = List.copyOf(putOff);
-    putOff.clear();
-    return due;
   }
 
   boolean wasWithin(long millis) {

@@ -82,7 +82,7 @@ class ReceiptsTest {
     assertThat(link.sent(Item.Receipt.class)).isEmpty();
 
     ben.shelf.unplaced.clear();
-    ben.sync.placed(note.id());
+    ben.place(note);
     ben.pass(5_000);
     assertThat(link.sent(Item.Receipt.class)).containsExactly(receipt(BEN, ANA, note));
   }

@@ -36,7 +36,6 @@ final class Diagnosis {
     if (now.status().role() == Role.HOME) diagnosis.checkGateways();
     else diagnosis.checkReach();
     diagnosis.checkVersions();
-    diagnosis.checkReceipts();
     diagnosis.checkTime();
     diagnosis.checkBacklog();
     diagnosis.checkWaits();
@@ -105,14 +104,6 @@ final class Diagnosis {
           "“" + name + "” runs Harbor 97b06091 or older, and is refused.",
           "Install this release there. It keeps its messages, and sends them once it is upgraded.");
     }
-  }
-
-  private void checkReceipts() {
-    if (!now.receiptsSpent()) return;
-    fault(
-        "The home server has signed all the receipts that its badge may.",
-        "Messages still arrive, but most are no longer marked as being here. Issue another home"
-            + " badge, and start this server with it in a new data folder.");
   }
 
   /** Every node doubts its time for a moment after a start, so it takes two readings to tell. */

@@ -20,7 +20,6 @@ class DiagnosisTest {
   private boolean online = true;
   private int nearby = 3;
   private boolean timeConfirmed = true;
-  private boolean receiptsSpent;
   private boolean needsUpgrade;
   private List<String> outdated = List.of();
   private int missing;
@@ -112,12 +111,6 @@ class DiagnosisTest {
   }
 
   @Test
-  void spentReceiptsAreAFault() {
-    receiptsSpent = true;
-    assertThat(findings()).singleElement().asString().contains("all the receipts");
-  }
-
-  @Test
   void anEventThatIsOnlyHereCountsOnceItHasStayed() {
     onlyHere = 1;
     assertThat(findings()).isEmpty();
@@ -165,7 +158,6 @@ class DiagnosisTest {
         new Reading.Clients(0, connections, 100, Map.of()),
         new Reading.People(0, 0),
         timeConfirmed,
-        receiptsSpent,
         outdated);
   }
 }
