@@ -37,3 +37,17 @@ Left to try: have such a hub learn sooner that its leaves do not hear each other
 
 **Review.** The three tests had been cut down to 7, 3 and 8 seeds, and run on their 39, 27 and 28 again. The doorway and `smear` passed on all. The long catch-up failed on six seeds of 28, its usual one among them, which led to [Y72](bug-y72-end-of-a-catch-up-is-late.md) and [Y73](bug-y73-small-crowd-misses-the-last-names.md). Two more tests had passed by their seed: see [Y71](bug-y71-second-gateway-repeats-the-hub.md) and [Y75](bug-y75-free-air-of-one-peer-hides-a-queue.md).
 The gate `changeover` is marginal too. Of three builds on its usual seed, one missed: the p90 across Bluetooth and the internet was 17.8 s, against 12 s. That was not traced.
+
+**Two more causes.** After the pull had redrawn the seeds, 32 took 15.3 s, and after the next redraw 33 did. Every such seed began with one hub, in the doorway.
+
+- A room's hub gave way to a rival whose beacon showed that it stood in a doorway. It now stays, as a settled hub always did.
+- A leaf that hears only half of the authors decodes no mix. So no miss was counted, and it waited for 20 events before it asked. In a crowd of up to 45 it now asks once it lacks three rows.
+
+| Seeds 101 to 200, p90 of each in seconds | Median | Ninth of ten | Over 6.5 | Worst | Airtime |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.9 | 4.0 | 4 | 14.5 | 10.21 |
+| Leaves ask sooner | 2.5 | 4.0 | 2 | 12.8 | 10.22 |
+| And hubs stay | 2.2 | 3.2 | 1 | 12.8 | 10.14 |
+
+Seed 33 is then late with three pairs in 4,800. **Seeds 41 and 111 still miss.** There the phone in the doorway stands in the very first election, and wins because it has heard the most neighbours. Its rivals resign within a second, before its beacon can name them.
+Having starved leaves elect a hub gave 12.4 and 11.8 s, since that hub at once gives notice in favour of the doorway's. It was left out. Left to try: a new hub names its rivals, and they wait a round trip for that. Every large hall begins as a small crowd, so that needs measuring there.

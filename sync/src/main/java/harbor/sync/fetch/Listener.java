@@ -37,6 +37,11 @@ public final class Listener {
   /** Beyond this, the promised nine in ten are in time only if most gaps close quickly. */
   private static final double MISS_SHARE_MAX = 0.2;
 
+  /** The usual mixes do not make up for so many rows soon. */
+  private static final int HOPELESS_DEFICIT = 3;
+
+  private static final int ROOMY_CROWD = 45;
+
   private final Lane lane;
   private final Local local;
   private final Assembler assembler;
@@ -122,10 +127,21 @@ public final class Listener {
         : lane.crowd.named(parent);
   }
 
+  /**
+   * A leaf that is out of some authors' range decodes nothing, so none of its misses is counted.
+   */
+  private boolean isStarving() {
+    Following first = streams.get(parent);
+    return first != null
+        && first.deficit() >= HOPELESS_DEFICIT
+        && lane.crowd.size() <= ROOMY_CROWD
+        && !lane.isHurried();
+  }
+
   /** Counted in signed events, which nobody can hold back or make up. */
   private long patienceMillis() {
     long least = lane.roundTripMillis() * 3L / 2;
-    if (lane.missShare() > MISS_SHARE_MAX || lane.isBriskCrowd()) return least;
+    if (lane.missShare() > MISS_SHARE_MAX || lane.isBriskCrowd() || isStarving()) return least;
     long most = lane.isHurried() ? HURRIED_PATIENCE_MAX_MILLIS : PATIENCE_MAX_MILLIS;
     return Math.max(
         least, (long) Math.min((double) most, 1_000 * PATIENCE_EVENTS / lane.traffic.perSecond()));

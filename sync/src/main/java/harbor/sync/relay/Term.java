@@ -138,7 +138,14 @@ final class Term {
                 && !hub.tookOfficeFor(hubs.ownLandmark())
                 && election.believes(hub)
                 && ranksAbove(hub);
-    return (!forLeaves || hubs.inReach().stream().anyMatch(wins))
+    // One in a doorway may walk on, and would leave the room with no hub.
+    Predicate<Speaker> stays =
+        hub ->
+            lane.isHurried()
+                || !election.keepsSpares()
+                || !election.leadsFurther(hub)
+                || isFeeder(hub);
+    return (!forLeaves || hubs.inReach().stream().anyMatch(wins.and(stays)))
         && !election.fillsGap(wins.or(hub -> predecessors.contains(hub) && election.believes(hub)));
   }
 
