@@ -41,7 +41,7 @@ The gate `changeover` is marginal too. Of three builds on its usual seed, one mi
 **Two more causes.** After the pull had redrawn the seeds, 32 took 15.3 s, and after the next redraw 33 did. Every such seed began with one hub, in the doorway.
 
 - A room's hub gave way to a rival whose beacon showed that it stood in a doorway. It now stays, as a settled hub always did.
-- A leaf that hears only half of the authors decodes no mix. So no miss was counted, and it waited for 20 events before it asked. In a crowd of up to 45 it now asks once it lacks three rows.
+- A leaf that hears only half of the authors decodes no mix. So no miss was counted, and it waited for 20 events before it asked. In a crowd of up to 45 it now asks once it lacks four rows. The table was measured with three, which a listener rightly waits out.
 
 | Seeds 101 to 200, p90 of each in seconds | Median | Ninth of ten | Over 6.5 | Worst | Airtime |
 | --- | --- | --- | --- | --- | --- |

@@ -4,6 +4,7 @@ import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
+import harbor.room.graph.Placed;
 import harbor.sync.fetch.Fetcher;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldSet;
@@ -111,10 +112,20 @@ public final class Custodian {
     if (claimant != null && local.holdings.holdsWithItsPast(id)) answer(claimant, id);
   }
 
+  /** However it came. Near a server, the earlier events of its chain are left to be asked for. */
+  private void carry(EventId id) {
+    if (awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
+    Placed placed = local.holdings.placed(id);
+    for (int left = air.reachesNetwork() ? 1 : STEPS_MAX; placed != null && left > 0; left--) {
+      if (!local.held.takeAsCargo(placed.event()) && !placed.id().equals(id)) return;
+      placed = placed.previous() == null ? null : local.holdings.placed(placed.previous());
+    }
+  }
+
   private void answer(Neighbour claimant, EventId id) {
     pending.remove(id.hint());
     if (!local.canStore()) return;
-    if (!local.isServer && awaited.size() < AWAITED_MAX) awaited.add(id, false, false);
+    if (!local.isServer) carry(id);
     if (local.holdings.enrolments(claimant.device).isEmpty()) claimant.askWhoItIs();
     for (Enrolment enrolment : local.trustedEnrolments(claimant.device)) {
       Item receipt = new Item.Receipt(id.hint(), seals.issue(enrolment, id));

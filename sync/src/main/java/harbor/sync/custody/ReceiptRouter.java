@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * cache or passes the question on, and a server signs anew for whatever it holds.
  */
 public final class ReceiptRouter {
-  private static final int SERVER_ROUTES_MAX = 65_536;
+  private static final int SERVER_ROUTES_MAX = 16_384;
   private static final int PHONE_ROUTES_MAX = 8_192;
   private static final int UNCHECKED_MAX = 32;
   private static final int QUEUED_FRAMES_MAX = 128;

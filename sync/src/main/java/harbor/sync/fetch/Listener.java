@@ -38,7 +38,7 @@ public final class Listener {
   private static final double MISS_SHARE_MAX = 0.2;
 
   /** The usual mixes do not make up for so many rows soon. */
-  private static final int HOPELESS_DEFICIT = 3;
+  private static final int HOPELESS_DEFICIT = 4;
 
   private static final int ROOMY_CROWD = 45;
 

@@ -273,6 +273,11 @@ public final class HeldSet extends RoomHints {
     return Stage.DELIVERED;
   }
 
+  /** Returns whether it had been neither cargo nor delivered. */
+  public boolean takeAsCargo(Event event) {
+    return raise(event, Stage.HELD) == Stage.HELD && raise(event, Stage.CARGO) == Stage.CARGO;
+  }
+
   /** Takes every event from this clock on for cargo, unless it is known to be delivered. */
   public void carryFrom(long clock) {
     if (clock > Event.CLOCK_MAX) return;

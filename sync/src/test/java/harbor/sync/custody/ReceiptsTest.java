@@ -88,6 +88,19 @@ class ReceiptsTest {
   }
 
   @Test
+  void anEventThatWasHeldBeforeItsClaimCameIsCarriedToo() {
+    Event message = Samples.message(1_000, "Pulled a moment before it was pushed");
+    Rig ben = new Rig(BEN, List.of(message));
+    Tap link = linkOf(ben);
+
+    ben.hear(link, ANA, new Item.Slice(null, message.bytes(), false, true, 0));
+    ben.pass(5_000);
+
+    assertThat(link.sent(Item.Receipt.class)).hasSize(1);
+    assertThat(ben.sync.oldestCargoClock()).isEqualTo(message.clock());
+  }
+
+  @Test
   void aHolderOfTwoEventsWithOneHintAnswersForBoth() {
     List<Event> twins = Samples.twins(1);
     assertThat(claimAt(new Rig(BEN, twins), twins.get(1)).sent(Item.Receipt.class))
