@@ -64,10 +64,12 @@ public final class AwaitedReceipts {
 
   private final List<Receipted> receipted = new ArrayList<>();
   private boolean hasHeardReceipt;
+  private long freeAt;
 
   public AwaitedReceipts(
       Local local, Supplier<List<Porter.Way>> ways, BooleanSupplier mayReachServer) {
     this.local = local;
+    this.freeAt = local.timers.now();
     this.ways = ways;
     this.mayReachServer = mayReachServer;
     this.round = local.timers.alarm(this::runRound);
@@ -196,6 +198,9 @@ public final class AwaitedReceipts {
     else if (up.stream().anyMatch(AwaitedReceipts::endsAtServer))
       up.removeIf(way -> !endsAtServer(way));
     else if (!up.isEmpty()) return List.of(up.get(local.random.nextInt(up.size())));
+    // A backlog needs the line more, and the events may well be in it.
+    if (up.stream().noneMatch(way -> way.lane().isBusy())) freeAt = local.timers.now();
+    else if (local.timers.since(freeAt) < GAP_MAX_MILLIS) up.clear();
     return up;
   }
 

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReceiptRouter {
   private static final int SERVER_ROUTES_MAX = 16_384;
   private static final int PHONE_ROUTES_MAX = 8_192;
+  private static final long TIDY_MILLIS = 300_000;
   private static final int UNCHECKED_MAX = 32;
   private static final int QUEUED_FRAMES_MAX = 128;
 
@@ -63,11 +64,19 @@ public final class ReceiptRouter {
     @Nullable Checked receipt;
     @Nullable Neighbour answered;
     long passedOnAt = Timers.LONG_AGO;
+
+    void forgetClosedLanes() {
+      if (source != null && !source.isOpen()) source = null;
+      if (asker != null && !asker.isOpen()) asker = null;
+      if (answered != null && !answered.lane.isOpen()) answered = null;
+      if (receipt != null) receipt.airedOn = null;
+    }
   }
 
   private final Local local;
   private final AwaitedReceipts awaited;
   private final ReceiptSigner signer;
+  private final Timers.Alarm tidy;
   private final boolean isHome;
   private final LatestHints<Route> routes;
 
@@ -80,6 +89,12 @@ public final class ReceiptRouter {
     this.signer = new ReceiptSigner(local);
     this.isHome = local.device.enrolment().badge().role() == Role.HOME;
     this.routes = new LatestHints<>(local.isServer ? SERVER_ROUTES_MAX : PHONE_ROUTES_MAX);
+    this.tidy =
+        local.timers.alarm(
+            () -> {
+              unchecked.clear();
+              routes.forEach(Route::forgetClosedLanes);
+            });
   }
 
   /** For every new event. */
@@ -214,6 +229,7 @@ public final class ReceiptRouter {
   }
 
   private Route routeOf(int hint) {
+    tidy.within(TIDY_MILLIS);
     return routes.getOrAdd(hint, Route::new);
   }
 

@@ -3,6 +3,7 @@ package harbor.sync.held;
 import harbor.sync.frame.Scramble;
 import harbor.sync.time.Latest;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ public final class LatestHints<V> {
     value = fresh.get();
     seat(hint, value);
     return value;
+  }
+
+  @SuppressWarnings("unchecked")
+  public void forEach(Consumer<V> action) {
+    for (Object value : values) if (value != null) action.accept((V) value);
   }
 
   private void remove(int hint) {
