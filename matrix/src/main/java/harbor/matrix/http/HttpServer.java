@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -42,6 +43,7 @@ public final class HttpServer implements AutoCloseable {
   private final ChannelGroup connections;
   private final CloseCounter closes = new CloseCounter();
   private final Channel listening;
+  private final EventLoopGroup loops;
 
   /**
    * @param https null for plain HTTP
@@ -69,6 +71,7 @@ public final class HttpServer implements AutoCloseable {
     if (bound.cause() instanceof IOException e) throw e;
     if (!bound.isSuccess()) throw new IOException("cannot listen on " + address, bound.cause());
     listening = bound.channel();
+    this.loops = loops;
   }
 
   public InetSocketAddress address() {
@@ -87,6 +90,8 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     listening.close().awaitUninterruptibly();
+    // A connection that was accepted last may still be on its way to its loop.
+    for (EventExecutor loop : loops) loop.submit(() -> {}).awaitUninterruptibly();
     connections.close().awaitUninterruptibly();
   }
 
