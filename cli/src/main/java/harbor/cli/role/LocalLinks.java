@@ -64,7 +64,7 @@ final class LocalLinks {
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",
-      converter = Values.Ipv4Address.class,
+      converter = Values.Address.class,
       description = "A node to ask, where multicast and broadcast are blocked. May be repeated.")
   List<InetSocketAddress> peers = new ArrayList<>();
 

@@ -75,13 +75,6 @@ final class Values {
     }
   }
 
-  static final class Ipv4Address implements ITypeConverter<InetSocketAddress> {
-    @Override
-    public InetSocketAddress convert(String text) {
-      return lookUp(text, Inet4Address.class);
-    }
-  }
-
   static final class Ipv4Subnet implements ITypeConverter<Subnet> {
     @Override
     public Subnet convert(String text) {

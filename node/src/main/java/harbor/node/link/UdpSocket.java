@@ -17,6 +17,7 @@ import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.StandardProtocolFamily;
@@ -25,7 +26,10 @@ import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An IPv4 datagram socket. What cannot be sent soon is dropped, and so is what is malformed. */
+/**
+ * A datagram socket, for IPv4 alone unless it is bound to an IPv6 address. What cannot be sent soon
+ * is dropped, and so is what is malformed.
+ */
 public final class UdpSocket {
   private static final Logger LOG = LoggerFactory.getLogger(UdpSocket.class);
   private static final int BUFFER_BYTES = 1 << 20;
@@ -40,12 +44,15 @@ public final class UdpSocket {
    */
   public UdpSocket(Network network, InetSocketAddress address, boolean shared, int datagramBytesMax)
       throws IOException {
-    platform = java.nio.channels.DatagramChannel.open(StandardProtocolFamily.INET);
-    ChannelFactory<DatagramChannel> ipv4 = () -> new NioDatagramChannel(platform);
+    boolean isIpv6 = address.getAddress() instanceof Inet6Address;
+    platform =
+        java.nio.channels.DatagramChannel.open(
+            isIpv6 ? StandardProtocolFamily.INET6 : StandardProtocolFamily.INET);
+    ChannelFactory<DatagramChannel> factory = () -> new NioDatagramChannel(platform);
     Bootstrap bootstrap =
         new Bootstrap()
             .group(network.loop())
-            .channelFactory(ipv4)
+            .channelFactory(factory)
             .option(ChannelOption.AUTO_READ, false)
             .option(ChannelOption.SO_BROADCAST, true)
             .option(ChannelOption.SO_RCVBUF, BUFFER_BYTES)

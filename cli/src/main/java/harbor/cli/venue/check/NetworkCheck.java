@@ -110,7 +110,8 @@ public record NetworkCheck(Plan plan, Venue venue) {
     if (found.isEmpty())
       return List.of(Finding.blocked("The name " + name + " is not known here.", askForDns));
     Finding opens = webApp("The badges' link", address);
-    if (found.stream().anyMatch(plan.gatewayHosts()::contains)) return List.of(opens);
+    if (plan.gatewayHosts().stream().anyMatch(each -> found.containsAll(addressesOf(each))))
+      return List.of(opens);
     String fact = name + " leads to " + found.get(0) + ", which is not a gateway.";
     return List.of(Finding.limited(fact, askForDns), opens);
   }
@@ -118,7 +119,8 @@ public record NetworkCheck(Plan plan, Venue venue) {
   /** An open page leaves a gateway that has failed by these names, and stock clients use them. */
   private static Finding ownName(URI origin, String gateway) {
     String name = String.valueOf(origin.getHost());
-    if (addressesOf(name).equals(List.of(gateway))) return webApp("A gateway's own name", origin);
+    if (addressesOf(name).equals(addressesOf(gateway)))
+      return webApp("A gateway's own name", origin);
     return Finding.blocked(
         "The name " + name + " does not lead to " + gateway + " alone.",
         "Give the venue the file dns-hosts for its DNS, which must answer with the internet down.");

@@ -2,6 +2,7 @@ package harbor.node.link.badge;
 
 import harbor.node.link.lan.LocalNetwork;
 import harbor.room.identity.PrintedBadge;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A badge's code, and the addresses that are printed after it for a phone that has met nobody yet:
- * {@code harbor:badge/1/CODE?home=HOST:PORT+...&gw=IPV4+...}. A plus stands for a comma, which
+ * {@code harbor:badge/1/CODE?home=HOST:PORT+...&gw=ADDRESS+...}. A plus stands for a comma, which
  * would split a cell of a CSV file. The addresses are not signed. A false one gains nothing, since
  * whoever answers must show a badge or events of the venue.
  *
- * @param home the home server and its standbys, or ""
- * @param gateways their IPv4 addresses on the venue's network, or ""
+ * @param home the home servers, or ""
+ * @param gateways their IP addresses on the venue's network, or ""
  */
 public record BadgeLink(PrintedBadge printed, String home, String gateways) {
   private static final Pattern LINK =
@@ -26,7 +27,7 @@ public record BadgeLink(PrintedBadge printed, String home, String gateways) {
   private static final Pattern IPV4 =
       Pattern.compile("((25[0-5]|2[0-4]\\d|1?\\d?\\d)(\\.(?!$)|$)){4}");
   private static final int PORT_MAX = 65_535;
-  private static final int ADDRESSES_MAX = 8;
+  public static final int HOMES_MAX = 8;
 
   /**
    * Finds a badge in any text, such as a web link that ends with it. Returns null if there is none.
@@ -53,22 +54,27 @@ public record BadgeLink(PrintedBadge printed, String home, String gateways) {
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (String each : list.split(",", -1)) {
       Matcher parts = HOST_AND_PORT.matcher(each.trim());
-      if (!parts.matches() || addresses.size() == ADDRESSES_MAX) continue;
+      if (!parts.matches() || addresses.size() == HOMES_MAX) continue;
       int port = Integer.parseInt(parts.group(2));
       if (port <= PORT_MAX) addresses.add(InetSocketAddress.createUnresolved(parts.group(1), port));
     }
     return addresses;
   }
 
-  /** Reads IPV4,IPV4 and skips all else, so that no name is looked up. */
+  /** Reads ADDRESS,ADDRESS and skips all else, so that no name is looked up. */
   @SuppressWarnings("AddressSelection")
   public static List<InetSocketAddress> gatewaysIn(String list) {
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (String each : list.split(",", -1)) {
-      if (IPV4.matcher(each).matches())
-        addresses.add(new InetSocketAddress(each, LocalNetwork.GATEWAY_PORT));
+      if (isAddress(each)) addresses.add(new InetSocketAddress(each, LocalNetwork.GATEWAY_PORT));
     }
     return addresses;
+  }
+
+  /** Whether it is an IPv4 address, or an IPv6 one without brackets or a zone. */
+  public static boolean isAddress(String text) {
+    return IPV4.matcher(text).matches()
+        || (text.matches("[\\p{XDigit}:]+") && NetUtil.isValidIpV6Address(text));
   }
 
   private static String parameter(String query, String name) {

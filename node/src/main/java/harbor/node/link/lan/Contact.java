@@ -29,6 +29,7 @@ final class Contact {
   private int unanswered;
   private boolean proposed;
   private boolean accepted;
+  private boolean byMulticast;
   private long dueMillis;
   private long answerMillis;
 
@@ -92,6 +93,15 @@ final class Contact {
   /** A configured address is spared the trial while there is no sign of multicast at all. */
   boolean isOnTrial(boolean hearsMulticast) {
     return answers < (configured && !hearsMulticast ? 1 : TRIAL_ANSWERS);
+  }
+
+  void noteMulticast() {
+    byMulticast = true;
+  }
+
+  /** Whether a trial has shown that multicast works both ways, and it has not gone away since. */
+  boolean isReachedByMulticast() {
+    return byMulticast && unanswered < UNANSWERED_MAX;
   }
 
   /** Whether the last ask was to be peers. */

@@ -25,7 +25,7 @@ record Interfaces(
   static final Interfaces NONE =
       new Interfaces(List.of(), List.of(), List.of(), List.of(), List.of());
 
-  /** Those named, or without names all that lead to a local network. They must be up, with IPv4. */
+  /** Those named, or without names all that lead to a local network. They must be up. */
   static Interfaces find(List<String> names) throws SocketException {
     Enumeration<NetworkInterface> present = NetworkInterface.getNetworkInterfaces();
     if (present == null) return NONE;
@@ -36,7 +36,7 @@ record Interfaces(
           names.isEmpty()
               ? !each.isLoopback() && !each.isPointToPoint()
               : names.contains(each.getName());
-      if (wanted && each.isUp()) found.add(each);
+      if (wanted && each.isUp()) found.addWithIpv6(each);
       else others.add(each);
     }
     for (int i = 0; i < others.addresses.size(); i++) {
@@ -55,6 +55,13 @@ record Interfaces(
         new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>());
+  }
+
+  /** IPv6 is only for configured addresses, so it needs no subnet and no multicast. */
+  private void addWithIpv6(NetworkInterface each) {
+    add(each);
+    for (InetAddress address : Collections.list(each.getInetAddresses()))
+      if (!(address instanceof Inet4Address)) addresses.add(address);
   }
 
   private void add(NetworkInterface each) {

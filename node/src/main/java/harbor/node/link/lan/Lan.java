@@ -9,7 +9,9 @@ import harbor.room.wire.Malformed;
 import harbor.sync.frame.Frame;
 import harbor.sync.link.Link;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
@@ -30,6 +32,8 @@ public final class Lan {
   private final int tag;
   private final int self;
   private final int mtu;
+  private final boolean isServer;
+  private final int badge;
   private final Executor thread;
   private final Clock clock;
   private final Link multicast = new Wifi(Link.Mode.BROADCAST);
@@ -52,8 +56,9 @@ public final class Lan {
     this.thread = thread;
     this.clock = clock;
     Role role = device.enrolment().badge().role();
-    Peers.Capacity capacity =
-        role == Role.GATEWAY || role == Role.HOME ? Peers.Capacity.SERVER : Peers.Capacity.PHONE;
+    isServer = role == Role.GATEWAY || role == Role.HOME;
+    badge = device.user().number();
+    Peers.Capacity capacity = isServer ? Peers.Capacity.SERVER : Peers.Capacity.PHONE;
     wire = new Encoder(network);
     otherVenues = new OtherVenues(tag, Frame.tagOf(device.venue()), random);
     neighbourhood = new Neighbourhood(self, capacity, wire, new Reporter(listener), random, now());
@@ -86,7 +91,10 @@ public final class Lan {
 
   /** Replaces the addresses to ask whether or not they are discovered, such as the gateways'. */
   public void configure(Collection<InetSocketAddress> addresses) {
-    neighbourhood.configure(addresses, now());
+    List<InetSocketAddress> ordered = new ArrayList<>(addresses);
+    // Servers meet at the first two, and phones spread over all.
+    if (!isServer && ordered.size() > Shortlist.FEW) Collections.rotate(ordered, badge);
+    neighbourhood.configure(ordered, now());
   }
 
   /** The device has joined a network, so there is no point in waiting out any back-off. */

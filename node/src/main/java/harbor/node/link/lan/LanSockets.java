@@ -4,6 +4,7 @@ import harbor.node.link.Network;
 import harbor.node.link.UdpSocket;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -48,7 +49,11 @@ final class LanSockets implements Datagrams {
     scope.configure(settings.peers());
     this.network = network;
     common = openCommon(network);
-    own = new UdpSocket(network, anywhere(settings.port()), false, LocalNetwork.DATAGRAM_BYTES_MAX);
+    boolean needsIpv6 =
+        settings.peers().stream().anyMatch(each -> each.getAddress() instanceof Inet6Address);
+    InetSocketAddress bound =
+        needsIpv6 ? new InetSocketAddress("::", settings.port()) : anywhere(settings.port());
+    own = new UdpSocket(network, bound, false, LocalNetwork.DATAGRAM_BYTES_MAX);
   }
 
   void listen(Receiver receiver) {

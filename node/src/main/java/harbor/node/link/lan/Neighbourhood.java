@@ -35,6 +35,7 @@ final class Neighbourhood {
   private final Peers peers;
   private final Seeker seeker;
   private final Search search;
+  private final Shortlist shortlist = new Shortlist();
   private final LargeFrames largeFrames;
   private final ProbeAnswers probeAnswers;
   private final MulticastCheck multicastCheck = new MulticastCheck();
@@ -71,7 +72,8 @@ final class Neighbourhood {
   void configure(Collection<InetSocketAddress> addresses, long nowMillis) {
     aliases.values().retainAll(addresses);
     aliases.keySet().removeAll(addresses);
-    seeker.configure(addresses, nowMillis);
+    shortlist.replace(addresses, nowMillis);
+    seeker.configure(shortlist.addresses(), nowMillis);
   }
 
   void networkChanged(long nowMillis) {
@@ -100,6 +102,8 @@ final class Neighbourhood {
       search.miss(gone);
     }
     announcer.tick(heardMulticast, peers.size() >= Seeker.CHOSEN_MAX, nowMillis);
+    if (shortlist.review(seeker::isServedBy, nowMillis))
+      seeker.configure(shortlist.addresses(), nowMillis);
     for (Contact contact : seeker.due(announcer.hearsOthers(nowMillis), nowMillis))
       ask(contact, nowMillis);
   }
@@ -170,6 +174,10 @@ final class Neighbourhood {
 
   /** What came to this node's own port. */
   void heardAlone(InetSocketAddress source, Packet packet, long nowMillis) {
+    if (packet.kind() == Kind.ASK && packet.sender() == self) {
+      long cookie = Greeting.decode(packet.body()).cookie();
+      shortlist.noteOwn(address -> cookies.of(address) == cookie);
+    }
     InetSocketAddress from = aliases.getOrDefault(source, source);
     if (!packet.kind().isFrame() && packet.sender() == self) return;
     switch (packet.kind()) {

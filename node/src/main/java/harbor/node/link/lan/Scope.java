@@ -1,6 +1,7 @@
 package harbor.node.link.lan;
 
 import java.net.DatagramSocket;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
@@ -90,9 +91,15 @@ final class Scope {
             || host.isSiteLocalAddress()
             || host.isLinkLocalAddress()
             || SHARED.contains(host)
+            || isUniqueLocal(host)
             || allowed.stream().anyMatch(subnet -> subnet.contains(host));
-    if (!mayBeLocal || interfaces.all().isEmpty()) return false;
+    if (!mayBeLocal || interfaces.addresses().isEmpty()) return false;
     return tied || interfaces.addresses().contains(ownAddressTowards.apply(host));
+  }
+
+  /** IPv6's private range, fc00::/7. */
+  private static boolean isUniqueLocal(InetAddress host) {
+    return host instanceof Inet6Address && (host.getAddress()[0] & 0xfe) == 0xfc;
   }
 
   /** A narrower route takes part of a subnet in use to another network, such as the uplink's. */

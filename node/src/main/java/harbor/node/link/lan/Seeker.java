@@ -100,6 +100,13 @@ final class Seeker {
     return addresses;
   }
 
+  /** Whether frames pass to and from an address that is asked, by unicast or by multicast. */
+  boolean isServedBy(InetSocketAddress address) {
+    Contact contact = contacts.get(address);
+    if (peers.has(address)) return !peers.isFailing(address);
+    return contact != null && contact.isReachedByMulticast() && earshot.hearsAnyone();
+  }
+
   /** Whether answers have lately been slow. */
   boolean isSlow() {
     return slow;
@@ -193,6 +200,7 @@ final class Seeker {
       // It may have accepted us just as its multicast got through at last.
       if (answer.peers() && !peers.has(from)) wire.send(from, Kind.BYE, new byte[0]);
       drop(contact, nowMillis);
+      contact.noteMulticast();
     } else if (!contact.hasProposed()) {
       // On a slow link more addresses are tried than are needed, before the first one answers.
       if (!contact.configured && answering(nowMillis) > chosenWanted() + 1)
