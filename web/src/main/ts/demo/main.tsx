@@ -9,6 +9,7 @@ import { Verdict } from "./Verdict";
 function Demo() {
   const now = state.value;
   if (ending.value || !now) return <main class="notice">{ending.value || "Loading…"}</main>;
+  const homes = Object.entries(now.homes);
   const home = now.nodes.find((node) => node.role === "home")!;
   return (
     <main class="demo">
@@ -33,7 +34,18 @@ function Demo() {
             <Switch name="internet" on={now.switches.internet} label="Internet" />
             <Switch name="foyer" on={now.switches.foyer} label="Bluetooth between the halls" />
             <Switch name="chatter" on={now.switches.chatter} label="Small talk" />
+            {homes.map(([name, on]) => (
+              <Switch name={name} on={on} label={name} />
+            ))}
           </div>
+          {homes.length > 0 && (
+            <p class="legend">
+              <a href={now.guest} target="_blank">
+                Be a guest of {homes[homes.length - 1]![0]}
+              </a>
+              , and switch it off as you talk.
+            </p>
+          )}
         </section>
       </div>
       {["ana", "ben", "zoe"].map((name) => (

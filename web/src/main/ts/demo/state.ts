@@ -19,6 +19,10 @@ export interface History {
 export interface State {
   lobby: string;
   switches: { internet: boolean; foyer: boolean; chatter: boolean };
+  /** The home servers besides the first, and whether each runs. */
+  homes: Record<string, boolean>;
+  /** A badge's link to the last home server. */
+  guest: string;
   nodes: MeshNode[];
   histories: History[];
   /** Nodes that a path joins agree, so nothing is on its way. */

@@ -37,6 +37,7 @@ function venue(context: TestContext) {
   let token: string | undefined;
   const openTab = () => {
     const hosts = new Hosts({
+      badge: 7,
       device: DEVICE,
       signer: new Signer(ANA, DEVICE, log),
       shelf,

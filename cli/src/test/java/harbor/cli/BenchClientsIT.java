@@ -23,4 +23,18 @@ class BenchClientsIT {
     }
     assertThat(folder).isEmptyDirectory();
   }
+
+  @Test
+  void andThroughTheLossOfOneOfThreeHomeServers() throws Exception {
+    String options =
+        "bench clients --homes=3 --gateways=1 --clients=30 --rooms=2 --rates=20 --seconds=2 --warm-up=1"
+            + " --stock=0 --trouble=WIPE,FREEZE,ROLL --harbor=../harbor --folder=";
+    try (Launched bench = new Launched((options + folder).split(" ", -1))) {
+      assertThat(bench.exitCode()).as(bench::transcript).isZero();
+      assertThat(bench.transcript())
+          .contains("WIPE: 10 clients read at another", "FREEZE: 10 clients", "ROLL: 10 clients")
+          .doesNotContain("send: ")
+          .contains("every reader got every message");
+    }
+  }
 }

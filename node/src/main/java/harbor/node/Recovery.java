@@ -116,6 +116,12 @@ final class Recovery {
     if (stage == Stage.OVER) stage = Stage.BEGUN;
   }
 
+  void end() {
+    stage = Stage.OVER;
+    restored = false;
+    unfilled = false;
+  }
+
   boolean isUnderway() {
     return stage != Stage.OVER;
   }

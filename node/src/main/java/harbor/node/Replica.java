@@ -1,5 +1,6 @@
 package harbor.node;
 
+import harbor.node.siblings.Siblings;
 import harbor.node.store.Delivery;
 import harbor.node.store.OwnEvent;
 import harbor.node.store.StorageException;
@@ -61,6 +62,7 @@ public final class Replica {
   private final CargoNote cargoNote;
   private final Readiness readiness;
   private final Contact contact;
+  private final Siblings siblings;
   private final ClockInquiry inquiry;
   private final Deliveries deliveries;
   private final HeldAtHome heldAtHome;
@@ -101,6 +103,7 @@ public final class Replica {
     disk = new DiskProbe(store, sync, clock);
     imports = new Imports(archive);
     contact = new Contact(sync, clock);
+
     recovery = new Recovery(store, clock);
     homeCount = new HomeCount(store, sync);
     cargoNote = new CargoNote(store, sync);
@@ -108,6 +111,8 @@ public final class Replica {
     readiness =
         new Readiness(sync, device, clock, recovery, marks, archive.venueClock, inquiry, homeCount);
     requests = new RequestQueue(readiness, clock);
+    siblings =
+        new Siblings(new SiblingsHost(archive, sync, readiness, chores::add), clock::steadyMillis);
     deliveries = new Deliveries(archive, isHome(device), marks);
     heldAtHome = new HeldAtHome(archive, device.enrolment().badge().role(), sync, clock);
     rulesVersion = new RulesVersion(archive, device, readiness, clock);
@@ -329,6 +334,7 @@ public final class Replica {
     if (hasOverslept()) {
       readiness.overslept();
       contact.lose();
+      siblings.rejoin();
     }
     disk.runIfDue();
     if (canStore()) ending.runIfDue();
@@ -336,7 +342,7 @@ public final class Replica {
     Group committed = commit(takeWrites());
     // A failure of the store from here on stops the node: what is durable must not be refused.
     if (committed != null) announce(committed, clock.steadyMillis() - beganAt);
-    dueAt = Math.min(sync().advance(), nextOwnDeadline());
+    dueAt = Math.min(Math.min(sync().advance(), siblings.advance()), nextOwnDeadline());
     contact.review();
     if (recovery.isUnderway())
       dueAt = Math.min(dueAt, clock.steadyMillis() + RECOVERY_REVIEW_MILLIS);
@@ -513,6 +519,10 @@ public final class Replica {
     return archive.backfill;
   }
 
+  public Siblings siblings() {
+    return siblings;
+  }
+
   public ArrivalOrder arrivals() {
     return archive.store.events();
   }
@@ -534,11 +544,11 @@ public final class Replica {
 
   public Status status() {
     boolean online = sync().hasStream() || isHome(device);
-    boolean catchingUp = readiness.isCatchingUp();
+    boolean catchingUp = readiness.isCatchingUp() || siblings.isBehind();
     return new Status(
         device.enrolment().badge().role(),
         sync.neighbourCount(),
-        sync.outlook().hasGateway(),
+        sync.outlook().hasGateway() || siblings.haveGateway(),
         online,
         sync.outlook().hasNeighbourOnline(),
         catchingUp,
@@ -548,8 +558,11 @@ public final class Replica {
         rulesVersion.needsUpgrade());
   }
 
+  /** At a home server, also those that are at the others. */
   public Set<UserId> gatewaysNear() {
-    return sync().outlook().gateways();
+    Set<UserId> gateways = siblings.gateways();
+    gateways.addAll(sync().outlook().gateways());
+    return gateways;
   }
 
   /** Whether other nodes have borne out the time by which it orders events. */

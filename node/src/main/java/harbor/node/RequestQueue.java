@@ -9,15 +9,20 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Clients' requests, until they may be signed. All wait just after a start. An act with a cut also
- * waits for a comparison with the home server that is under way, since that mostly ends in a second
- * and a refusal would send its author away for nothing.
+ * Clients' requests, until they may be signed. All but browsers' talk wait just after a start. An
+ * act with a cut also waits for a comparison with the home server that is under way, since that
+ * mostly ends in a second and a refusal would send its author away for nothing.
  */
 final class RequestQueue {
   private static final long WAIT_MILLIS_MAX = 5_000;
   private static final long REVIEW_MILLIS = 100;
 
-  private record Entry(Request request, Write write, long since) {}
+  private record Entry(Request request, Write write, long since) {
+    /** A browser brings its own past, and says how late its talk must be ordered. */
+    boolean needsNoRecall() {
+      return write instanceof Drafting && request.action().isPost();
+    }
+  }
 
   private final Readiness readiness;
   private final Clock clock;
@@ -40,7 +45,9 @@ final class RequestQueue {
 
   /** Each device's come in the order given. */
   List<Write> take(History history) {
-    if (entries.isEmpty() || readiness.isHolding()) return List.of();
+    if (entries.isEmpty()) return List.of();
+    boolean isHolding = readiness.isHolding();
+    if (isHolding && !readiness.wasOnlyRestarted()) return List.of();
     List<Write> taken = new ArrayList<>();
     Set<DeviceId> waiting = new HashSet<>();
     List<Entry> all = List.copyOf(entries);
@@ -49,6 +56,7 @@ final class RequestQueue {
       DeviceId author = entry.request().author().id();
       boolean mayWait = clock.steadyMillis() - entry.since() < WAIT_MILLIS_MAX;
       if (mayWait && readiness.awaitsAnswerOfHome(entry.request(), history)) waiting.add(author);
+      if (isHolding && !entry.needsNoRecall()) waiting.add(author);
       if (waiting.contains(author)) entries.add(entry);
       else taken.add(entry.write());
     }

@@ -129,7 +129,7 @@ public final class TimeExchange {
 
   /** For every frame that is heard. */
   void heard(Neighbour from) {
-    if (local.device.enrolment().badge().role() == Role.HOME) return;
+    if (local.device.enrolment().badge().role() == Role.HOME && !isSeniorHome(from)) return;
     Lane lane = from.lane;
     if (lane.isStream() && (!lane.timeWasAsked || needsRefining())) {
       lane.timeWasAsked = true;
@@ -149,6 +149,11 @@ public final class TimeExchange {
       toAsk = from;
       turn.after(lane.turnMillis());
     }
+  }
+
+  /** Of several home servers, the one with the lowest badge gives the time. */
+  private boolean isSeniorHome(Neighbour other) {
+    return other.lane.link.joinsHomes() && other.device.user().compareTo(local.self().user()) < 0;
   }
 
   private void checkWithGateway(Neighbour from) {

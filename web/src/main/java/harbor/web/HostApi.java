@@ -10,6 +10,7 @@ import harbor.matrix.http.Routes;
 import harbor.matrix.session.Sessions;
 import harbor.node.Status;
 import harbor.node.monitor.Monitor;
+import harbor.node.siblings.Siblings;
 import harbor.room.identity.Role;
 import java.net.URI;
 import java.util.List;
@@ -20,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  * page's stream, even while the node hangs, so nothing here waits for the node.
  *
  * @param hosts the addresses at which the venue's other servers serve the app
+ * @param homes those of them that are active home servers, if this is one
  */
-public record HostApi(String name, List<URI> hosts, Sessions sessions, Monitor monitor) {
+public record HostApi(
+    String name,
+    List<URI> hosts,
+    List<URI> homes,
+    Sessions sessions,
+    Monitor monitor,
+    Siblings siblings) {
   private static final String PATH = "/_matrix/client/unstable/chat.harbor/host";
 
   /** Longer than a slow write takes. */
@@ -53,22 +61,28 @@ public record HostApi(String name, List<URI> hosts, Sessions sessions, Monitor m
         call -> sessions.authenticate(call.accessToken()).thenApply(session -> describe()));
     routes.describeHostWith(this::condition);
     // Open, so that a page can compare hosts without signing in to them all.
-    routes.add("GET", PATH + "/fitness", call -> completedFuture(fitness()));
+    routes.add(
+        "GET",
+        PATH + "/fitness",
+        call -> completedFuture(homes.isEmpty() ? fitness() : fitness().put("name", name)));
   }
 
   private ObjectNode fitness() {
     Fitness fitness = Fitness.of(monitor.silentMillis(), monitor.lastStatus());
+    if (siblings.state() != Siblings.State.SERVING) fitness = Fitness.HUNG;
     return Json.object().put("fitness", fitness.ordinal());
   }
 
   private ObjectNode condition() {
-    return fitness().put("users", sessions.userCount());
+    ObjectNode json = fitness().put("users", sessions.userCount());
+    return siblings.state() == Siblings.State.LEAVING ? json.put("leaving", true) : json;
   }
 
   private JsonNode describe() {
     ObjectNode json = condition().put("name", name);
     ArrayNode addresses = json.putArray("hosts");
     for (URI host : hosts) addresses.add(host.toString());
+    for (URI home : homes) json.withArrayProperty("homes").add(home.toString());
     return json;
   }
 }

@@ -8,7 +8,7 @@ export const SLOW_HEARTBEAT_MILLIS = 30_000;
 /** A sync without what is empty or unchanged. */
 export interface Line extends Partial<Omit<Sync, "rooms">> {
   rooms?: Partial<Sync["rooms"]>;
-  "chat.harbor.host"?: { fitness?: number; users?: number };
+  "chat.harbor.host"?: { fitness?: number; users?: number; leaving?: boolean };
 }
 
 export function streamPath(since: string | undefined, heartbeatMillis: number): string {

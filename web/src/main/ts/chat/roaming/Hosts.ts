@@ -8,6 +8,7 @@ import {
   type Request,
   requestWithin,
 } from "../model/requests";
+import { type Condition, Homes } from "./homes";
 import type { Shelf } from "../model/Shelf";
 import { type Line, SLOW_HEARTBEAT_MILLIS } from "../model/stream";
 import type { Told } from "../sealing/Auditor";
@@ -21,6 +22,11 @@ const HEARTBEAT_MILLIS = 1_000;
 const HEARTBEAT_PATIENCE_MILLIS = 1_200;
 /** The host in use is asked first, so that one lost request does not move the page. */
 const HEAD_START_MILLIS = 500;
+/** Between home servers a move costs little, so a page with a spare waits less. */
+const SPARE_PATIENCE_MILLIS = 600;
+const SPARE_HEAD_START_MILLIS = 1_000;
+/** A server that is about to stop gives its pages this long, so that they do not move at once. */
+const LEAVING_MILLIS_MAX = 2_000;
 const JOIN_PATIENCE_MILLIS = 15_000;
 const ASKING_PATIENCE_MILLIS = 3_000;
 const TEND_EVERY_MILLIS = 2_000;
@@ -38,6 +44,8 @@ export interface HostInfo {
   /** How many people have called it lately. */
   users: number;
   hosts: string[];
+  /** Those that are active home servers, if this is one of several. */
+  homes?: string[];
   fitness?: number;
 }
 
@@ -47,6 +55,8 @@ interface Connection {
 }
 
 interface Options {
+  /** The number of the user's badge. */
+  badge: number;
   device: DeviceKey;
   signer: Signer;
   shelf: Shelf;
@@ -101,7 +111,12 @@ export class Hosts {
   /** Addresses that gave a false draft. What they say of their fitness counts for nothing. */
   private readonly distrusted = new Set<string>();
 
+  private readonly homes: Homes;
+  /** The connection whose host has said that it is about to stop. */
+  private leaving: Connection | undefined;
+
   constructor(private readonly options: Options) {
+    this.homes = new Homes(options.badge, conditionAt);
     this.signer = options.signer;
   }
 
@@ -165,7 +180,9 @@ export class Hosts {
       if (isDiskFull(failure) && to === this.last) this.search({ askedLast: to.address });
       if (!isHostsFailure(failure)) throw failure;
       if (to === this.last && !abort.signal.aborted) this.search();
-      if (failure instanceof StreamEnded) throw failure;
+      // The user need not hear of a loss that another home server makes good.
+      if (this.homes.spare && this.searching) await this.connection;
+      if (failure instanceof StreamEnded && !(this.homes.spare && to !== this.last)) throw failure;
       throw new (to === this.last ? Error : Moved)("The host is gone.");
     } finally {
       this.underway.delete(abort);
@@ -177,7 +194,8 @@ export class Hosts {
       if (to === this.last) this.noteCondition(to, line["chat.harbor.host"]);
       return follower.take(line);
     };
-    this.silence = { millis: follower.heartbeatMillis + HEARTBEAT_PATIENCE_MILLIS };
+    const patience = this.homes.spare ? SPARE_PATIENCE_MILLIS : HEARTBEAT_PATIENCE_MILLIS;
+    this.silence = { millis: follower.heartbeatMillis + patience };
     this.heard(to);
     try {
       await request("GET", path, undefined, { ...follower, take });
@@ -200,10 +218,30 @@ export class Hosts {
 
   private noteCondition(connection: Connection, condition: Line["chat.harbor.host"]) {
     if (condition) this.current.value = { ...this.current.value!, ...condition };
+    if (condition?.leaving && this.leaving !== connection) void this.leaveSoon(connection);
     if (this.searching || this.tended === connection || since(this.tendedAt) < TEND_EVERY_MILLIS)
       return;
     this.tendedAt = Date.now();
     void this.tend(connection, this.current.value?.fitness ?? WELL);
+    this.prepareSpare(connection).catch(() => {});
+  }
+
+  private async leaveSoon(connection: Connection) {
+    this.leaving = connection;
+    await pause(LEAVING_MILLIS_MAX * Math.random());
+    this.leaving = undefined;
+    if (connection === this.last) this.search();
+  }
+
+  /** Signs in at another home server beforehand, and moves there if that evens out a crowd. */
+  private async prepareSpare(connection: Connection) {
+    const spare = await this.homes.look(this.current.value!);
+    if (!spare || this.stopped || this.distrusted.has(spare.address)) return;
+
+    const { address, isDue } = spare;
+    if (!(await this.knock(address, ASKING_PATIENCE_MILLIS)))
+      await this.describe(address, await this.logInAt(address), JOIN_PATIENCE_MILLIS);
+    if (isDue && connection === this.last) this.search({ askedLast: connection.address });
   }
 
   /** Leaves a host that answers for a fitter one, or else gives it what it has missed. */
@@ -269,6 +307,9 @@ export class Hosts {
     this.searching = true;
     const addresses = this.addresses();
     const untried = new Set(addresses);
+    const { spare } = this.homes;
+    let noteSpareFailed = () => {};
+    const spareFailed = new Promise<void>((note) => (noteSpareFailed = note));
     let over = false;
     let turn: Promise<unknown> = Promise.resolve();
     this.connection = new Promise((found, failed) => {
@@ -281,7 +322,12 @@ export class Hosts {
         // One host may answer at two addresses, and must not get the page back by the other.
         const isLastResort = address === askedLast || this.distrusted.has(address);
         if (isLastResort && addresses.length > 1) await pause(ASKING_PATIENCE_MILLIS);
-        if (address !== preferred) await pause(HEAD_START_MILLIS);
+        if (address !== preferred && address !== spare) {
+          // A spare that is slow has a crowd at its door, and sign-ins at the next would only add to it.
+          if (this.homes.has(address))
+            await Promise.race([spareFailed, pause(ASKING_PATIENCE_MILLIS)]);
+          else await pause(spare ? SPARE_HEAD_START_MILLIS : HEAD_START_MILLIS);
+        }
         for (let failures = 0; !over && !this.stopped; failures++) {
           try {
             const patience = ASKING_PATIENCE_MILLIS * (1 + (failures % 3));
@@ -304,7 +350,10 @@ export class Hosts {
                 Promise.reject(new Refusal(401, errcode, message, undefined, undefined, body)),
               );
             }
-            if (address === preferred) this.abort(({ isStream }) => isStream);
+            // One that sends its pages away still serves their streams.
+            if (address === preferred && !(spare && failure instanceof Refusal))
+              this.abort(({ isStream }) => isStream);
+            if (address === spare) noteSpareFailed();
             untried.delete(address);
             if (untried.size === 0) failed(new Error("No host can be reached."));
             await pauseAfter(undefined, failures);
@@ -328,17 +377,21 @@ export class Hosts {
     }
   }
 
+  private async logInAt(address: string): Promise<string> {
+    const token = (await logIn(this.options.device, joining({ address }))).access_token;
+    if (address === ORIGIN) this.options.originToken.set(token);
+    else this.tokens.set(address, token);
+    return token;
+  }
+
   private async join(address: string, token: string | undefined): Promise<Connection> {
-    if (!token) {
-      token = (await logIn(this.options.device, joining({ address }))).access_token;
-      if (address === ORIGIN) this.options.originToken.set(token);
-      else this.tokens.set(address, token);
-    }
+    token ||= await this.logInAt(address);
     // A stream that is still open goes on as this connection's.
     const connection = token === this.last?.token ? this.last : { address, token };
     // A host with a full disk can still be read from.
     await this.signer.uploader.uploadAll(joining(connection), address).catch(unlessDiskFull);
     this.current.value = await this.describe(address, token, JOIN_PATIENCE_MILLIS);
+    this.homes.arrive(address, this.current.value, this.addresses());
     if (token !== this.last?.token) this.abort(() => true);
     // The host answers, so it is the stream's connection that has died.
     else if (this.isSilent) this.abort(({ isStream }) => isStream);
@@ -360,14 +413,14 @@ const shortRequest = (host: Host, millis: number) =>
 
 const joining = (host: Host) => shortRequest(host, JOIN_PATIENCE_MILLIS);
 
-const fitnessAt = (address: string): Promise<number> =>
-  shortRequest({ address }, ASKING_PATIENCE_MILLIS)<{ fitness: number }>(
+const conditionAt = (address: string): Promise<Condition> =>
+  shortRequest({ address }, ASKING_PATIENCE_MILLIS)<Condition>(
     "GET",
     `${HARBOR}/host/fitness`,
-  ).then(
-    ({ fitness }) => Math.min(WELL, Number(fitness) || 0),
-    () => 0,
-  );
+  ).catch(() => ({}));
+
+const fitnessAt = async (address: string) =>
+  Math.min(WELL, Number((await conditionAt(address)).fitness) || 0);
 
 /** The clock may have been set back. */
 const since = (time: number) => Math.abs(Date.now() - time);

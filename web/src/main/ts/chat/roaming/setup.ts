@@ -23,6 +23,7 @@ export const owedLogouts = new Shelf(storage, "harbor.logouts/");
 export function hostsFor(login: Login, device: DeviceKey): Hosts {
   const kept = () => (identityOf(keptLogin()) === identityOf(login) ? keptLogin() : undefined);
   return new Hosts({
+    badge: Number(/\d+/.exec(login.user)?.[0]),
     device,
     signer: new Signer(login.user, device, logTablesOf(login.user)),
     shelf: shelfOf(login.user, localStorage),
@@ -44,8 +45,10 @@ export function followRoaming(session: Session, hosts: Hosts): () => void {
   const firstErasure = setTimeout(erase, FIRST_ERASURE_MILLIS);
   const stopSharing = shareSettings(session);
   const stopTelling = effect(() => {
-    const name = hosts.current.value?.name;
-    if (name === undefined) return;
+    const host = hosts.current.value;
+    if (!host) return;
+    // To the user, several home servers are one.
+    const name = host.homes ? "the home server" : host.name;
     const before = sessionStorage.getItem("harbor.host");
     if (before !== null && before !== name) toast(`Now connected through ${name}.`);
     sessionStorage.setItem("harbor.host", name);

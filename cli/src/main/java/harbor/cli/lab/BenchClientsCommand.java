@@ -3,6 +3,7 @@ package harbor.cli.lab;
 import harbor.cli.Failure;
 import harbor.lab.bench.clients.ClientsBenchmark;
 import harbor.lab.bench.clients.Workload;
+import harbor.node.link.badge.BadgeLink;
 import harbor.room.Refused;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,6 +39,9 @@ final class BenchClientsCommand implements Callable<Integer> {
 
   @Option(names = "--talkers", description = "How many of them post, at most.")
   int talkers = 3_000;
+
+  @Option(names = "--homes", description = "Home servers, which share the clients.")
+  int homes = 1;
 
   @Option(names = "--gateways", description = "Around the home server. Half of the talk is theirs.")
   int gateways = 4;
@@ -86,8 +89,11 @@ final class BenchClientsCommand implements Callable<Integer> {
   @Option(names = "--trouble", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   Set<Workload.Trouble> troubles = Set.of();
 
-  @Option(names = "--cores", description = "Pin the server under test, as to 0-3.")
-  @Nullable String cores;
+  @Option(
+      names = "--cores",
+      split = ":",
+      description = "Pin the server under test, as to 0-3, or several, as to 0-3:4-7.")
+  List<String> cores = List.of();
 
   @Option(names = "--java-options", description = "For the server under test, as -Xmx256m.")
   String javaOptions = "";
@@ -110,11 +116,21 @@ final class BenchClientsCommand implements Callable<Integer> {
       throw new Failure(
           "--talkers must be at least 1, --joins at most --clients, and none negative");
     }
+    if (homes < 1 || homes > BadgeLink.HOMES_MAX)
+      throw new Failure("--homes must be from 1 to " + BadgeLink.HOMES_MAX);
+    for (Workload.Trouble trouble : troubles) {
+      if (trouble.needsSeveralHomes() && (homes < 2 || gateway))
+        throw new Failure(trouble + " needs several home servers under test");
+      if (trouble == Workload.Trouble.RESTART && homes > 1)
+        throw new Failure("RESTART is for one server. With several, use KILL");
+    }
+
     Workload workload =
         new Workload(
             gateway,
             clients,
             Math.min(talkers, clients),
+            homes,
             gateways,
             stored,
             joins,

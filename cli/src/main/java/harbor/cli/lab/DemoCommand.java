@@ -1,7 +1,9 @@
 package harbor.cli.lab;
 
+import harbor.cli.Failure;
 import harbor.lab.demo.Demo;
 import harbor.lab.process.Program;
+import harbor.node.link.badge.BadgeLink;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
@@ -24,11 +26,23 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--no-browser", description = "Only print the page's address.")
   boolean noBrowser;
 
+  @Option(
+      names = "--homes",
+      paramLabel = "N",
+      description = "Run so many home servers at once. Default: 1.")
+  int homes = 1;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (homes < 1 || homes > BadgeLink.HOMES_MAX)
+      throw new Failure("--homes must be from 1 to " + BadgeLink.HOMES_MAX);
     Program program = Self.program();
     Demo.run(
-        program, program.jar().resolveSibling("demo"), this::show, spec.commandLine().getOut());
+        program,
+        program.jar().resolveSibling("demo"),
+        homes,
+        this::show,
+        spec.commandLine().getOut());
     return ExitCode.OK;
   }
 

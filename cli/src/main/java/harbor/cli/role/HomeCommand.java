@@ -2,8 +2,9 @@ package harbor.cli.role;
 
 import harbor.cli.push.WebPush;
 import harbor.matrix.http.Routes;
+import harbor.node.Clock;
+import harbor.node.Node;
 import harbor.node.folder.DataFolder;
-import harbor.node.link.internet.HomeListener;
 import harbor.node.postgres.DatabaseUrl;
 import harbor.node.postgres.Keys;
 import harbor.node.postgres.Postgres;
@@ -35,12 +36,36 @@ import picocli.CommandLine.ParameterException;
 public final class HomeCommand extends ServerCommand {
   private static final Logger LOG = LoggerFactory.getLogger(HomeCommand.class);
 
+  /** A page hears within 1.5 s that it is to leave, and does so at some time in the next 2 s. */
+  private static final long DRAIN_MILLIS = 4_000;
+
+  private static final long COPY_POLL_MILLIS = 50;
+  private static final long COPY_MILLIS_MAX = 2_000;
+
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       converter = Values.Address.class,
       description = "Where other nodes reach it, over TLS. Default: port 8428 of every address.")
   InetSocketAddress address = new InetSocketAddress(8428);
+
+  // Lets the venue lose a home server: its clients are at another within 2 s. It is off because a
+  // server cannot know the others' addresses. Give it whenever there are several, as the start
+  // scripts of 'venue make' do. See journal/several-homes.md.
+  @Option(
+      names = "--home",
+      paramLabel = "HOST:PORT,...",
+      converter = Values.NameList.class,
+      description =
+          "All the venue's home servers, this one too. Each needs its own badge and data.")
+  Values.@Nullable Names homes;
+
+  @Option(
+      names = "--home-hosts",
+      paramLabel = "URL",
+      split = ",",
+      description = "Where those serve the app, in the same order on each. Pages spread over them.")
+  List<URI> homeHosts = new ArrayList<>();
 
   // Allows a standby, which served clients 4.0 s after the first server was killed (5.7 s with
   // 200,000 events; medians). It is off because it needs a PostgreSQL server and is slower: 555
@@ -122,12 +147,33 @@ public final class HomeCommand extends ServerCommand {
     return Set.of(Role.HOME);
   }
 
+  private List<InetSocketAddress> allHomes() {
+    return homes == null ? List.of() : homes.all();
+  }
+
+  @Override
+  void introduceOthers(Assembly assembly) {
+    assembly.setOtherHosts(checked(otherHosts), checked(homeHosts));
+    assembly.expectSiblings(Math.max(0, allHomes().size() - 1));
+  }
+
+  /** Gives its pages time to move, and another home server time to copy their last events. */
+  @Override
+  void handOver(Node node) throws InterruptedException {
+    if (!answerOf(node, replica -> replica.siblings().leave(), false)) return;
+    LOG.info("Handing over to the other home servers");
+    Thread.sleep(DRAIN_MILLIS);
+
+    long last = answerOf(node, replica -> replica.arrivals().latestArrival(), Long.MAX_VALUE);
+    long endAt = Clock.SYSTEM.steadyMillis() + COPY_MILLIS_MAX;
+    while (Clock.SYSTEM.steadyMillis() < endAt
+        && !answerOf(node, replica -> replica.siblings().haveCopied(last), false))
+      Thread.sleep(COPY_POLL_MILLIS);
+  }
+
   @Override
   void openLinks(Assembly assembly, Consumer<String> mention) throws IOException {
-    HomeListener listener =
-        new HomeListener(assembly.network(), assembly.inbox(), assembly.device(), address);
-    assembly.add(List.of(listener), listener::start);
-    mention.accept("nodes dial TCP port " + listener.port());
+    mention.accept("nodes dial TCP port " + assembly.listen(address, allHomes()));
     localLinks.open(assembly, false, mention);
   }
 }

@@ -27,7 +27,6 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,9 +128,11 @@ abstract class RoleCommand implements Callable<Integer> {
     return null;
   }
 
-  List<URI> otherHosts() {
-    return List.of();
-  }
+  /** Tells it of the venue's other servers, before it serves. */
+  void introduceOthers(Assembly assembly) {}
+
+  /** It has been told to stop, and still serves. */
+  void handOver(Node node) throws InterruptedException {}
 
   /** What only this role serves. */
   Consumer<Routes> offers(Assembly assembly) throws IOException {
@@ -241,6 +242,7 @@ abstract class RoleCommand implements Callable<Integer> {
           heard.say(answerOf(node, Replica::lastHeardAt, OptionalLong.empty()));
           gateways.say(answerOf(node, Replica::gatewaysNear, Set.of()));
         }
+        if (launch.stop().isDone()) handOver(node);
       }
     }
   }
@@ -264,7 +266,7 @@ abstract class RoleCommand implements Callable<Integer> {
         isServer() ? new Metrics(assembly.monitor(), folder)::addTo : routes -> {};
     pages = pages.andThen(ownPages(assembly));
     InetSocketAddress asked = new InetSocketAddress(apiHost(), apiPort);
-    assembly.setOtherHosts(otherHosts());
+    introduceOthers(assembly);
     portInUse =
         assembly.serve(asked, launch.https(), password, pages.andThen(offers(assembly))).getPort();
     return (launch.https() == null ? "http://" : "https://")
@@ -291,7 +293,7 @@ abstract class RoleCommand implements Callable<Integer> {
     return answerOf(node, LagFile.Lag::of, LagFile.Lag.BEHIND);
   }
 
-  private static <T> T answerOf(Node node, Function<Replica, T> question, T ifBusy) {
+  static <T> T answerOf(Node node, Function<Replica, T> question, T ifBusy) {
     return node.ask(question)
         .completeOnTimeout(ifBusy, POLL_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(died -> ifBusy)

@@ -1,6 +1,7 @@
 package harbor.cli.role;
 
 import harbor.matrix.http.Https;
+import harbor.web.assembly.Assembly;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,14 +53,18 @@ abstract class ServerCommand extends RoleCommand {
   List<URI> otherHosts = new ArrayList<>();
 
   @Override
-  final List<URI> otherHosts() {
-    for (URI host : otherHosts) {
+  void introduceOthers(Assembly assembly) {
+    assembly.setOtherHosts(checked(otherHosts), List.of());
+  }
+
+  final List<URI> checked(List<URI> hosts) {
+    for (URI host : hosts) {
       // Each goes into the pages' security policy, which has no way to name an IPv6 address.
       if (host.toString().matches("https?://[\\p{Alnum}.-]+(:\\d+)?")) continue;
       throw new ParameterException(
           spec.commandLine(), "'" + host + "' should look like http://192.168.1.3:8008");
     }
-    return otherHosts;
+    return hosts;
   }
 
   @Override

@@ -65,6 +65,10 @@ abstract class BrowserTest {
 
   /** Starts gateways that each name all of them as hosts for browsers. */
   final List<Host> startRoamingHosts(String... commands) throws Exception {
+    return startHostsNamedBy("--other-hosts", commands);
+  }
+
+  final List<Host> startHostsNamedBy(String option, String... commands) throws Exception {
     List<Cable> cables = new ArrayList<>();
     for (int i = 0; i < commands.length; i++) cables.add(new Cable(0));
     List<String> addresses =
@@ -72,7 +76,7 @@ abstract class BrowserTest {
             .map(each -> "http://" + Browsers.OTHER_MACHINE + ":" + each.port())
             .toList();
     browsers.allowOrigins(addresses);
-    String options = " --import v/venue.events --other-hosts " + String.join(",", addresses);
+    String options = " --import v/venue.events " + option + " " + String.join(",", addresses);
     List<Host> hosts = new ArrayList<>();
     for (int i = 0; i < commands.length; i++)
       hosts.add(start(commands[i] + options, cables.get(i)));

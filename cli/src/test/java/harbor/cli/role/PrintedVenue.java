@@ -15,7 +15,9 @@ final class PrintedVenue {
   PrintedVenue(Path folder, String... settings) throws Exception {
     Path conf = folder.resolve("venue.conf");
     Path csv = folder.resolve("attendees.csv");
-    Files.writeString(conf, "name = Fest\ngateways = Hall\n" + String.join("\n", settings));
+    String given = String.join("\n", settings);
+    Files.writeString(
+        conf, "name = Fest\n" + (given.contains("gateways =") ? "" : "gateways = Hall\n") + given);
     Files.writeString(csv, "name\nana\nben\n");
     String venue = folder.resolve("f").toString();
     SmallVenue.harbor("venue", "make", venue, conf.toString(), csv.toString());

@@ -27,9 +27,12 @@ public final class Demo {
   private Demo() {}
 
   /** Returns when the visitor leaves. The folder gets a log for each node. */
-  public static void run(Program program, Path folder, Consumer<URI> browser, PrintWriter out)
+  public static void run(
+      Program program, Path folder, int homes, Consumer<URI> browser, PrintWriter out)
       throws IOException, InterruptedException {
-    out.println("Starting a home server, 4 gateways and 12 phones, each its own process...");
+    out.printf(
+        "Starting %s, 4 gateways and 12 phones, each its own process...%n",
+        homes == 1 ? "a home server" : homes + " home servers");
     Scenario scenario = scenario();
     RealTime time = new RealTime(0);
     AtomicBoolean left = new AtomicBoolean();
@@ -43,7 +46,11 @@ public final class Demo {
             site.open();
             Chatter chatter = new Chatter(site);
             fleet.aside(chatter::run);
-            try (Panel panel = new Panel(site, new Outages(scenario, fleet.air(), time), chatter)) {
+            Member home = site.withRole(NodeSpec.Role.HOME).get(0);
+            Outages outages = new Outages(scenario, fleet.air(), time);
+            try (FurtherHomes further = new FurtherHomes(homes, program, fleet, home);
+                Panel panel = new Panel(site, outages, chatter, further)) {
+              for (String name : further.switches().keySet()) further.turn(name, true);
               explainLogin(members.get(0), site.room(Site.LOBBY), out);
               out.printf("%nOpen %s%nCtrl-C stops the demo.%n", panel.address());
               browser.accept(panel.address());

@@ -33,6 +33,7 @@ final class Panel implements AutoCloseable {
   private final Site site;
   private final Outages outages;
   private final Chatter chatter;
+  private final FurtherHomes homes;
   private final String key = UUID.randomUUID().toString();
   private final Routes routes = new Routes();
   private final Network network = new Network();
@@ -43,11 +44,12 @@ final class Panel implements AutoCloseable {
 
   private final HttpServer server;
 
-  Panel(Site site, Outages outages, Chatter chatter) throws IOException {
+  Panel(Site site, Outages outages, Chatter chatter, FurtherHomes homes) throws IOException {
+    this.homes = homes;
     this.site = site;
     this.outages = outages;
     this.chatter = chatter;
-    add("GET", "/demo/state", body -> StateJson.of(site, outages, chatter.isOn()));
+    add("GET", "/demo/state", body -> StateJson.of(site, outages, chatter.isOn(), homes));
     add("POST", "/demo/switch", this::turn);
     add("POST", "/demo/say", this::say);
     add("POST", "/demo/stop", body -> Json.object().put("stopping", stopped.complete(true)));
@@ -65,13 +67,16 @@ final class Panel implements AutoCloseable {
     stopped.join();
   }
 
-  private JsonNode turn(Fields body) {
+  private JsonNode turn(Fields body) throws IOException, InterruptedException {
     String name = body.text("name");
     boolean on = body.flag("on");
     switch (name) {
       case Outages.INTERNET, Outages.FOYER -> outages.setDown(name, !on);
       case "chatter" -> chatter.turn(on);
-      default -> outages.setAway(site.phone(name).name(), !on);
+      default -> {
+        if (homes.switches().containsKey(name)) homes.turn(name, on);
+        else outages.setAway(site.phone(name).name(), !on);
+      }
     }
     return Json.object();
   }

@@ -11,12 +11,14 @@ import java.io.IOException;
 final class StateJson {
   private StateJson() {}
 
-  static JsonNode of(Site site, Outages outages, boolean chatty)
+  static JsonNode of(Site site, Outages outages, boolean chatty, FurtherHomes homes)
       throws IOException, InterruptedException {
     ObjectNode json = Json.object().put("lobby", Ids.room(site.room(Site.LOBBY)));
     ObjectNode switches = json.putObject("switches").put("chatter", chatty);
     switches.put(Outages.INTERNET, !outages.isDown(Outages.INTERNET));
     switches.put(Outages.FOYER, !outages.isDown(Outages.FOYER));
+    homes.switches().forEach(json.put("guest", homes.guestLink()).putObject("homes")::put);
+
     ArrayNode nodes = json.putArray("nodes");
     for (Member member : site.members()) {
       ObjectNode node = nodes.addObject().put("name", member.name());

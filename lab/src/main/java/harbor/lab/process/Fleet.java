@@ -137,7 +137,12 @@ public final class Fleet implements AutoCloseable {
         });
   }
 
-  @Nullable InetSocketAddress homeAddress() {
+  /** A folder that is removed with the nodes' disks. */
+  public Path scratch() {
+    return workshop.scratch;
+  }
+
+  public @Nullable InetSocketAddress homeAddress() {
     if (share.home().getPort() != 0) return share.home();
     Life life = home == null ? null : home.life();
     return life == null ? null : life.streams();

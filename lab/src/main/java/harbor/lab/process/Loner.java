@@ -3,12 +3,16 @@ package harbor.lab.process;
 import harbor.lab.client.Client;
 import harbor.node.folder.DataFolder;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
@@ -46,6 +50,17 @@ public final class Loner implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       firstLine.completeExceptionally(e);
     }
+  }
+
+  /** On loopback, for home servers that must know of each other before they start. */
+  public static List<String> freeAddresses(int count) throws IOException {
+    Set<String> addresses = new LinkedHashSet<>();
+    while (addresses.size() < count) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        addresses.add("127.0.0.1:" + socket.getLocalPort());
+      }
+    }
+    return List.copyOf(addresses);
   }
 
   /** Where other nodes dial a home server. */

@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cast {
   private final List<NodeSpec> nodes;
+  private final SigningKey organiser;
   private final Venue venue;
   private final Map<String, Device> devices = new HashMap<>();
   private final Map<String, PrintedBadge> badges = new HashMap<>();
 
   public Cast(List<NodeSpec> nodes, Random random) {
     this.nodes = nodes;
-    SigningKey organiser = SigningKey.generate(random);
+    organiser = SigningKey.generate(random);
     venue = new Venue(organiser.verifyingKey());
     for (NodeSpec node : nodes) {
       UserId user = new UserId(devices.size() + 1);
@@ -52,6 +53,12 @@ public final class Cast {
 
   public PrintedBadge badge(String node) {
     return Objects.requireNonNull(badges.get(node), node);
+  }
+
+  /** For someone who is not in the scenario. Those are numbered from 1, too. */
+  public PrintedBadge furtherBadge(int number, Role role, String name) {
+    return PrintedBadge.issue(
+        organiser, new UserId(nodes.size() + number), role, name, new Random(number));
   }
 
   public UserId user(String node) {

@@ -5,13 +5,14 @@ import harbor.matrix.view.Glob;
 import harbor.room.Folding;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A user's push rules, compiled: says whether an event notifies the user. */
+/** A user's push rules, compiled: says whether an event notifies the user. For any thread. */
 public final class PushEvaluator {
   public enum Outcome {
     SILENT,
@@ -21,7 +22,11 @@ public final class PushEvaluator {
 
   /** What rules may ask of an event and its room. */
   public record Facts(
-      JsonNode event, int joinedCount, String displayName, boolean senderMayNotifyRoom) {}
+      JsonNode event, int joinedCount, String displayName, boolean senderMayNotifyRoom) {
+    public Facts forReader(String name) {
+      return new Facts(event, joinedCount, name, senderMayNotifyRoom);
+    }
+  }
 
   private record Rule(boolean enabled, List<Predicate<Facts>> conditions, Outcome outcome) {}
 
@@ -33,8 +38,7 @@ public final class PushEvaluator {
 
   private final List<Rule> rules = new ArrayList<>();
   private final int size;
-  private String lastText = "";
-  private String lastLower = "";
+  private volatile Map.Entry<String, String> lastLowered = Map.entry("", "");
 
   public PushEvaluator(PushRules source) {
     for (String kind : PushRules.KINDS) {
@@ -158,10 +162,11 @@ public final class PushEvaluator {
 
   /** Every keyword is looked for in the same body, which is put in lower case once. */
   private String lower(String text) {
-    if (!text.equals(lastText)) {
-      lastText = text;
-      lastLower = Folding.lower(text);
+    Map.Entry<String, String> last = lastLowered;
+    if (!text.equals(last.getKey())) {
+      last = Map.entry(text, Folding.lower(text));
+      lastLowered = last;
     }
-    return lastLower;
+    return last.getValue();
   }
 }

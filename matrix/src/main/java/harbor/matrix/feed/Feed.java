@@ -71,12 +71,17 @@ final class Feed {
     return end;
   }
 
+  /** Whether all the news since the position is still here. */
+  boolean reaches(long position) {
+    return wholeFrom <= position && position <= end;
+  }
+
   /** Null unless all the news since the token is still here. */
   @Nullable Long positionOf(@Nullable String token) {
     Matcher parts = TOKEN.matcher(token == null ? "" : token);
     if (!parts.matches() || !parts.group(1).equals(boot)) return null;
     long position = Long.parseLong(parts.group(2));
-    return wholeFrom <= position && position <= end ? position : null;
+    return reaches(position) ? position : null;
   }
 
   List<FeedItem> from(long position) {

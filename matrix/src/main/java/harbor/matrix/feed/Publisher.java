@@ -35,6 +35,7 @@ final class Publisher {
   private final Replica replica;
   private final ReadCache cache;
   private final Feed feed;
+  private final Resumption resumption;
   private final Audience<Subscriber> subscribers = new Audience<>();
   private final Audience<Subscriber> ignorers = new Audience<>();
   private final Map<Subscriber, Edition.Cursor> admittedAt = new HashMap<>();
@@ -46,7 +47,8 @@ final class Publisher {
   private long countsDueAt = Long.MIN_VALUE;
   private Edition.Cursor published;
 
-  Publisher(Replica replica, ReadCache cache, Feed feed) {
+  Publisher(Replica replica, ReadCache cache, Feed feed, Resumption resumption) {
+    this.resumption = resumption;
     this.replica = replica;
     this.cache = cache;
     this.feed = feed;
@@ -161,8 +163,7 @@ final class Publisher {
   }
 
   private Edition.Cursor present() {
-    return new Edition.Cursor(
-        feed.end(), SyncToken.of(feed.token(), replica.arrivals().latestArrival()));
+    return new Edition.Cursor(feed.end(), SyncToken.of(feed.token(), resumption.arrivals()));
   }
 
   private void distribute(Edition edition) {

@@ -108,6 +108,32 @@ public record RoomBatch(
         missing);
   }
 
+  /** For what was read for any member. */
+  RoomBatch asJoined(int joinedCount) {
+    Summary counted =
+        summary == null
+            ? null
+            : new Summary(
+                summary.stateDigest(),
+                joinedCount,
+                summary.official(),
+                summary.invitedCount(),
+                summary.heroes());
+    return new RoomBatch(
+        id,
+        Membership.JOINED,
+        state,
+        wholeState,
+        timeline,
+        limited,
+        earlier,
+        superseded,
+        withdrawn,
+        returned,
+        counted,
+        missing);
+  }
+
   RoomBatch with(List<ClientEvent> state, List<ClientEvent> timeline) {
     return new RoomBatch(
         id,

@@ -70,7 +70,7 @@ public final class Streams {
     this.notifier = syncs.notifier();
     this.host = host;
     this.throttle = throttle;
-    this.arrivals = new FairScheduler(Syncs.AT_ONCE, Clock.SYSTEM, timer);
+    this.arrivals = new FairScheduler(Syncs.STREAMS_AT_ONCE, Clock.SYSTEM, timer);
     this.followers = new FairScheduler(Syncs.SMALL_AT_ONCE, Clock.SYSTEM, timer);
     host.sessions().watch(user -> syncs.notifier().join().publisher().dismiss(user));
   }

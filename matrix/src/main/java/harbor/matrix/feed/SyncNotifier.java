@@ -26,7 +26,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns what a replica reports into syncs, and wakes those who wait. On the node's thread only. */
+/**
+ * Turns what a replica reports into syncs, and wakes those who wait. On the node's thread, but
+ * where noted.
+ */
 final class SyncNotifier implements Listener {
   /** Some 30 ms. One room may take several times that. */
   private static final long COUNTING_WORK_PER_TURN = 4 << 20;
@@ -40,7 +43,8 @@ final class SyncNotifier implements Listener {
   private final UnreadCounter unread;
   private final Resumption resumption;
   private final Publisher publisher;
-  private final Audience<Runnable> waiters = new Audience<>();
+  private final PlainTalk plainTalk;
+  private final Waiters waiters = new Waiters();
   // The news since the waiters were last looked at.
   private final Set<EventId> roomsTouched = new HashSet<>();
   private final Set<UserId> usersChanged = new HashSet<>();
@@ -60,7 +64,8 @@ final class SyncNotifier implements Listener {
     this.accounts = new AccountChanges(feed);
     this.unread = new UnreadCounter(replica, cache, feed);
     this.resumption = new Resumption(replica);
-    this.publisher = new Publisher(replica, cache, feed);
+    this.plainTalk = new PlainTalk(replica, cache, feed, unread);
+    this.publisher = new Publisher(replica, cache, feed, resumption);
     this.statusWatch = new StatusWatch(replica.status());
     this.banned = replica.history().bannedUsers();
     this.announcements = replica.followers().followedByAll();
@@ -68,6 +73,7 @@ final class SyncNotifier implements Listener {
   }
 
   Batch read(SyncQuery query) {
+    plainTalk.takeBookmark(query.user());
     // These two may add to the feed, so they come before the token is looked at.
     Map<EventId, MembershipTracker.Tracked> rooms = memberships.refresh(replica, query.user());
     refreshStatus();
@@ -154,10 +160,11 @@ final class SyncNotifier implements Listener {
   }
 
   void announce(UserId user, List<AccountData.Item> items) {
+    plainTalk.takeBookmark(user);
     accounts.note(replica, user, items);
     cache.forgetAccount(user);
     unread.note(user, items);
-    wake(waiters.of(user));
+    wake(waiters.takeOf(user));
     publisher.dismiss(user);
   }
 
@@ -175,6 +182,30 @@ final class SyncNotifier implements Listener {
   /** Runs {@code wake} once, when there may be more for the user than was just {@link #read}. */
   void await(UserId user, Runnable wake) {
     waiters.add(wake, user, memberships.joinedBy(user));
+  }
+
+  /** Lets the client's next polls be answered elsewhere, after the sync that was just read. */
+  void leaveBookmark(SyncQuery query, Batch batch) {
+    UserId user = query.user();
+    if (PlainSync.suits(query) && cache.ignoredBy(replica, user).isEmpty())
+      plainTalk.leaveBookmark(user, batch.next(), memberships.joinedBy(user));
+  }
+
+  // Any thread may call these three.
+
+  /** Null if the node must {@link #read} it. */
+  @Nullable PlainSync readPlainly(SyncQuery query) {
+    return PlainSync.of(plainTalk, query);
+  }
+
+  /** As {@link #await}. Returns false, and does not, if there may be more already. */
+  boolean awaitMoreThan(PlainSync read, UserId user, Runnable wake) {
+    waiters.add(wake, user, read.bookmark.rooms());
+    boolean isCurrent =
+        plainTalk.present().position() == read.present.position()
+            && read.bookmark.equals(plainTalk.bookmarkOf(user));
+    if (!isCurrent) waiters.remove(wake);
+    return isCurrent;
   }
 
   void forget(Runnable wake) {
@@ -258,12 +289,19 @@ final class SyncNotifier implements Listener {
     noteVenueBans();
     Set<UserId> users =
         memberships.findChanges(
-            replica, user -> !waiters.of(user).isEmpty() || publisher.serves(user));
+            replica,
+            user ->
+                plainTalk.bookmarkOf(user) != null || waiters.has(user) || publisher.serves(user));
     users.addAll(sendersDelivered);
     if (isHeard())
       for (UserId user : usersChanged) roomsTouched.addAll(replica.history().roomsConcerning(user));
-    for (UserId user : users) wake(waiters.of(user));
-    for (EventId room : roomsTouched) wake(waiters.in(room));
+    users.forEach(plainTalk::takeBookmark);
+    usersChanged.forEach(plainTalk::takeBookmark);
+    plainTalk.publish(
+        roomsTouched, plainTalk.isIdle() ? statusWatch.status() : replica.status(), statusPosition);
+
+    for (UserId user : users) wake(waiters.takeOf(user));
+    for (EventId room : roomsTouched) wake(waiters.takeIn(room));
     users.forEach(publisher::dismiss);
     publisher.publish(roomsTouched);
     roomsTouched.clear();
@@ -291,23 +329,23 @@ final class SyncNotifier implements Listener {
     if (!isHeard()) return Long.MAX_VALUE;
     refreshStatus();
     publisher.publishCounts(Clock.SYSTEM.steadyMillis());
+    plainTalk.sweep(waiters::has, Clock.SYSTEM.steadyMillis());
     return Clock.SYSTEM.steadyMillis() + StatusWatch.GAP_MILLIS;
   }
 
   private boolean isHeard() {
-    return !waiters.all().isEmpty() || !publisher.isIdle();
+    return !plainTalk.isIdle() || !waiters.isEmpty() || !publisher.isIdle();
   }
 
   private void refreshStatus() {
     if (!statusWatch.see(replica.status(), Clock.SYSTEM.steadyMillis())) return;
     statusPosition = feed.mark();
-    wake(waiters.all());
+    plainTalk.publish(Set.of(), statusWatch.status(), statusPosition);
+    wake(waiters.takeAll());
     publisher.publish(statusWatch.status());
   }
 
-  private void wake(Set<Runnable> concerned) {
-    List<Runnable> woken = new ArrayList<>(concerned);
-    woken.forEach(waiters::remove);
+  private void wake(List<Runnable> woken) {
     woken.forEach(replica.readers()::run);
   }
 }

@@ -11,6 +11,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,7 @@ record SyncToken(
   static final int GAP_STARTS_MAX = 4;
   private static final int MARKED_MAX = 64;
   private static final int SET_BACK_MAX = 4;
+  private static final int ARRIVALS_MAX = 8;
 
   static final int ROOM_DIGITS = 8;
 
@@ -67,6 +70,7 @@ record SyncToken(
   private static final Pattern MARKED = Pattern.compile("\\.a" + ROOM);
   private static final Pattern SET_BACK = Pattern.compile("\\.b" + ROOM);
   private static final Pattern CURSOR = Pattern.compile("\\.([no])([0-9]{1,18})");
+  private static final Pattern ARRIVAL = Pattern.compile("\\.n([0-9]{1,18})");
   private static final Pattern GAP_START = Pattern.compile("\\.g([0-9]{1,18})");
   private static final char BEHIND = 'r';
   private static final char SEARCHING = 'w';
@@ -100,9 +104,16 @@ record SyncToken(
     return values;
   }
 
-  /** A stream's token. */
-  static String of(String position, long arrival) {
-    return position + ".n" + arrival;
+  /** A stream's token. Its client has all the events that each arrival number stands for. */
+  static String of(String position, LongStream arrivals) {
+    return arrivals
+        .distinct()
+        .mapToObj(number -> ".n" + number)
+        .collect(Collectors.joining("", position, ""));
+  }
+
+  static List<Long> arrivalsIn(String streamsToken) {
+    return all(ARRIVAL, streamsToken, ARRIVALS_MAX, Long::valueOf);
   }
 
   static String nameOf(EventId room) {
@@ -111,6 +122,35 @@ record SyncToken(
 
   static boolean names(Set<String> names, EventId room) {
     return names.contains(ANY_ROOM) || names.contains(nameOf(room));
+  }
+
+  /** But for a reading that may be due. */
+  boolean owesNothingNow() {
+    return owedMarks.isEmpty()
+        && owedTexts.isEmpty()
+        && setBack.isEmpty()
+        && behind.isEmpty()
+        && searching.isEmpty()
+        && !comesWithReading
+        && !marked.contains(ANY_ROOM)
+        && cursor != null
+        && !cursor.followedOtherDisk();
+  }
+
+  /** The same debts, further on. */
+  SyncToken at(String later, long arrival) {
+    return new SyncToken(
+        later,
+        reloads,
+        owedMarks,
+        owedTexts,
+        marked,
+        setBack,
+        new Cursor(arrival, false),
+        behind,
+        searching,
+        gapStarts,
+        comesWithReading);
   }
 
   /** The token that comes with a reading. It stays where it was, so the news comes next. */

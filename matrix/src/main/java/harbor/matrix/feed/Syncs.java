@@ -51,6 +51,9 @@ public final class Syncs {
   /** News without the members is a kilobyte or two, and a turn of the node may wait for a disk. */
   static final int SMALL_AT_ONCE = IS_LARGE ? 256 : 64;
 
+  /** A stream's first line has no members. A busy node has only some 30 turns in a second. */
+  static final int STREAMS_AT_ONCE = IS_LARGE ? SMALL_AT_ONCE : AT_ONCE;
+
   // Apart, so that a crowd at the door keeps no news from those inside.
   private final FairScheduler arrivals;
   private final FairScheduler followers;
@@ -187,6 +190,10 @@ public final class Syncs {
     private final Function<Batch, byte[]> writing;
     private final Executor writer;
     private final FairScheduler scheduler;
+
+    /** One that does not wait must show all that was confirmed, which only the node knows. */
+    private final boolean mayBePlain;
+
     private final UserId user;
     private final Set<EventId> uncounted = new HashSet<>();
     private final Map<EventId, Map<String, UnreadCounter.Counts>> unread = new HashMap<>();
@@ -203,27 +210,50 @@ public final class Syncs {
       this.timeout = timeout;
       this.writing = writing;
       this.writer = writer;
+      this.mayBePlain = !timeout.isDone() && PlainSync.suits(query);
       if (query.since() == null || timeout.isDone()) this.scheduler = arrivals;
       else this.scheduler = query.filter().lazyMembers() ? lazyFollowers : followers;
     }
 
     @Override
     public void run() {
-      // The node answers questions in order, so the notifier is there by then.
       scheduler.take(
           user,
           () ->
-              node.<@Nullable Batch>ask(replica -> look(replica, notifier.join()))
-                  .thenCompose(batch -> batch == null ? completedFuture(0L) : finish(batch))
+              (mayBePlain ? notifier.thenComposeAsync(this::readPlainly, writer) : askNode())
                   .whenComplete(
                       (restMillis, failure) -> {
                         if (failure != null) answer.completeExceptionally(failure);
                       }));
     }
 
+    /** On the writer. */
+    private CompletableFuture<Long> readPlainly(SyncNotifier news) {
+      news.forget(this);
+      while (!found && !answer.isDone()) {
+        PlainSync sync = maxWaitMillis(query) > 0 ? news.readPlainly(query) : null;
+        if (sync == null) return askNode();
+
+        found = !sync.isEmpty() || timeout.isDone();
+        if (found) {
+          races.noteSync(query.client(), query.token().reloads(), nowMillis());
+          return completedFuture(write(sync.answer()));
+        }
+        if (news.awaitMoreThan(sync, user, this)) break;
+      }
+      return completedFuture(0L);
+    }
+
+    /** The node answers questions in order, so the notifier is there by then. */
+    private CompletableFuture<Long> askNode() {
+      return node.<@Nullable Batch>ask(replica -> look(replica, notifier.join()))
+          .thenCompose(batch -> batch == null ? completedFuture(0L) : finish(batch));
+    }
+
     /** The rooms that are left are counted in further turns, with others' work between them. */
     private CompletableFuture<Long> finish(Batch batch) {
-      if (uncounted.isEmpty() || answer.isDone()) return write(batch.withUnread(unread));
+      if (uncounted.isEmpty() || answer.isDone())
+        return supplyAsync(() -> write(batch.withUnread(unread)), writer);
       return node.ask(replica -> notifier.join().countSome(uncounted, query))
           .thenCompose(
               counts -> {
@@ -232,14 +262,11 @@ public final class Syncs {
               });
     }
 
-    private CompletableFuture<Long> write(Batch batch) {
-      return supplyAsync(
-          () -> {
-            byte[] bytes = writing.apply(batch);
-            answer.complete(bytes);
-            return throttle.afterNews(bytes.length);
-          },
-          writer);
+    /** Returns how long the user is to rest. */
+    private long write(Batch batch) {
+      byte[] bytes = writing.apply(batch);
+      answer.complete(bytes);
+      return throttle.afterNews(bytes.length);
     }
 
     /** Null if there is nothing to answer yet, or any more. */
@@ -257,6 +284,7 @@ public final class Syncs {
         uncounted.addAll(news.roomsToCount(batch));
         unread.putAll(news.countSome(uncounted, query));
       }
+      news.leaveBookmark(query, batch);
       if (found) return batch;
       query = query.from(batch.next());
       news.await(query.user(), this);

@@ -68,6 +68,23 @@ final class UnreadCounter {
     }
   }
 
+  /** One user's counts at some moment, and what it takes to count on. Immutable. */
+  record Snapshot(PushEvaluator rules, String name, Map<EventId, Map<String, Counts>> byRoom) {
+    /** After others' new events, outside any thread. */
+    Snapshot with(EventId room, List<PushEvaluator.Facts> events) {
+      Map<String, Counts> counts = new HashMap<>(requireNonNull(byRoom.get(room)));
+      for (PushEvaluator.Facts each : events)
+        addTo(counts, Receipts.MAIN, rules.evaluate(each.forReader(name)));
+      Map<EventId, Map<String, Counts>> all = new HashMap<>(byRoom);
+      all.put(room, counts);
+      return new Snapshot(rules, name, all);
+    }
+
+    Map<String, Counts> of(EventId room, boolean byThread) {
+      return asAsked(requireNonNull(byRoom.get(room)), byThread);
+    }
+  }
+
   private record Account(PushEvaluator rules, Map<EventId, Tally> tallies) {}
 
   private final Replica replica;
@@ -112,22 +129,78 @@ final class UnreadCounter {
 
   /** By thread: {@link Receipts#MAIN}, or the id of a root. The user must be in the room. */
   Map<String, Counts> count(UserId user, EventId room, boolean byThread) {
-    Account account =
-        accounts.computeIfAbsent(
-            user,
-            same ->
-                new Account(
-                    new PushEvaluator(new PushRules(AccountData.of(replica, user), user)),
-                    new HashMap<>()));
+    Account account = accountOf(user);
     RoomView view = cache.view(replica, requireNonNull(replica.room(room)), user);
     Tally tally = account.tallies().get(room);
     if (tally == null || !tally.follow(view)) {
       tally = new Tally(user, account.rules(), view);
       account.tallies().put(room, tally);
     }
+    return asAsked(tally.counts, byThread);
+  }
+
+  /** Of those rooms that have been counted since their last news. */
+  Snapshot snapshot(UserId user, List<EventId> rooms) {
+    Account account = accountOf(user);
+    Map<EventId, Map<String, Counts>> byRoom = new HashMap<>();
+    for (EventId room : rooms) {
+      Tally tally = account.tallies().get(room);
+      if (tally != null
+          && feed.reaches(tally.position)
+          && feed.about(room, tally.position).isEmpty()) byRoom.put(room, Map.copyOf(tally.counts));
+    }
+    return new Snapshot(account.rules(), nameOf(user), byRoom);
+  }
+
+  /** Takes back a snapshot that has been counted on, up to a position in the feed. */
+  void adopt(UserId user, Snapshot snapshot, long position) {
+    Map<EventId, Tally> tallies = accountOf(user).tallies();
+    snapshot
+        .byRoom()
+        .forEach(
+            (room, counts) -> {
+              Tally tally = tallies.get(room);
+              if (tally == null || tally.position >= position) return;
+              tally.counts.putAll(counts);
+              tally.position = position;
+            });
+  }
+
+  private Account accountOf(UserId user) {
+    return accounts.computeIfAbsent(
+        user,
+        same ->
+            new Account(
+                new PushEvaluator(new PushRules(AccountData.of(replica, user), user)),
+                new HashMap<>()));
+  }
+
+  private String nameOf(UserId user) {
+    return names.computeIfAbsent(
+        user, same -> Objects.toString(replica.history().displayName(user), ""));
+  }
+
+  private static Map<String, Counts> asAsked(Map<String, Counts> counts, boolean byThread) {
     return byThread
-        ? new HashMap<>(tally.counts)
-        : Map.of(Receipts.MAIN, tally.counts.values().stream().reduce(Counts.NONE, Counts::plus));
+        ? new HashMap<>(counts)
+        : Map.of(Receipts.MAIN, counts.values().stream().reduce(Counts.NONE, Counts::plus));
+  }
+
+  PushEvaluator.Facts factsOf(Entry entry, RoomView view, String name) {
+    Room room = view.room();
+    UserId sender = entry.placed().roomEvent().sender();
+    boolean mayNotifyRoom =
+        sender.equals(room.creation().roomEvent().sender())
+            || view.hasEveryRight(sender)
+            || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
+    if (eventJson.size() > JSON_KEPT) eventJson.clear();
+    JsonNode json =
+        room.isSealed()
+            ? EventJson.bare(view.line(entry))
+            : eventJson.computeIfAbsent(
+                entry.placed().id(), id -> EventJson.bare(view.line(entry)));
+
+    return new PushEvaluator.Facts(json, room.joinedCount(), name, mayNotifyRoom);
   }
 
   /** One user's counts in one room, up to a moment in the feed. */
@@ -143,7 +216,7 @@ final class UnreadCounter {
     /** What has arrived after each number that was asked for. Only while counting anew. */
     private final Map<Long, Set<EventId>> arrivedAfter = new HashMap<>();
 
-    private String token = feed.token();
+    private long position = feed.end();
 
     Tally(UserId user, PushEvaluator rules, RoomView view) {
       this.user = user;
@@ -219,8 +292,7 @@ final class UnreadCounter {
 
     /** Adds what is new in the feed. Returns false if the counts must be made anew instead. */
     boolean follow(RoomView view) {
-      Long position = feed.positionOf(token);
-      if (position == null) return false;
+      if (!feed.reaches(position)) return false;
       int bytes = 0;
       for (FeedItem item : feed.about(room, position)) {
         if (!(item instanceof FeedItem.Touched news)) return false;
@@ -233,7 +305,7 @@ final class UnreadCounter {
             || bytes > BYTES_MAX) return false;
         add(entry, view);
       }
-      token = feed.token();
+      position = feed.end();
       return true;
     }
 
@@ -252,29 +324,8 @@ final class UnreadCounter {
           && view.shows(placed)
           && !replica.history().isRestored(placed)) {
         workDone += (long) rules.size() * placed.event().bytes().length;
-        Outcome outcome = rules.evaluate(factsOf(entry, view));
-        if (outcome != Outcome.SILENT)
-          counts.merge(thread, new Counts(1, outcome == Outcome.HIGHLIGHT ? 1 : 0), Counts::plus);
+        addTo(counts, thread, rules.evaluate(factsOf(entry, view, nameOf(user))));
       }
-    }
-
-    private PushEvaluator.Facts factsOf(Entry entry, RoomView view) {
-      Room room = view.room();
-      UserId sender = entry.placed().roomEvent().sender();
-      boolean mayNotifyRoom =
-          sender.equals(room.creation().roomEvent().sender())
-              || view.hasEveryRight(sender)
-              || room.levels().of(sender) >= LevelsJson.ROOM_MENTION_LEVEL;
-      if (eventJson.size() > JSON_KEPT) eventJson.clear();
-      JsonNode json =
-          room.isSealed()
-              ? EventJson.bare(view.line(entry))
-              : eventJson.computeIfAbsent(
-                  entry.placed().id(), id -> EventJson.bare(view.line(entry)));
-      String name =
-          names.computeIfAbsent(
-              user, same -> Objects.toString(replica.history().displayName(user), ""));
-      return new PushEvaluator.Facts(json, room.joinedCount(), name, mayNotifyRoom);
     }
 
     private boolean isRead(OrderKey key, String thread) {
@@ -296,6 +347,11 @@ final class UnreadCounter {
     private boolean isOwn(Placed placed) {
       return placed.roomEvent().sender().equals(user);
     }
+  }
+
+  private static void addTo(Map<String, Counts> counts, String thread, Outcome outcome) {
+    if (outcome != Outcome.SILENT)
+      counts.merge(thread, new Counts(1, outcome == Outcome.HIGHLIGHT ? 1 : 0), Counts::plus);
   }
 
   private static String threadOf(Placed placed) {

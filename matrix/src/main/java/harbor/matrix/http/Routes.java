@@ -62,6 +62,7 @@ public final class Routes {
   private final List<Route> routes = new ArrayList<>();
   private BooleanSupplier mayAnswer = () -> true;
   private @Nullable Supplier<MatrixError> refusal;
+  private Consumer<String> gate = path -> {};
   private @Nullable String serviceWorker;
   private Supplier<JsonNode> host = Json::object;
 
@@ -72,6 +73,11 @@ public final class Routes {
 
   boolean mayAnswer() {
     return mayAnswer.getAsBoolean();
+  }
+
+  /** Sees the path of every request first, and may throw a {@link MatrixError}. */
+  public void guardWith(Consumer<String> gate) {
+    this.gate = gate;
   }
 
   /** For what matches no route, instead of saying that it is not supported. */
@@ -131,6 +137,7 @@ public final class Routes {
 
   Match match(String method, String rawPath) {
     List<String> path = parts(rawPath);
+    gate.accept(String.join("/", path));
     boolean pathKnown = false;
     for (Route route : routes) {
       Map<String, String> variables = route.variablesIn(path);

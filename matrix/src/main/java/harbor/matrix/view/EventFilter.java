@@ -70,6 +70,10 @@ public final class EventFilter {
     return type -> globs.stream().anyMatch(glob -> glob.matches(type));
   }
 
+  public boolean passesAll() {
+    return passesAll;
+  }
+
   public boolean lazyMembers() {
     return lazyMembers;
   }

@@ -46,7 +46,7 @@ final class MeteredInbox implements Inbox {
   public void streamOpened(Link link, long peer, DeviceId device) {
     node.tell(replica -> reports.opened(meterOf(link), peer, device.user()));
     inbox.streamOpened(meterOf(link), peer, device);
-    node.tell(replica -> streams.opened(peer, device, replica.history()));
+    if (!link.joinsHomes()) node.tell(replica -> streams.opened(peer, device, replica.history()));
   }
 
   @Override
@@ -59,7 +59,8 @@ final class MeteredInbox implements Inbox {
     if (link.medium() == Link.Medium.INTERNET)
       node.tell(replica -> reports.closed(meterOf(link), peer));
     inbox.peerLeft(meterOf(link), peer);
-    if (link.medium() == Link.Medium.INTERNET) node.tell(replica -> streams.closed(peer));
+    if (link.medium() == Link.Medium.INTERNET && !link.joinsHomes())
+      node.tell(replica -> streams.closed(peer));
   }
 
   @Override

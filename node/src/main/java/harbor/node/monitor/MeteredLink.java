@@ -80,6 +80,11 @@ final class MeteredLink implements Link {
   }
 
   @Override
+  public boolean joinsHomes() {
+    return link.joinsHomes();
+  }
+
+  @Override
   public boolean isLossless() {
     return link.isLossless();
   }

@@ -154,7 +154,12 @@ public final class Monitor {
   private Reading take(Replica replica) {
     starting = replica.isStarting();
     List<Reading.Traffic> links = new ArrayList<>();
-    for (MeteredLink link : inbox.links()) links.add(link.traffic(replica.neighboursOn(link)));
+    for (MeteredLink link : inbox.links()) {
+      Reading.Traffic traffic = link.traffic(replica.neighboursOn(link));
+      // It follows the listener, and the two are one link to whoever watches.
+      links.add(link.joinsHomes() ? links.remove(links.size() - 1).plus(traffic) : traffic);
+    }
+    streams.setAtSiblings(replica.siblings().gateways());
     Status status = replica.status();
     lastStatus = status;
     if (status.role() == Role.GATEWAY)

@@ -49,6 +49,17 @@ public record Reading(
       long framesOut,
       long bytesOut) {
 
+    Traffic plus(Traffic other) {
+      return new Traffic(
+          medium,
+          mode,
+          neighbours + other.neighbours,
+          framesIn + other.framesIn,
+          bytesIn + other.bytesIn,
+          framesOut + other.framesOut,
+          bytesOut + other.bytesOut);
+    }
+
     /** As {@code wifi_broadcast}, or {@code internet}. */
     public String name() {
       String name = medium == Link.Medium.INTERNET ? medium.name() : medium + "_" + mode;

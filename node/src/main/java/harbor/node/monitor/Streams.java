@@ -7,12 +7,14 @@ import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Who is at the other end of the node's one internet link. On the node's thread. */
 final class Streams {
   private final Clock clock;
   private final Roster roster;
   private final Map<Long, UserId> open = new HashMap<>();
+  private Set<UserId> atSiblings = Set.of();
   private long changedAt;
   private int messagesSinceCut;
 
@@ -57,8 +59,16 @@ final class Streams {
     if (roster.has(user)) mark(user);
   }
 
+  /** The gateways that have their streams to other home servers. */
+  void setAtSiblings(Set<UserId> gateways) {
+    Set<UserId> before = atSiblings;
+    atSiblings = gateways;
+    before.forEach(this::mark);
+    gateways.forEach(this::mark);
+  }
+
   /** A stream that stalled may end after the one that replaced it has begun. */
   private void mark(UserId gateway) {
-    roster.mark(gateway, open.containsValue(gateway));
+    roster.mark(gateway, open.containsValue(gateway) || atSiblings.contains(gateway));
   }
 }

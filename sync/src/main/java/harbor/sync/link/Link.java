@@ -63,6 +63,11 @@ public interface Link {
     return Fragments.frameBytesMax(mtu(), medium() == Medium.INTERNET);
   }
 
+  /** Whether these are the streams between active home servers. */
+  default boolean joinsHomes() {
+    return false;
+  }
+
   /** Whether frames to a peer arrive in order and without loss, for as long as it is a peer. */
   default boolean isLossless() {
     return medium() == Medium.INTERNET;

@@ -11,9 +11,12 @@ import harbor.node.Replica;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
 import harbor.node.link.internet.HomeDialler;
+import harbor.node.link.internet.HomeListener;
+import harbor.node.link.internet.SiblingLink;
 import harbor.node.link.lan.LocalNetwork;
 import harbor.node.media.Media;
 import harbor.node.monitor.Monitor;
+import harbor.node.siblings.Siblings;
 import harbor.node.store.Tenure;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;
@@ -21,6 +24,7 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
+import harbor.web.HomeGate;
 import harbor.web.HostApi;
 import harbor.web.Site;
 import harbor.web.monitor.Health;
@@ -38,7 +42,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -59,6 +65,7 @@ public final class Assembly implements AutoCloseable {
   private final Network network;
   private final List<Runnable> starts = new ArrayList<>();
   private List<URI> otherHosts = List.of();
+  private List<URI> homeHosts = List.of();
   private final List<Runnable> closes = new ArrayList<>();
   private @Nullable MatrixServer api;
   private @Nullable Media media;
@@ -147,9 +154,37 @@ public final class Assembly implements AutoCloseable {
     media = Media.open(folder, node, replica, writer);
   }
 
-  /** Where the app goes on if this node fails. To be said before {@link #serve}. */
-  public void setOtherHosts(List<URI> hosts) {
-    otherHosts = List.copyOf(hosts);
+  /**
+   * Listens for other nodes, as a home server.
+   *
+   * @param homes all the venue's home servers with this one, or none if it is alone
+   * @return the port
+   */
+  public int listen(InetSocketAddress address, List<InetSocketAddress> homes) throws IOException {
+    HomeListener listener = new HomeListener(network, inbox(), device, address);
+    SiblingLink siblings = new SiblingLink(network, inbox(), node, device, homes);
+    listener.handHomesTo(siblings);
+    add(List.of(listener), listener::start);
+    add(List.of(siblings), siblings::start);
+    return listener.port();
+  }
+
+  /** No client is served until it has caught up with them. To be said before {@link #serve}. */
+  public void expectSiblings(int count) {
+    // A store that a standby takes over is as current as it was a moment ago.
+    if (!tenure.isUnbroken()) replica.siblings().expect(count);
+  }
+
+  /**
+   * Where the app goes on if this node fails. To be said before {@link #serve}.
+   *
+   * @param homes of the active home servers, if this is one
+   */
+  public void setOtherHosts(List<URI> hosts, List<URI> homes) {
+    Set<URI> all = new LinkedHashSet<>(hosts);
+    all.addAll(homes);
+    otherHosts = List.copyOf(all);
+    homeHosts = List.copyOf(homes);
   }
 
   /**
@@ -174,7 +209,10 @@ public final class Assembly implements AutoCloseable {
           new OverviewApi(device, monitor, sessions).addTo(routes);
           morePages.accept(routes);
           if (isServer) {
-            new HostApi(badge.name(), otherHosts, sessions, monitor).addTo(routes);
+            Siblings siblings = replica.siblings();
+            new HostApi(badge.name(), otherHosts, homeHosts, sessions, monitor, siblings)
+                .addTo(routes);
+            routes.guardWith(new HomeGate(siblings::state)::admit);
             Site.addRoamingTo(routes, otherHosts);
           } else {
             Site.addTo(routes);

@@ -14,6 +14,12 @@ import java.util.zip.CRC32;
  * @param email may be empty, or shared with others
  */
 public record Holder(Place place, Role role, String name, String surname, String email) {
+  private static final String HOME_NAME = "Home server";
+
+  static Holder home(Place place, int number) {
+    return machine(place, Role.HOME, number == 1 ? HOME_NAME : HOME_NAME + " " + number);
+  }
+
   static Holder machine(Place place, Role role, String name) {
     return new Holder(place, role, name, "", "");
   }
@@ -21,7 +27,7 @@ public record Holder(Place place, Role role, String name, String surname, String
   /** What it is known by from one run to the next, with its name if others share this. */
   public String key() {
     return switch (role) {
-      case HOME -> "home";
+      case HOME -> "home" + name.substring(HOME_NAME.length()).replace(' ', '-');
       case GATEWAY -> "gateway-" + folded(name).replaceAll("[^\\p{L}\\p{N}]+", "-");
       case ATTENDEE, ORGANISER -> "person " + folded(email.isEmpty() ? name : email);
     };

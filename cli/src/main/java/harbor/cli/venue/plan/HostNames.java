@@ -20,11 +20,12 @@ public record HostNames(Plan plan) {
     return host == null || Plan.isIpv4(host) || !host.contains(".") ? null : host;
   }
 
-  /** The addresses among which an open page may move. */
+  /** The addresses among which an open page may move. Its security policy cannot name IPv6 ones. */
   public List<String> origins() {
     URI address = plan.address();
     int port = address == null ? USUAL_PORT : address.getPort();
-    List<String> hosts = hasOwnNames() ? ownNames() : plan.gatewayAddresses();
+    List<String> hosts =
+        hasOwnNames() ? ownNames() : plan.gatewayAddresses().stream().filter(Plan::isIpv4).toList();
     String scheme = isSecure() ? "https://" : "http://";
     return hosts.stream().map(host -> scheme + host + (port < 0 ? "" : ":" + port)).toList();
   }
@@ -33,6 +34,13 @@ public record HostNames(Plan plan) {
   public List<URI> namedGateways() {
     int count = hasOwnNames() ? plan.gatewayAddresses().size() : 0;
     return origins().stream().limit(count).map(URI::create).toList();
+  }
+
+  /** The origins of the home servers, if they have names. */
+  public List<String> namedHomes() {
+    return hasOwnNames()
+        ? origins().stream().skip(plan.gatewayAddresses().size()).toList()
+        : List.of();
   }
 
   /** What one certificate for all servers must cover. Empty if none can be had. */
@@ -66,7 +74,8 @@ public record HostNames(Plan plan) {
     List<String> names = new ArrayList<>();
     for (int i = 1; i <= plan.gatewayAddresses().size(); i++)
       names.add("gw" + i + "." + sharedName());
-    if (plan.home() != null) names.add("home." + sharedName());
+    for (int i = 1; i <= plan.homes().size(); i++)
+      names.add("home" + (i == 1 ? "" : i) + "." + sharedName());
     return names;
   }
 

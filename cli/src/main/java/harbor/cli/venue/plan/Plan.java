@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wifi the name of the venue's network, or empty
  * @param address where attendees' browsers find the app, without a closing slash
- * @param home the HOST:PORT that gateways dial, and after commas those of its standbys
- * @param gatewayAddresses the IPv4 addresses of the first gateways, on the venue's network
+ * @param home the HOST:PORT that gateways dial, and after commas those of further home servers
+ * @param gatewayAddresses the IP addresses of the first gateways, on the venue's network
  * @param holders the machines, then the people
  * @param desks the keys of the gateways that also issue badges
  * @param givesRoles whether the files say who organises. If not, all keep the role that they have
@@ -43,6 +44,7 @@ public record Plan(
 
   private static final int NAME_BYTES_MAX = 100;
   private static final int WIFI_BYTES_MAX = 32;
+  private static final int PRINTED_GATEWAYS_LENGTH_MAX = 160;
   private static final int PORT_MAX = 65_535;
   private static final String HOST_AND_PORT =
       "(?:[\\p{Alnum}]+(?:[.-]+[\\p{Alnum}]+)*|\\[[\\p{XDigit}:]+])(?::([1-9]\\d{0,4}))?";
@@ -70,8 +72,8 @@ public record Plan(
     URI address = address(top.get("address"));
     String home = home(top.get("home"));
     List<Holder> holders = new ArrayList<>();
-    if (home != null)
-      holders.add(Holder.machine(top.get("home").place(), Role.HOME, "Home server"));
+    for (int number = 1; home != null && number <= home.split(",", -1).length; number++)
+      holders.add(Holder.home(top.get("home").place(), number));
     holders.addAll(gateways(top.get("gateways")));
     List<Holder> desks = gateways(top.get("desks"));
     for (Holder desk : desks)
@@ -100,9 +102,21 @@ public record Plan(
 
   /** What a badge's QR code holds: a link if there can be one, since any camera opens that. */
   public String link(PrintedBadge badge) {
-    String code =
-        new BadgeLink(badge, home == null ? "" : home, String.join(",", gatewayHosts())).text();
+    String code = new BadgeLink(badge, home == null ? "" : home, printedGateways(badge)).text();
     return address == null ? code : address + "/#badge=" + code;
+  }
+
+  /**
+   * Forty addresses would make a code that no camera reads, so a badge has as many as fit, from a
+   * place of its own in the list. The app learns the rest from the announcements.
+   */
+  private String printedGateways(PrintedBadge badge) {
+    List<String> hosts = new ArrayList<>(gatewayHosts());
+    if (String.join(",", hosts).length() <= PRINTED_GATEWAYS_LENGTH_MAX)
+      return String.join(",", hosts);
+    Collections.rotate(hosts, badge.badge().user().number());
+    String all = String.join(",", hosts);
+    return all.substring(0, all.lastIndexOf(',', PRINTED_GATEWAYS_LENGTH_MAX));
   }
 
   /** For a server's badge file. Its start script names the home server. */
@@ -110,7 +124,12 @@ public record Plan(
     return new BadgeLink(badge, "", String.join(",", gatewayHosts())).text();
   }
 
-  /** The gateways' IPv4 addresses, as far as the venue file gives or implies them. */
+  /** The HOST:PORT of each home server, in the order of their badges. */
+  public List<String> homes() {
+    return home == null ? List.of() : List.of(home.split(",", -1));
+  }
+
+  /** The gateways' IP addresses, as far as the venue file gives or implies them. */
   public List<String> gatewayHosts() {
     String linked = address == null ? "" : String.valueOf(address.getHost());
     return gatewayAddresses.isEmpty() && isIpv4(linked) ? List.of(linked) : gatewayAddresses;
@@ -133,8 +152,12 @@ public record Plan(
     for (String name : value.text().split(" *, *", -1)) {
       Section.Value one = new Section.Value(value.place(), name);
       boolean hasPort = match(HOME, one, "chat.example.org or 203.0.113.7:8428").group(1) != null;
-      names.add(hasPort ? name : name + USUAL_HOME_PORT);
+      String whole = hasPort ? name : name + USUAL_HOME_PORT;
+      if (names.contains(whole)) throw value.place().mistake("'" + name + "' is there twice");
+      names.add(whole);
     }
+    if (names.size() > BadgeLink.HOMES_MAX)
+      throw value.place().mistake("a venue has " + BadgeLink.HOMES_MAX + " home servers at most");
     return String.join(",", names);
   }
 
@@ -154,8 +177,8 @@ public record Plan(
       throw value.place().mistake("there are more addresses than gateways");
     }
     for (String address : value.items()) {
-      if (!isIpv4(address)) {
-        throw value.place().mistake("'" + address + "' should look like 192.168.1.2");
+      if (!BadgeLink.isAddress(address)) {
+        throw value.place().mistake("'" + address + "' should look like 192.168.1.2 or fd00::2");
       }
     }
     return value.items();

@@ -32,17 +32,18 @@ public final class StartScript {
             BADGE,
             EVENTS,
             plan.desks().contains(server.key()) ? " --desk \"$here/" + DESK + "\"" : "",
-            String.join(" ", options(plan, server.role() == Role.HOME)));
+            String.join(" ", options(plan, server)));
   }
 
-  private static List<String> options(Plan plan, boolean isHome) {
+  private static List<String> options(Plan plan, Holder server) {
     List<String> options = new ArrayList<>();
-    String home = plan.home();
-    if (home != null) {
-      String first = home.split(",", -1)[0];
-      String port = first.substring(first.lastIndexOf(':'));
-      options.add(isHome ? "--listen 0.0.0.0" + port : "--home '" + home + "'");
+    boolean isHome = server.role() == Role.HOME;
+    boolean hasSiblings = isHome && plan.homes().size() > 1;
+    if (isHome) {
+      String own = plan.homes().get(plan.holders().indexOf(server));
+      options.add("--listen 0.0.0.0" + own.substring(own.lastIndexOf(':')));
     }
+    if (isHome ? hasSiblings : plan.home() != null) options.add("--home '" + plan.home() + "'");
     URI address = plan.address();
     boolean isSecure = address != null && address.getScheme().equals("https");
     // Plain HTTP is for a hall's own network. It is never opened to the internet unasked.
@@ -55,6 +56,8 @@ public final class StartScript {
     }
     List<String> origins = new HostNames(plan).origins();
     if (!origins.isEmpty()) options.add("--other-hosts " + String.join(",", origins));
+    List<String> homes = new HostNames(plan).namedHomes();
+    if (hasSiblings && !homes.isEmpty()) options.add("--home-hosts " + String.join(",", homes));
     if (isSecure) options.add("--https-cert \"$here/fullchain.pem\" --https-key \"$here/key.pem\"");
     return options;
   }

@@ -36,7 +36,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ import org.jspecify.annotations.Nullable;
     "FutureReturnValueIgnored") // A connection that fails is closed, and that is told.
 final class Caller {
   private static final ObjectMapper JSON = new ObjectMapper();
+  static final int UNAUTHORISED = 401;
   private static final int RESPONSE_BYTES_MAX = 64 << 20;
 
   // Well before the server would close it, perhaps under a request.
@@ -72,7 +75,13 @@ final class Caller {
 
     /** 0 unless it is a refusal that says when to come back. */
     long retryMillis() {
-      return isOk() ? 0 : json().path("retry_after_ms").longValue();
+      return isOk() || status == 0 ? 0 : json().path("retry_after_ms").longValue();
+    }
+
+    boolean isHostsFailure() {
+      return status == 0
+          || status == UNAUTHORISED
+          || (status == 503 && complaint().endsWith("STANDBY"));
     }
 
     String complaint() {
@@ -82,11 +91,12 @@ final class Caller {
 
   final EventLoop loop;
   private final InetSocketAddress from;
-  private final InetSocketAddress server;
+  final InetSocketAddress server;
   private final Deque<Connection> idle = new ArrayDeque<>();
 
   private final @Nullable SslContext tls;
   private final int idleMax;
+  private final Set<Channel> open = ConcurrentHashMap.newKeySet(2);
 
   /**
    * @param idleMax how many connections it keeps between requests
@@ -111,14 +121,29 @@ final class Caller {
     return reply;
   }
 
-  /** Gives each line of a stream to the reader, who must not keep it. Completes when that ends. */
+  /** Closes all its connections. */
+  void hangUp() {
+    open.forEach(Channel::close);
+  }
+
+  /**
+   * Gives each line of a stream to the reader, who must not keep it. Completes when that ends. On
+   * the loop.
+   */
   CompletableFuture<Reply> stream(String path, String token, Consumer<ByteBuf> reader) {
     CompletableFuture<Reply> end = new CompletableFuture<>();
     FullHttpRequest request = request("GET", path, token, "");
     request.headers().set("Accept-Encoding", "gzip");
-    ChannelFuture connected =
-        connect(
-            true,
+    Connection reused = connection();
+    ChannelFuture connected = reused.connected;
+    connected.channel().closeFuture().addListener(closed -> end.complete(Reply.LOST));
+    if (!connected.channel().isOpen()) return end;
+
+    connected.channel().pipeline().remove(reused).remove(HttpObjectAggregator.class);
+    connected
+        .channel()
+        .pipeline()
+        .addLast(
             new HttpContentDecompressor(0),
             new Unwrapper(),
             new LineBasedFrameDecoder(RESPONSE_BYTES_MAX),
@@ -134,7 +159,6 @@ final class Caller {
               }
             });
     connected.addListener(done -> connected.channel().writeAndFlush(request));
-    connected.channel().closeFuture().addListener(closed -> end.complete(Reply.LOST));
     return end;
   }
 
@@ -157,6 +181,8 @@ final class Caller {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    open.add(channel);
+                    channel.closeFuture().addListener(closed -> open.remove(channel));
                     // It names no peer, so no session is resumed: each handshake is a whole one.
                     if (tls != null) channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     channel.pipeline().addLast(new HttpClientCodec()).addLast(handlers);

@@ -2,7 +2,9 @@ package harbor.lab.bench.clients;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import harbor.lab.process.Loner;
 import harbor.room.Refused;
+import harbor.room.identity.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -10,9 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A home server or a gateway under a crowd of Matrix clients: see docs/performance.md. */
 public final class ClientsBenchmark {
@@ -27,21 +30,20 @@ public final class ClientsBenchmark {
    * How nodes are run.
    *
    * @param harbor the command up to the role
-   * @param cores for the server under test, as taskset takes them; null for any
+   * @param cores for each server under test, as taskset takes them; empty for any
    * @param javaOptions for the server under test
    */
-  public record Launch(List<String> harbor, @Nullable String cores, String javaOptions) {
+  public record Launch(List<String> harbor, List<String> cores, String javaOptions) {
+    /** The number is negative for a node that is not under test. */
     private Server start(
-        Premises premises,
-        Path data,
-        List<String> options,
-        @Nullable Server home,
-        boolean underTest)
+        Premises premises, Path data, List<String> options, Role role, int numberUnderTest)
         throws IOException {
       List<String> command = new ArrayList<>(harbor);
-      if (underTest && cores != null) command.addAll(0, List.of("taskset", "-c", cores));
+      boolean underTest = numberUnderTest >= 0;
+      if (underTest && !cores.isEmpty())
+        command.addAll(0, List.of("taskset", "-c", cores.get(numberUnderTest % cores.size())));
       Map<String, String> environment = Map.of("HARBOR_JAVA_OPTS", underTest ? javaOptions : "");
-      return new Server(command, environment, premises, data, options, home);
+      return new Server(command, environment, premises, data, options, role);
     }
   }
 
@@ -60,19 +62,28 @@ public final class ClientsBenchmark {
       try {
         List<String> options = workload.tls() ? premises.certify() : List.of();
         List<Path> data =
-            IntStream.rangeClosed(0, workload.otherNodes())
+            IntStream.range(0, workload.homes() + workload.otherNodes())
                 .mapToObj(i -> premises.folder.resolve("node" + i))
                 .toList();
         if (workload.stored() > 0) premises.fill(data, workload.stored());
-        nodes.add(launch.start(premises, data.get(0), options, null, !workload.gateway()));
-        for (int i = 0; i < workload.otherNodes(); i++) {
+        List<String> addresses = Loner.freeAddresses(workload.homes());
+        for (int i = 0; i < data.size(); i++) {
+          boolean isHome = i < workload.homes();
+          List<String> own = new ArrayList<>(options);
+          if (isHome) own.add("--listen=" + addresses.get(i));
+          if (!isHome || workload.homes() > 1) own.add("--home=" + String.join(",", addresses));
+          int number = isHome == workload.gateway() ? -1 : i;
           nodes.add(
-              launch.start(premises, data.get(i + 1), options, nodes.get(0), workload.gateway()));
+              launch.start(premises, data.get(i), own, isHome ? Role.HOME : Role.GATEWAY, number));
         }
-        List<Server> others = new ArrayList<>(nodes);
-        Server server = others.remove(workload.gateway() ? 1 : 0);
-        try (Crowd crowd = new Crowd(workload, premises, server, others)) {
-          return measure(crowd, server);
+
+        List<Server> homes = nodes.subList(0, workload.homes());
+        List<Server> gateways = nodes.subList(workload.homes(), nodes.size());
+        List<Server> tested = workload.gateway() ? gateways : homes;
+        try (Crowd crowd =
+            new Crowd(workload, premises, tested, workload.gateway() ? homes : gateways)) {
+          for (Server each : homes) crowd.awaitService(each);
+          return measure(crowd, tested);
         }
       } finally {
         nodes.forEach(Server::close);
@@ -80,31 +91,37 @@ public final class ClientsBenchmark {
     }
   }
 
-  private boolean measure(Crowd crowd, Server server) throws IOException, InterruptedException {
+  private boolean measure(Crowd crowd, List<Server> servers)
+      throws IOException, InterruptedException {
     long start = System.nanoTime();
     crowd.signIn();
     out.printf("%d clients signed in in %.1f s%n", workload.clients(), secondsSince(start));
     start = System.nanoTime();
     crowd.joinRooms();
     out.printf("they joined two rooms each in %.1f s%n", secondsSince(start));
+    crowd.signInAtSpares();
     timeFirstSyncs("first syncs", crowd, crowd::follow);
     crowd.talk(workload.rates().get(0), workload.warmUpSeconds());
     crowd.makeTrouble();
     int outstanding = 0;
     for (int rate : workload.rates()) {
-      outstanding = stage(crowd, server, rate, 0);
+      outstanding = stage(crowd, servers, rate, 0);
       if (outstanding > 0) break;
     }
     if (outstanding == 0 && workload.joins() > 0)
-      outstanding = stage(crowd, server, workload.rates().get(0), workload.joins());
+      outstanding = stage(crowd, servers, workload.rates().get(0), workload.joins());
+    Server server = servers.get(0);
     out.printf("peak resident memory: %d MiB%n", server.peakMebibytes());
+    for (Workload.Trouble trouble : new TreeSet<>(workload.troubles()))
+      if (outstanding == 0 && trouble.needsSeveralHomes())
+        outstanding = outage(crowd, servers, trouble);
     if (outstanding == 0 && workload.troubles().contains(Workload.Trouble.RESTART)) {
       timeFirstSyncs("first syncs after a restart", crowd, server::restart);
-      outstanding = stage(crowd, server, workload.rates().get(0), 0);
+      outstanding = stage(crowd, servers, workload.rates().get(0), 0);
       out.printf("peak resident memory: %d MiB%n", server.peakMebibytes());
     }
     crowd.ledger.fault("unanswered or missing after " + DRAIN_SECONDS + " s", outstanding);
-    if (!server.isAlive()) crowd.ledger.fault("the server died", 1);
+    if (!servers.stream().allMatch(Server::isAlive)) crowd.ledger.fault("the server died", 1);
     Map<String, Integer> faults = crowd.ledger.faults();
     out.printf(
         "%s%n", faults.isEmpty() ? "every reader got every message, once and in order" : faults);
@@ -124,10 +141,32 @@ public final class ClientsBenchmark {
     out.printf("%s: %.0f kB each, all within %.1f s%n", title, bytes / 1e3, secondsSince(start));
   }
 
-  /** Waits for the last reader, so that the slowest count too. Returns how much never came. */
-  private int stage(Crowd crowd, Server server, int rate, int joins) throws InterruptedException {
+  /** Servers are started on this thread, since each dies with the one that has started it. */
+  private int outage(Crowd crowd, List<Server> homes, Workload.Trouble trouble)
+      throws IOException, InterruptedException {
+    crowd.spread();
+    crowd.signInAtSpares();
+    AtomicBoolean goesOn = new AtomicBoolean(true);
+    CompletableFuture<Tally> talk =
+        CompletableFuture.supplyAsync(
+            () -> crowd.talk(workload.rates().get(0), 0, goesOn::get),
+            task -> new Thread(task).start());
+    try {
+      new Outages(crowd, homes, out).make(trouble);
+    } finally {
+      goesOn.set(false);
+    }
+    return drain(crowd, homes, talk.join());
+  }
+
+  private static double cpuSeconds(List<Server> servers) {
+    return servers.stream().mapToDouble(Server::cpuSeconds).sum();
+  }
+
+  private int stage(Crowd crowd, List<Server> servers, int rate, int joins)
+      throws InterruptedException {
     int seconds = workload.stageSeconds();
-    double cpuSeconds = server.cpuSeconds();
+    double cpuSeconds = cpuSeconds(servers);
     if (joins > 0) out.printf("while %d join one room, ", joins);
     crowd.joinKeynote(joins, seconds);
     Tally tally = crowd.talk(rate, seconds);
@@ -136,17 +175,8 @@ public final class ClientsBenchmark {
         rate,
         tally.syncs.sum() / seconds,
         tally.bytes.sum() / 1e6 / seconds,
-        (server.cpuSeconds() - cpuSeconds) / seconds);
-    long end = System.nanoTime();
-    while (crowd.countOutstanding() > 0 && secondsSince(end) < DRAIN_SECONDS && server.isAlive()) {
-      Thread.sleep(POLL_MILLIS);
-    }
-    int outstanding = crowd.countOutstanding();
-    out.printf("  session rooms: %s%n", tally.talk);
-    out.printf("  announcements: %s%n", tally.announcements);
-    out.printf("  confirmations: %s%n", tally.confirmations);
-    out.printf("  the generator was late by: %s%n", tally.lateness);
-    if (!tally.failures.isEmpty()) out.printf("  failures: %s%n", tally.failures);
+        (cpuSeconds(servers) - cpuSeconds) / seconds);
+    int outstanding = drain(crowd, servers, tally);
     boolean met =
         outstanding == 0
             && tally.failures.isEmpty()
@@ -156,6 +186,23 @@ public final class ClientsBenchmark {
                     : TALK_P99_MILLIS_MAX)
             && tally.announcements.quantileMillis(1) < ANNOUNCEMENT_MILLIS_MAX;
     out.printf("  the targets are %s%n", met ? "met" : "MISSED");
+    return outstanding;
+  }
+
+  /** Waits for the last reader, so that the slowest count too. Returns how much never came. */
+  private int drain(Crowd crowd, List<Server> servers, Tally tally) throws InterruptedException {
+    long end = System.nanoTime();
+    while (crowd.countOutstanding() > 0
+        && secondsSince(end) < DRAIN_SECONDS
+        && servers.stream().allMatch(Server::isAlive)) {
+      Thread.sleep(POLL_MILLIS);
+    }
+    int outstanding = crowd.countOutstanding();
+    out.printf("  session rooms: %s%n", tally.talk);
+    out.printf("  announcements: %s%n", tally.announcements);
+    out.printf("  confirmations: %s%n", tally.confirmations);
+    out.printf("  the generator was late by: %s%n", tally.lateness);
+    if (!tally.failures.isEmpty()) out.printf("  failures: %s%n", tally.failures);
     return outstanding;
   }
 

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import harbor.lab.bench.ChatText;
+import harbor.node.link.internet.HomeDialler;
+import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ final class Crowd implements AutoCloseable {
   private static final int HALL = 750;
 
   private static final int ARRIVING_AT_ONCE = 256;
+  private static final long POLL_MILLIS = 50;
   private static final int LOOPS = Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 4);
   private static final long ANNOUNCEMENT_GAP_NANOS = 5_000_000_000L;
 
@@ -54,7 +58,7 @@ final class Crowd implements AutoCloseable {
   private final EventLoop troubleLoop = loops.next();
   private volatile Tally tally = new Tally();
 
-  Crowd(Workload workload, Premises premises, Server server, List<Server> others)
+  Crowd(Workload workload, Premises premises, List<Server> servers, List<Server> others)
       throws IOException {
     this.workload = workload;
     this.random = new Random(workload.seed());
@@ -67,31 +71,31 @@ final class Crowd implements AutoCloseable {
                 .build()
             : null;
     for (int i = 0; i < workload.clients(); i++) {
-      here.add(attendee(premises, 1 + i / HALL, server, i < workload.talkers(), true));
+      here.add(attendee(premises, 1 + i / HALL, servers, i < workload.talkers(), true));
     }
     for (Server other : others) {
       for (int i = 0; i < workload.clientsOnEachOther(); i++) {
-        elsewhere.add(attendee(premises, 1, other, true, false));
+        elsewhere.add(attendee(premises, 1, List.of(other), true, false));
       }
     }
     int seconds = workload.warmUpSeconds() + workload.rates().size() * workload.stageSeconds();
     for (int i = 0; i <= seconds / Troublemakers.BAN_GAP_SECONDS; i++) {
-      bystanders.add(attendee(premises, 0, server, false, false));
+      bystanders.add(attendee(premises, 0, servers, false, false));
     }
     List<String> rooms = List.of(premises.announcements);
     organiser =
         new Guest(
-            caller(0, server, 1),
+            callers(0, servers, 1),
             premises.organiser,
-            Guest.Style.STOCK,
+            servers.size() > 1 ? Guest.Style.APP : Guest.Style.STOCK,
             rooms,
             ledger,
             () -> tally,
             false);
-    Caller apart = new Caller(troubleLoop, address(255), server.api(), tls, 2);
+    Caller apart = new Caller(troubleLoop, address(255), servers.get(0).api(), tls, 2);
     rogue =
         new Guest(
-            apart,
+            List.of(apart),
             premises.issue(Role.ATTENDEE),
             Guest.Style.STOCK,
             rooms,
@@ -100,20 +104,25 @@ final class Crowd implements AutoCloseable {
             false);
   }
 
-  private Guest attendee(Premises premises, int hall, Server server, boolean talks, boolean timed)
+  private Guest attendee(
+      Premises premises, int hall, List<Server> servers, boolean talks, boolean timed)
       throws IOException {
     List<String> rooms = List.of(premises.announcements, premises.drawSession());
     Guest.Style style = workload.polls() ? Guest.Style.EXTENDED : Guest.Style.APP;
     if (random.nextDouble() < workload.stockShare()) style = Guest.Style.STOCK;
-    Caller caller = caller(hall, server, (talks ? 1 : 0) + (style == Guest.Style.APP ? 0 : 1));
-    return new Guest(
-        caller, premises.issue(Role.ATTENDEE), style, rooms, ledger, () -> tally, timed);
+    PrintedBadge badge = premises.issue(Role.ATTENDEE);
+    List<Server> hosts = HomeDialler.inOrderFor(badge.badge().user().number(), servers);
+    boolean isApp = style == Guest.Style.APP;
+    List<Caller> callers =
+        callers(hall, isApp ? hosts : hosts.subList(0, 1), (talks ? 1 : 0) + (isApp ? 0 : 1));
+    return new Guest(callers, badge, style, rooms, ledger, () -> tally, timed);
   }
 
-  private Caller caller(int hall, Server server, int idleMax) throws IOException {
-    EventLoop loop = loops.next();
-    return new Caller(
-        loop.equals(troubleLoop) ? loops.next() : loop, address(hall), server.api(), tls, idleMax);
+  private List<Caller> callers(int hall, List<Server> servers, int idleMax) throws IOException {
+    EventLoop next = loops.next();
+    EventLoop loop = next.equals(troubleLoop) ? loops.next() : next;
+    InetAddress from = address(hall);
+    return servers.stream().map(each -> new Caller(loop, from, each.api(), tls, idleMax)).toList();
   }
 
   private static InetAddress address(int hall) throws IOException {
@@ -121,7 +130,31 @@ final class Crowd implements AutoCloseable {
   }
 
   void signIn() {
-    inTurns(Guest::signIn);
+    inTurns(guest -> guest.signIn(guest.roaming.current()));
+  }
+
+  void signInAtSpares() {
+    inTurns(guest -> guest.roaming.signInAtSpare());
+  }
+
+  void awaitService(Server server) throws IOException, InterruptedException {
+    Caller caller = new Caller(troubleLoop, address(254), server.api(), tls, 1);
+    while (server.isAlive() && !caller.call("GET", "/versions", "", "").join().isOk())
+      Thread.sleep(POLL_MILLIS);
+  }
+
+  /** Those who would move if the server failed. */
+  List<Guest> roamersAt(Server server) {
+    return here.stream()
+        .filter(
+            each ->
+                each.roaming.canMove() && each.roaming.current().caller.server.equals(server.api()))
+        .toList();
+  }
+
+  /** As pages do within minutes, all go back to the servers that they prefer. */
+  void spread() {
+    inTurns(guest -> guest.roaming.goHome());
   }
 
   void joinRooms() {
@@ -133,7 +166,7 @@ final class Crowd implements AutoCloseable {
     for (int i = 0; i < joins; i++) {
       Executor later =
           CompletableFuture.delayedExecutor(
-              1_000L * seconds * i / joins, MILLISECONDS, here.get(i).caller.loop);
+              1_000L * seconds * i / joins, MILLISECONDS, here.get(i).loop);
       sends.add(
           CompletableFuture.supplyAsync(() -> List.of(keynote), later)
               .thenCompose(here.get(i)::join));
@@ -154,6 +187,8 @@ final class Crowd implements AutoCloseable {
 
   void follow() {
     for (Guest guest : readers()) guest.follow(workload.lazy());
+    // Only its stream tells a client that its server is frozen.
+    if (organiser.roaming.canMove()) organiser.follow(true);
   }
 
   void makeTrouble() {
@@ -165,11 +200,18 @@ final class Crowd implements AutoCloseable {
    * then. Half are sent through the other nodes, if there are any. A few people talk most.
    */
   Tally talk(int rate, int seconds) {
+    return talk(rate, seconds, () -> false);
+  }
+
+  /** For longer, if it is to go on. */
+  Tally talk(int rate, int seconds, BooleanSupplier goesOn) {
     Tally stage = new Tally();
     tally = stage;
     long start = System.nanoTime();
     long announceAt = start;
-    for (long due = start; due - start < seconds * 1_000_000_000L; due += gapNanos(rate)) {
+    for (long due = start;
+        due - start < seconds * 1_000_000_000L || goesOn.getAsBoolean();
+        due += gapNanos(rate)) {
       while (due - System.nanoTime() > 0) LockSupport.parkNanos(due - System.nanoTime());
       stage.lateness.addSince(due);
       boolean announces = due - announceAt >= 0;

@@ -15,9 +15,11 @@ import harbor.room.identity.SigningKey;
 import harbor.room.identity.VerifyingKey;
 import harbor.room.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
 import java.net.URLEncoder;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,13 +28,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Someone with a badge and a Matrix client. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure is a reply, and is counted.
-final class Guest {
-  private static final String HARBOR = "/unstable/chat.harbor";
+final class Guest implements Roaming.Client {
+  static final String HARBOR = "/unstable/chat.harbor";
   private static final int SIGNATURE_NEEDED = 428;
   private static final long RETRY_MILLIS = 1_000;
+  private static final long LEAVING_MILLIS_MAX = 2_000;
 
   /** Most lines are the same for a whole room, so each of the crowd's threads parses them once. */
   private static final ThreadLocal<Map<String, JsonNode>> PARSED =
@@ -66,7 +70,8 @@ final class Guest {
     }
   }
 
-  final Caller caller;
+  final Roaming roaming;
+  final EventLoop loop;
   final PrintedBadge badge;
   final List<String> rooms;
   private final Style style;
@@ -75,7 +80,12 @@ final class Guest {
   private final Map<String, Reading> readings = new HashMap<>();
   private final Supplier<Tally> tally;
   private final Ledger ledger;
-  private volatile String token = "";
+
+  /** By id, what it has signed and no second server is known to hold, as a host takes it. */
+  private final Map<String, String> atRisk = new LinkedHashMap<>();
+
+  private long heardAtNanos;
+  private Roaming.@Nullable Host lastHeardFrom;
   private boolean hasSynced;
   private CompletableFuture<?> lastSend = completedFuture(true);
   private volatile CompletableFuture<Integer> afresh = new CompletableFuture<>();
@@ -84,14 +94,15 @@ final class Guest {
    * @param timed whether it is on the server under test
    */
   Guest(
-      Caller caller,
+      List<Caller> callers,
       PrintedBadge badge,
       Style style,
       List<String> rooms,
       Ledger ledger,
       Supplier<Tally> tally,
       boolean timed) {
-    this.caller = caller;
+    this.roaming = new Roaming(callers, this);
+    this.loop = callers.get(0).loop;
     this.badge = badge;
     this.style = style;
     this.key = SigningKey.generate(new Random(badge.badge().user().number()));
@@ -102,35 +113,36 @@ final class Guest {
   }
 
   String token() {
-    return token;
+    return roaming.current().token;
   }
 
-  CompletableFuture<?> signIn() {
-    return (style == Style.STOCK ? proveBadge() : proveDevice())
-        .thenAccept(grant -> token = grant.path("access_token").asText());
+  @Override
+  public CompletableFuture<?> signIn(Roaming.Host host) {
+    return (style == Style.STOCK ? proveBadge(host) : proveDevice(host))
+        .thenAccept(grant -> host.token = grant.path("access_token").asText());
   }
 
-  private CompletableFuture<JsonNode> proveDevice() {
-    return supplyAsync(
-            () -> Secrets.text(Enrolment.sign(badge, key.verifyingKey()).bytes()), caller.loop)
+  private CompletableFuture<JsonNode> proveDevice(Roaming.Host host) {
+    return supplyAsync(() -> Secrets.text(Enrolment.sign(badge, key.verifyingKey()).bytes()), loop)
         .thenCompose(
             enrolment ->
-                insist(HARBOR + "/device/challenge", "{\"enrolment\":\"" + enrolment + "\"}")
+                insist(host, HARBOR + "/device/challenge", "{\"enrolment\":\"" + enrolment + "\"}")
                     .thenCompose(
-                        offer -> insist(HARBOR + "/device/login", proof(enrolment, offer, key))));
+                        offer ->
+                            insist(host, HARBOR + "/device/login", proof(enrolment, offer, key))));
   }
 
-  private CompletableFuture<JsonNode> proveBadge() {
+  private CompletableFuture<JsonNode> proveBadge(Roaming.Host host) {
     WireWriter publicHalf = new WireWriter();
     badge.badge().write(publicHalf);
     String question = "{\"badge\":\"" + Secrets.text(publicHalf.toBytes()) + "\"}";
-    return insist(HARBOR + "/badge/challenge", question)
+    return insist(host, HARBOR + "/badge/challenge", question)
         .thenCompose(
             offer -> {
               VerifyingKey hosted =
                   new VerifyingKey(Secrets.bytes(offer.path("device_key").asText()));
               String enrolment = Secrets.text(Enrolment.sign(badge, hosted).bytes());
-              return insist(HARBOR + "/badge/login", proof(enrolment, offer, badge.secret()));
+              return insist(host, HARBOR + "/badge/login", proof(enrolment, offer, badge.secret()));
             });
   }
 
@@ -154,21 +166,25 @@ final class Guest {
 
   /** Posts again for as long as it is told to come back, and signs what it is asked to. */
   CompletableFuture<JsonNode> insist(String path, String body) {
-    return caller
-        .call("POST", path, token, body)
+    return insist(roaming.current(), path, body);
+  }
+
+  private CompletableFuture<JsonNode> insist(Roaming.Host host, String path, String body) {
+    return host.call("POST", path, body)
         .thenCompose(
             reply -> {
               if (reply.isOk()) return completedFuture(reply.json());
               if (reply.status() == SIGNATURE_NEEDED) {
                 JsonNode draft = reply.json();
                 return insist(
+                    host,
                     HARBOR + "/drafts/" + draft.path("draft_id").asText(),
                     "{\"signature\":\"" + signatureOf(draft) + "\"}");
               }
               if (reply.retryMillis() == 0)
                 throw new IllegalStateException(path + ": " + reply.complaint());
               Executor later = CompletableFuture.delayedExecutor(reply.retryMillis(), MILLISECONDS);
-              return supplyAsync(() -> path, later).thenCompose(again -> insist(again, body));
+              return supplyAsync(() -> path, later).thenCompose(again -> insist(host, again, body));
             });
   }
 
@@ -181,8 +197,8 @@ final class Guest {
   /** Once only: a refusal is counted, and the next message is due whatever became of this one. */
   private CompletableFuture<Void> send(Ledger.Message message, Tally stage) {
     String path = "/v3/rooms/" + message.room + "/send/m.room.message/" + message.serial;
-    return caller
-        .call("PUT", path, token, "{\"msgtype\":\"m.text\",\"body\":\"" + message.text + "\"}")
+    return roaming
+        .call("PUT", path, "{\"msgtype\":\"m.text\",\"body\":\"" + message.text + "\"}")
         .thenCompose(
             reply ->
                 reply.status() == SIGNATURE_NEEDED
@@ -198,10 +214,24 @@ final class Guest {
   }
 
   private CompletableFuture<Caller.Reply> upload(JsonNode draft, Ledger.Message message) {
-    String body =
-        "{\"events\":[{\"draft\":\"%s\",\"signature\":\"%s\",\"transaction_id\":\"%d\"}]}"
+    String event =
+        "{\"draft\":\"%s\",\"signature\":\"%s\",\"transaction_id\":\"%d\"}"
             .formatted(draft.path("draft").asText(), signatureOf(draft), message.serial);
-    return caller.call("POST", HARBOR + "/events", token, body);
+    return roaming
+        .call("POST", HARBOR + "/events", "{\"events\":[" + event + "]}")
+        .thenApply(
+            reply -> {
+              if (reply.isOk() && roaming.canMove())
+                atRisk.put(reply.json().at("/events/0/event_id").asText(), event);
+              return reply;
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> uploadTo(Roaming.Host host) {
+    if (atRisk.isEmpty()) return completedFuture(true);
+    return insist(
+        host, HARBOR + "/events", "{\"events\":[" + String.join(",", atRisk.values()) + "]}");
   }
 
   /** Completes with the size of the next sync that starts afresh. */
@@ -212,23 +242,47 @@ final class Guest {
 
   /** Until its loop is shut down. */
   void follow(boolean lazy) {
-    if (style == Style.APP) caller.loop.execute(this::stream);
+    if (style == Style.APP) loop.execute(this::stream);
     else poll(style.syncPath(true, lazy), style.syncPath(false, lazy) + "&timeout=25000&since=");
   }
 
   private void stream() {
-    if (caller.loop.isShuttingDown()) return;
-    caller.stream(HARBOR + "/sync?since=" + since, token, this::takeLine)
-        .thenAccept(
-            end -> {
-              if (caller.loop.isShuttingDown()) return;
-              tally.get().failed("stream", end);
-              long pauseMillis = ThreadLocalRandom.current().nextLong(2 * RETRY_MILLIS);
-              caller.loop.schedule(this::stream, pauseMillis, MILLISECONDS);
-            });
+    if (loop.isShuttingDown()) return;
+    Roaming.Host host = roaming.current();
+    CompletableFuture<Caller.Reply> ended =
+        host.caller.stream(
+            HARBOR + "/sync?since=" + since, host.token, line -> takeLine(host, line));
+    heardAtNanos = System.nanoTime();
+    if (roaming.canMove()) watch(host, ended);
+    ended.thenAccept(
+        end -> {
+          if (loop.isShuttingDown()) return;
+          if (roaming.canMove()) {
+            roaming.leave(host).thenRun(this::stream);
+            return;
+          }
+          tally.get().failed("stream", end);
+          long pauseMillis = ThreadLocalRandom.current().nextLong(2 * RETRY_MILLIS);
+          loop.schedule(this::stream, pauseMillis, MILLISECONDS);
+        });
   }
 
-  private void takeLine(ByteBuf line) {
+  private void watch(Roaming.Host host, CompletableFuture<?> ended) {
+    if (ended.isDone() || loop.isShuttingDown()) return;
+    long leftMillis = Roaming.SILENCE_MILLIS - (System.nanoTime() - heardAtNanos) / 1_000_000;
+    if (leftMillis <= 0) roaming.leave(host);
+    loop.schedule(
+        () -> watch(host, ended),
+        leftMillis > 0 ? leftMillis : Roaming.SILENCE_MILLIS,
+        MILLISECONDS);
+  }
+
+  private void takeLine(Roaming.Host host, ByteBuf line) {
+    if (!host.equals(roaming.current())) return;
+    heardAtNanos = System.nanoTime();
+    if (!host.equals(lastHeardFrom)) readings.values().forEach(Reading::noteMove);
+    lastHeardFrom = host;
+
     tally.get().bytes.add(line.readableBytes());
     Map<String, JsonNode> parsed = PARSED.get();
     if (parsed.size() > PARSED_MAX) parsed.clear();
@@ -252,6 +306,14 @@ final class Guest {
   private void take(JsonNode sync, int bytes) {
     if (sync.has("rooms")) tally.get().syncs.increment();
     boolean first = sync.path("chat.harbor.afresh").asBoolean();
+    sync.path("chat.harbor.delivery").fieldNames().forEachRemaining(atRisk::remove);
+    if (sync.path("chat.harbor.host").has("leaving")) {
+      Roaming.Host host = roaming.current();
+      loop.schedule(
+          () -> roaming.leave(host),
+          ThreadLocalRandom.current().nextLong(LEAVING_MILLIS_MAX),
+          MILLISECONDS);
+    }
     for (Map.Entry<String, JsonNode> room : sync.path("rooms").path("join").properties()) {
       JsonNode timeline = room.getValue().path("timeline");
       boolean limited = timeline.path("limited").asBoolean();
@@ -280,9 +342,9 @@ final class Guest {
   }
 
   private void get(String what, String path, Consumer<Caller.Reply> reader) {
-    if (caller.loop.isShuttingDown()) return;
-    caller
-        .call("GET", path, token, "")
+    if (loop.isShuttingDown()) return;
+    roaming
+        .call("GET", path, "")
         .thenAccept(
             reply -> {
               tally.get().bytes.add(reply.body().length);
@@ -292,7 +354,7 @@ final class Guest {
               }
               tally.get().failed(what, reply);
               long pauseMillis = reply.retryMillis() > 0 ? reply.retryMillis() : RETRY_MILLIS;
-              caller.loop.schedule(() -> get(what, path, reader), pauseMillis, MILLISECONDS);
+              loop.schedule(() -> get(what, path, reader), pauseMillis, MILLISECONDS);
             })
         .exceptionally(
             failure -> {

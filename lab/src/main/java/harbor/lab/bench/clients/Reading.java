@@ -19,6 +19,10 @@ final class Reading {
   private final boolean timed;
   private final BitSet held = new BitSet();
   private final BitSet synced = new BitSet();
+
+  /** What it had when it moved. The next host may give each once more, under the same id. */
+  private final BitSet fromEarlierHost = new BitSet();
+
   private final Map<String, String> latestBySender = new HashMap<>();
 
   Reading(Ledger ledger, String room, boolean timed) {
@@ -36,12 +40,19 @@ final class Reading {
       String order = requireNonNull(message.order.get());
       if (order.compareTo(last) <= 0) ledger.fault("unsorted timeline", 1);
       last = order;
-      if (limited) continue;
+      boolean isRepeat = fromEarlierHost.get(message.place);
+      fromEarlierHost.clear(message.place);
+      if (isRepeat && !limited) synced.set(message.place);
+      if (limited || isRepeat) continue;
       String before = latestBySender.put(event.path("sender").asText(), order);
       if (synced.get(message.place)) ledger.fault("given twice", 1);
       else if (before != null && order.compareTo(before) < 0) ledger.fault("overtaken", 1);
       synced.set(message.place);
     }
+  }
+
+  synchronized void noteMove() {
+    fromEarlierHost.or(held);
   }
 
   /** Returns whether a page of history had a message that was new. */

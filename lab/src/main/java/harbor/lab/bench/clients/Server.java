@@ -2,6 +2,7 @@ package harbor.lab.bench.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harbor.node.folder.DataFolder;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import java.io.BufferedReader;
@@ -17,25 +18,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** A node in a process of its own, started as an operator would. */
 final class Server implements AutoCloseable {
   private static final Pattern PEAK = Pattern.compile("VmHWM:\\s*(\\d+) kB");
   private static final Pattern API = Pattern.compile("https?://[^:]*:(\\d+)");
-  private static final Pattern LINKS = Pattern.compile("TCP port (\\d+)");
 
   private final List<String> command;
   private final Map<String, String> environment;
-  private final boolean isHome;
+  private final Path folder;
   private Process process;
   private int apiPort;
-  private int linkPort;
 
   /**
    * @param launcher the command up to the role
    * @param options beyond those that every node needs
-   * @param home null if it is to be that
    */
   Server(
       List<String> launcher,
@@ -43,19 +40,19 @@ final class Server implements AutoCloseable {
       Premises premises,
       Path folder,
       List<String> options,
-      @Nullable Server home)
+      Role role)
       throws IOException {
     this.environment = environment;
-    isHome = home == null;
-    PrintedBadge badge = premises.issue(isHome ? Role.HOME : Role.GATEWAY);
+    this.folder = folder;
+    PrintedBadge badge = premises.issue(role);
     String data = folder.toString();
     Files.writeString(Path.of(data + ".badge"), badge.code());
     // The kernel kills the node if the benchmark dies, however it dies.
     command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL"));
     command.addAll(launcher);
-    command.addAll(List.of(isHome ? "home" : "gateway", "--no-lan", "--data", data));
+    command.addAll(List.of(role == Role.HOME ? "home" : "gateway", "--no-lan", "--data", data));
     command.addAll(List.of("--badge", data + ".badge", "--import", premises.events.toString()));
-    if (home != null) command.addAll(List.of("--home", "127.0.0.1:" + home.linkPort));
+
     command.addAll(options);
     process = start();
   }
@@ -63,13 +60,13 @@ final class Server implements AutoCloseable {
   private Process start() throws IOException {
     ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(command));
     builder.command().addAll(List.of("--api-port", String.valueOf(apiPort)));
-    if (isHome) builder.command().addAll(List.of("--listen", "127.0.0.1:" + linkPort));
+
     builder.environment().putAll(environment);
     Process started = builder.redirectError(Redirect.INHERIT).start();
     BufferedReader output = started.inputReader(UTF_8);
     for (String line = output.readLine(); line != null; line = output.readLine()) {
       apiPort = numberIn(line, API);
-      linkPort = numberIn(line, LINKS);
+
       if (apiPort > 0) return started;
     }
     throw new IOException("a node did not start");
@@ -87,6 +84,21 @@ final class Server implements AutoCloseable {
   void restart() throws IOException {
     close();
     process = start();
+  }
+
+  /** While it is off. */
+  void loseDisk() throws IOException {
+    Files.move(folder.resolve(DataFolder.STORE), folder.resolve("lost"));
+  }
+
+  /** By SIGTERM. */
+  void stop() throws IOException, InterruptedException {
+    signal("TERM");
+    process.waitFor();
+  }
+
+  void signal(String name) throws IOException, InterruptedException {
+    new ProcessBuilder("kill", "-" + name, String.valueOf(process.pid())).start().waitFor();
   }
 
   boolean isAlive() {

@@ -24,7 +24,7 @@ final class Troublemakers {
   Troublemakers(Guest rogue, Guest organiser) {
     this.rogue = rogue;
     this.organiser = organiser;
-    this.caller = rogue.caller;
+    this.caller = rogue.roaming.current().caller;
   }
 
   void start(Set<Workload.Trouble> troubles, List<Guest> bystanders) {

@@ -9,6 +9,7 @@ import java.util.Set;
  * @param gateway whether the server under test is a gateway, and not the home server
  * @param clients on the server under test. Each is in the announcements and in one session room
  * @param talkers how many of those post. Each keeps a second connection
+ * @param homes how many home servers are under test, and share the clients
  * @param gateways around a home server that is under test
  * @param stored messages that every node holds at the start
  * @param joins how many join one more room, in a stage of their own
@@ -22,6 +23,7 @@ public record Workload(
     boolean gateway,
     int clients,
     int talkers,
+    int homes,
     int gateways,
     int stored,
     int joins,
@@ -46,7 +48,23 @@ public record Workload(
     /** Every five seconds, somebody is banned from the announcements. */
     BANS,
     /** After the last stage the server is killed and started, and all come back at once. */
-    RESTART
+    RESTART,
+
+    /** In a further stage, one of several home servers is killed, and then started again. */
+    KILL,
+
+    /** The same, but it starts with an empty disk. */
+    WIPE,
+
+    /** In a further stage, one of several home servers is frozen for ten seconds. */
+    FREEZE,
+
+    /** In a further stage, several home servers are stopped and started, one after the other. */
+    ROLL;
+
+    public boolean needsSeveralHomes() {
+      return compareTo(KILL) >= 0;
+    }
   }
 
   /** The gateways around the home server, or the home server behind a gateway. */

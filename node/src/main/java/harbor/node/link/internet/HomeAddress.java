@@ -1,5 +1,6 @@
 package harbor.node.link.internet;
 
+import harbor.node.Clock;
 import harbor.node.link.Network;
 import harbor.room.identity.DeviceId;
 import io.netty.bootstrap.Bootstrap;
@@ -50,6 +51,7 @@ final class HomeAddress {
   private int failures;
 
   private @Nullable String lastComplaint;
+  private long roundTripMillis;
 
   /** The home server's name is looked up anew for each attempt. */
   HomeAddress(
@@ -59,6 +61,11 @@ final class HomeAddress {
     this.tls = tls;
     this.lookup = new Lookup(loop, home.getHostString());
     this.onReached = onReached;
+  }
+
+  /** How long the last TCP connection took to make. */
+  long roundTripMillis() {
+    return roundTripMillis;
   }
 
   void giveUp() {
@@ -97,6 +104,7 @@ final class HomeAddress {
 
   private void connect(List<InetAddress> addresses, Promise<Channel> attempt) {
     if (attempt.isDone()) return;
+    long beganAt = Clock.SYSTEM.steadyMillis();
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop)
@@ -120,7 +128,8 @@ final class HomeAddress {
             .connect(addresses.get(Math.floorMod(failures, addresses.size())), home.getPort());
     connecting.addListener(
         over -> {
-          if (!over.isSuccess()) attempt.tryFailure(over.cause());
+          if (over.isSuccess()) roundTripMillis = Clock.SYSTEM.steadyMillis() - beganAt;
+          else attempt.tryFailure(over.cause());
         });
     attempt.addListener(
         over -> {

@@ -9,21 +9,36 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The dialling end of the internet link. When to dial and to hang up is for sync to say. All
- * addresses are tried at once, since a frozen server's takes seconds to fail. The first to answer
- * wins.
+ * The dialling end of the internet link, which keeps one stream. When to dial and to hang up is for
+ * sync to say. Each badge has its own order of the addresses, so that a venue spreads over its home
+ * servers. They are tried a moment apart, as in Happy Eyeballs, and the first to answer wins.
  */
 public final class HomeDialler extends InternetLink {
+  private static final long HEAD_START_MILLIS = 250;
+
+  /** A server that is well is never silent for over 2.5 s. */
+  private static final long SILENCE_MILLIS = 2_600;
+
+  private record Current(HomeAddress address, Channel channel, Silence silence) {}
+
   private final EventLoop loop;
   private final Tls tls;
+  private final int badge;
   private final List<HomeAddress> addresses = new ArrayList<>();
+  private @Nullable Current current;
+
+  /** Attempts that were planned in an earlier round are not begun. */
+  private int round;
 
   public HomeDialler(Network network, Inbox inbox, Device device, List<InetSocketAddress> homes) {
     super(inbox, UnsentLimit.forThisHeap());
     this.loop = network.loop();
     this.tls = new Tls(device);
+    this.badge = device.user().number();
     aimAt(homes);
   }
 
@@ -32,11 +47,27 @@ public final class HomeDialler extends InternetLink {
     loop.execute(() -> aimAt(homes));
   }
 
+  /** Those who share a first choice are spread over the second, and so on. */
+  public static <T> List<T> inOrderFor(int badge, List<T> homes) {
+    List<T> left = new ArrayList<>(homes);
+    List<T> ordered = new ArrayList<>();
+    for (int rest = badge; !left.isEmpty(); rest /= left.size() + 1)
+      ordered.add(left.remove(rest % left.size()));
+    return ordered;
+  }
+
   private void aimAt(List<InetSocketAddress> homes) {
-    addresses.forEach(HomeAddress::giveUp);
+    giveUp();
     addresses.clear();
-    for (InetSocketAddress home : homes)
-      addresses.add(new HomeAddress(loop, home, tls, this::reached));
+    for (InetSocketAddress home : inOrderFor(badge, homes)) {
+      int index = addresses.size();
+      addresses.add(
+          new HomeAddress(
+              loop,
+              home,
+              tls,
+              (channel, device) -> reached(addresses.get(index), channel, device)));
+    }
   }
 
   @Override
@@ -44,12 +75,42 @@ public final class HomeDialler extends InternetLink {
     loop.execute(
         () -> {
           // Sync may not have heard yet of a stream that has just opened.
-          if (!hasStream()) addresses.forEach(HomeAddress::attempt);
+          if (!hasStream()) attemptAllBut(null);
         });
   }
 
-  private void reached(Channel channel, DeviceId home) {
+  private void attemptAllBut(@Nullable HomeAddress silent) {
+    int planned = round;
+    long delayMillis = 0;
+    for (HomeAddress each : addresses) {
+      if (each.equals(silent)) continue;
+      Runnable attempt =
+          () -> {
+            if (round == planned) each.attempt();
+          };
+      var unused = loop.schedule(attempt, delayMillis, TimeUnit.MILLISECONDS);
+      delayMillis += HEAD_START_MILLIS;
+    }
+  }
+
+  private void giveUp() {
+    round++;
     addresses.forEach(HomeAddress::giveUp);
+  }
+
+  /** A silent stream is given up only for a server that answers, since the line may be at fault. */
+  private void reached(HomeAddress address, Channel channel, DeviceId home) {
+    giveUp();
+    if (current != null && current.channel().isActive() && !current.silence().isSilent()) {
+      Stream.cut(channel);
+      return;
+    }
+    if (current != null) Stream.cut(current.channel());
+
+    long patienceMillis = SILENCE_MILLIS + 4 * address.roundTripMillis();
+    Silence silence = new Silence(patienceMillis, () -> attemptAllBut(address));
+    channel.pipeline().addFirst(silence);
+    current = new Current(address, channel, silence);
     adopt(channel, home);
   }
 }

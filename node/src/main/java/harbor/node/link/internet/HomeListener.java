@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,7 @@ public final class HomeListener extends InternetLink {
   private final Set<Channel> greeting = new LinkedHashSet<>();
 
   private boolean turnIsDue;
+  private @Nullable SiblingLink siblings;
 
   public HomeListener(Network network, Inbox inbox, Device device, InetSocketAddress address)
       throws IOException {
@@ -97,6 +99,11 @@ public final class HomeListener extends InternetLink {
                   }
                 });
     socket = network.listen(bootstrap, address);
+  }
+
+  /** Other home servers that dial become peers of that link. To be said before the start. */
+  public void handHomesTo(SiblingLink link) {
+    siblings = link;
   }
 
   /** Call this once the link is attached to its replica. */
@@ -156,13 +163,15 @@ public final class HomeListener extends InternetLink {
     if (records == null) return;
     charge(user, Math.max(0, records.handshakeBytes() - FREE_HANDSHAKE_BYTES));
     channel.closeFuture().addListener(closed -> charge(user, records.laterBytes()));
-    if (enrolment.badge().role() == Role.GATEWAY) turnstile.sawGateway(user, origin);
+    Role role = enrolment.badge().role();
+    if (role == Role.GATEWAY || role == Role.HOME) turnstile.sawGateway(user, origin);
     // A badge's oldest stream is the likeliest to be one that stalled and was redialled.
     List<Channel> earlier = guests.from(user);
     if (earlier.size() >= STREAMS_PER_BADGE_MAX) Stream.cut(earlier.get(0));
     else if (guests.size() >= STREAMS_MAX) Stream.cut(guests.greediest().get(0));
     guests.add(user, channel);
-    adopt(channel, device);
+    if (role == Role.HOME && siblings != null) siblings.offer(channel, device, false);
+    else adopt(channel, device);
   }
 
   private void charge(UserId user, int bytes) {

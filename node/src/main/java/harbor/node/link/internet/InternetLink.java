@@ -22,10 +22,24 @@ abstract class InternetLink implements Link {
   /** Makes a peer of a connection whose handshake has just succeeded. */
   final void adopt(Channel channel, DeviceId device) {
     long peer = nextPeer++;
-    Stream stream = new Stream(channel, this, peer, inbox, unsent);
+    Stream stream = new Stream(channel, this, peer, unsent);
     streams.put(peer, stream);
     stream.open(device);
     channel.closeFuture().addListener(closed -> streams.remove(peer));
+  }
+
+  // What the streams report.
+
+  void opened(long peer, DeviceId device) {
+    inbox.streamOpened(this, peer, device);
+  }
+
+  void streamed(long peer, byte[] frame, Runnable whenTaken) {
+    inbox.streamed(this, peer, frame, whenTaken);
+  }
+
+  void closed(long peer) {
+    inbox.peerLeft(this, peer);
   }
 
   final boolean hasStream() {
@@ -48,7 +62,7 @@ abstract class InternetLink implements Link {
   }
 
   @Override
-  public final void send(long peer, byte[] frame) {
+  public void send(long peer, byte[] frame) {
     Stream stream = streams.get(peer);
     if (stream != null) stream.send(frame);
   }

@@ -1,6 +1,5 @@
 package harbor.node.link.internet;
 
-import harbor.node.link.Inbox;
 import harbor.node.link.TlsRecordLimit;
 import harbor.room.identity.DeviceId;
 import harbor.sync.link.Link;
@@ -34,19 +33,19 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long NANOS_PER_BYTE_READ = 250;
 
   private final Channel channel;
-  private final Link link;
+  private final InternetLink link;
   private final long peer;
-  private final Inbox inbox;
+
   private final UnsentLimit unsent;
   private boolean failed;
   private int untakenBytes;
   private long paidUntilNanos = System.nanoTime();
 
-  Stream(Channel channel, Link link, long peer, Inbox inbox, UnsentLimit unsent) {
+  Stream(Channel channel, InternetLink link, long peer, UnsentLimit unsent) {
     this.channel = channel;
     this.link = link;
     this.peer = peer;
-    this.inbox = inbox;
+
     this.unsent = unsent;
   }
 
@@ -66,7 +65,7 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
         .addAfter("frames", "stream", this);
     unsent.add(this);
     channel.closeFuture().addListener(closed -> unsent.remove(this));
-    inbox.streamOpened(link, peer, device);
+    link.opened(peer, device);
   }
 
   /** Any thread may call this. */
@@ -102,7 +101,7 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
     long due = now + Math.max(0, paidUntilNanos - now) + cost * NANOS_PER_BYTE_READ;
     paidUntilNanos = due;
     owe(cost);
-    inbox.streamed(link, peer, ByteBufUtil.getBytes(frame), () -> taken(cost, due));
+    link.streamed(peer, ByteBufUtil.getBytes(frame), () -> taken(cost, due));
   }
 
   private void taken(int cost, long dueNanos) {
@@ -120,7 +119,7 @@ final class Stream extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    inbox.peerLeft(link, peer);
+    link.closed(peer);
   }
 
   @Override

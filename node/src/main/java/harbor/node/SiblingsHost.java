@@ -1,0 +1,64 @@
+package harbor.node;
+
+import harbor.node.siblings.Siblings;
+import harbor.room.event.EventId;
+import harbor.room.graph.ArrivalOrder;
+import harbor.room.graph.Placed;
+import harbor.room.identity.UserId;
+import harbor.sync.Sync;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A node, as {@link Siblings} sees it. */
+record SiblingsHost(Archive archive, Sync sync, Readiness readiness, Consumer<Write> chores)
+    implements Siblings.Host {
+  private static final String NOTE = "sibling/";
+
+  @Override
+  public ArrivalOrder arrivals() {
+    return archive.store.events();
+  }
+
+  @Override
+  public List<EventId> idsAfter(long arrival, int limit) {
+    return arrivals().placedAfter(arrival, limit).stream()
+        .map(Placed::id)
+        .collect(Collectors.toList());
+  }
+
+  @Override
+  public boolean hasSettled(EventId id) {
+    return archive.history().placed(id) != null || archive.history().isOverdrawn(id);
+  }
+
+  @Override
+  public Set<UserId> gateways() {
+    return sync.outlook().gateways();
+  }
+
+  @Override
+  public long markOf(UserId sibling) {
+    String note = archive.store.note(NOTE + sibling);
+    return note == null ? ArrivalOrder.START : Long.parseLong(note);
+  }
+
+  /** If the disk is full, the next start only has more to check. */
+  @Override
+  public void saveMark(UserId sibling, long mark) {
+    chores.accept(
+        new Chore(() -> archive.store.putNote(NOTE + sibling, Long.toString(mark)), refusal -> {}));
+  }
+
+  @Override
+  public void provedWhole() {
+    sync.holdNoSends();
+    readiness.provedWhole();
+  }
+
+  @Override
+  public boolean isWhole() {
+    return readiness.isWhole();
+  }
+}

@@ -1,0 +1,75 @@
+package harbor.node.siblings;
+
+import harbor.room.event.EventId;
+import harbor.room.identity.UserId;
+import harbor.room.wire.WireReader;
+import harbor.room.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What home servers tell each other beside sync: see docs/links.md. */
+interface Message {
+  int IDS_MAX = 750;
+
+  /**
+   * Sent twice a second.
+   *
+   * @param latest the sender's latest arrival number
+   * @param serves whether it takes clients
+   * @param isWhole whether it has no reason to think that it has lost events
+   * @param gateways those that have a stream to it
+   */
+  record Report(long latest, boolean serves, boolean isWhole, List<UserId> gateways)
+      implements Message {
+    static final int GATEWAYS_MAX = 1_024;
+
+    @Override
+    public byte[] encode() {
+      return new WireWriter()
+          .u8(0)
+          .fixed(Long.BYTES, latest)
+          .bool(serves)
+          .bool(isWhole)
+          .list(gateways, UserId::write)
+          .toBytes();
+    }
+  }
+
+  /** Asks for a page. The sender holds all that each of these arrival numbers stands for. */
+  record Ask(long mark, long latest) implements Message {
+    @Override
+    public byte[] encode() {
+      return new WireWriter().u8(1).fixed(Long.BYTES, mark).fixed(Long.BYTES, latest).toBytes();
+    }
+  }
+
+  /** The sender's next events in order of arrival, and the arrival number that they lead to. */
+  record Page(long through, List<EventId> ids) implements Message {
+    @Override
+    public byte[] encode() {
+      return new WireWriter().u8(2).fixed(Long.BYTES, through).list(ids, EventId::write).toBytes();
+    }
+  }
+
+  byte[] encode();
+
+  /**
+   * Returns null for a kind that a later release has added, and ignores fields that it has.
+   *
+   * @throws harbor.room.wire.Malformed if it is cut short, or past a limit
+   */
+  static @Nullable Message decode(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    return switch (in.u8()) {
+      case 0 ->
+          new Report(
+              in.fixed(Long.BYTES),
+              in.bool(),
+              in.bool(),
+              in.list(Report.GATEWAYS_MAX, UserId::read));
+      case 1 -> new Ask(in.fixed(Long.BYTES), in.fixed(Long.BYTES));
+      case 2 -> new Page(in.fixed(Long.BYTES), in.list(IDS_MAX, EventId::read));
+      default -> null;
+    };
+  }
+}

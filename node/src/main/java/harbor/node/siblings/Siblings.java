@@ -1,0 +1,205 @@
+package harbor.node.siblings;
+
+import harbor.room.event.EventId;
+import harbor.room.graph.ArrivalOrder;
+import harbor.room.identity.UserId;
+import harbor.sync.custody.Recall;
+import harbor.sync.time.Timers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * What a home server knows of the other active ones, and whether it may serve clients. It serves
+ * once it has proved that it holds all that they do, so an old or empty disk is never taken for the
+ * history. On the node's thread, but where noted.
+ */
+public final class Siblings {
+  /** How long a server that has met no other waits for one, before it serves alone. */
+  static final long SEARCH_MILLIS = Recall.HOLD_MAX_MILLIS;
+
+  /** A sibling may name an event that it never gives, and must not close this server for good. */
+  static final long STALL_MILLIS = 60_000;
+
+  private static final long REPORT_GAP_MILLIS = 500;
+  private static final long SAVE_GAP_MILLIS = 10_000;
+
+  /** What this needs of its node. */
+  public interface Host {
+    ArrivalOrder arrivals();
+
+    /** Of all rooms, in order of arrival. */
+    List<EventId> idsAfter(long arrival, int limit);
+
+    /** Whether the event is placed, or need never be. */
+    boolean hasSettled(EventId id);
+
+    Set<UserId> gateways();
+
+    /** The last that was saved. It must be lost with the events that it stands for. */
+    long markOf(UserId sibling);
+
+    void saveMark(UserId sibling, long mark);
+
+    /** Whether it has no reason to think that it has lost events. */
+    boolean isWhole();
+
+    /** The node holds all that a home server does which is whole. */
+    void provedWhole();
+  }
+
+  /** Whether clients are served. */
+  public enum State {
+    JOINING,
+    SERVING,
+    /** It is about to stop, and sends its clients to the others. */
+    LEAVING
+  }
+
+  private final Host host;
+  private final LongSupplier clock;
+  private final Map<Long, Sibling> byPeer = new LinkedHashMap<>();
+  private volatile State state = State.SERVING;
+  private int expected;
+  private long joiningSince;
+  private long reportAt = Timers.LONG_AGO;
+  private long saveAt = Timers.LONG_AGO;
+
+  public Siblings(Host host, LongSupplier clock) {
+    this.host = host;
+    this.clock = clock;
+  }
+
+  /** Says, before the node starts, how many others the venue has. */
+  public void expect(int count) {
+    expected = count;
+    rejoin();
+  }
+
+  /** The node has heard nothing for a while, as when it was frozen. */
+  public void rejoin() {
+    if (expected == 0 || state == State.LEAVING) return;
+    state = State.JOINING;
+    joiningSince = clock.getAsLong();
+    byPeer.values().forEach(each -> each.doubt(joiningSince));
+  }
+
+  /**
+   * @param out sends a message on the sibling's stream
+   */
+  public void opened(long peer, UserId user, Consumer<byte[]> out) {
+    byPeer.put(peer, new Sibling(user, host.markOf(user), host, out, clock.getAsLong()));
+    reportAt = Timers.LONG_AGO;
+  }
+
+  public void closed(long peer) {
+    Sibling gone = byPeer.remove(peer);
+    if (gone != null) save(gone);
+  }
+
+  /**
+   * @throws harbor.room.wire.Malformed if the stream is to be closed
+   */
+  public void heard(long peer, byte[] bytes) {
+    Sibling sibling = byPeer.get(peer);
+    Message message = Message.decode(bytes);
+    if (sibling != null && message != null) sibling.heard(message, clock.getAsLong());
+  }
+
+  /** Call it after each commit. Returns when it must be called again. */
+  public long advance() {
+    if (byPeer.isEmpty() && state != State.JOINING) return Timers.NEVER;
+    long now = clock.getAsLong();
+    if (now >= reportAt) report(now);
+
+    long dueAt = reportAt;
+    for (Sibling each : byPeer.values()) dueAt = Math.min(dueAt, each.advance(now));
+    if (state == State.JOINING) tryToJoin(now);
+    if (now >= saveAt) {
+      saveAt = now + SAVE_GAP_MILLIS;
+      byPeer.values().forEach(this::save);
+    }
+    return dueAt;
+  }
+
+  private void report(long now) {
+    reportAt = now + REPORT_GAP_MILLIS;
+    List<UserId> gateways =
+        host.gateways().stream().limit(Message.Report.GATEWAYS_MAX).collect(Collectors.toList());
+    Message report =
+        new Message.Report(
+            host.arrivals().latestArrival(), state == State.SERVING, host.isWhole(), gateways);
+    for (Sibling each : byPeer.values()) each.send(report);
+  }
+
+  /** Two that have both lost their disks prove nothing to each other while a third may come. */
+  private void tryToJoin(long now) {
+    if (any(each -> !each.wasLevel() && each.stalledMillis(now) < STALL_MILLIS)) return;
+
+    boolean isLevel = !any(each -> !each.wasLevel());
+    boolean isProved = isLevel && any(each -> each.isWhole(now));
+    if (isProved) host.provedWhole();
+    boolean hasMetAll = isLevel && byPeer.size() >= expected;
+    if (isProved || hasMetAll || now - joiningSince >= SEARCH_MILLIS) state = State.SERVING;
+  }
+
+  private void save(Sibling sibling) {
+    if (sibling.mark() != host.markOf(sibling.user)) host.saveMark(sibling.user, sibling.mark());
+  }
+
+  /** Begins to send clients away. Returns false, and does not, if no other would take them. */
+  public boolean leave() {
+    if (state == State.SERVING && any(each -> each.serves(clock.getAsLong())))
+      state = State.LEAVING;
+    return state == State.LEAVING;
+  }
+
+  /** Any thread may ask. */
+  public State state() {
+    return state;
+  }
+
+  /** Whether this node may lack events that another home server has long had. */
+  public boolean isBehind() {
+    return state == State.JOINING || any(each -> each.isAhead(clock.getAsLong()));
+  }
+
+  /** Whether another holds all the events up to this node's arrival number. */
+  public boolean haveCopied(long arrival) {
+    return any(each -> each.acknowledged() >= arrival);
+  }
+
+  /**
+   * Arrival numbers of the others, each of which stands only for events that are placed here.
+   *
+   * @param arrival of this node. A sibling that has not come so far is left out
+   */
+  public LongStream marksOfThoseWhoHold(long arrival) {
+    return byPeer.values().stream()
+        .filter(each -> each.acknowledged() >= arrival)
+        .mapToLong(Sibling::mark);
+  }
+
+  /** Those that have a stream to another home server. */
+  public Set<UserId> gateways() {
+    Set<UserId> all = new TreeSet<>();
+    for (Sibling each : byPeer.values()) all.addAll(each.gateways());
+    return all;
+  }
+
+  public boolean haveGateway() {
+    return any(each -> !each.gateways().isEmpty());
+  }
+
+  private boolean any(Predicate<Sibling> test) {
+    for (Sibling each : byPeer.values()) if (test.test(each)) return true;
+    return false;
+  }
+}

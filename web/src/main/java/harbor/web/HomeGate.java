@@ -1,0 +1,42 @@
+package harbor.web;
+
+import harbor.matrix.http.MatrixError;
+import harbor.node.siblings.Siblings;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Sends clients on to the other home servers while this one catches up with them, and newcomers too
+ * while it is about to stop. Without its history it would give wrong answers, and end sessions.
+ */
+public final class HomeGate {
+  private static final String HARBOR = "/_matrix/client/unstable/chat.harbor";
+  private static final long RETRY_MILLIS = 1_000;
+  private static final String READY = "/health/ready";
+  private static final Set<String> FOR_WATCHING =
+      Set.of(HARBOR + "/status", HARBOR + "/overview", HARBOR + "/host/fitness");
+  private static final Set<String> FOR_ARRIVING = Set.of(READY, HARBOR + "/host", HARBOR + "/sync");
+
+  private final Supplier<Siblings.State> state;
+
+  public HomeGate(Supplier<Siblings.State> state) {
+    this.state = state;
+  }
+
+  /**
+   * @throws MatrixError if the request is to go elsewhere, or come later
+   */
+  public void admit(String path) {
+    Siblings.State now = state.get();
+    if (now == Siblings.State.LEAVING && FOR_ARRIVING.contains(path))
+      throw refusal("This home server is about to stop.");
+
+    boolean isForClients = path.startsWith("/_matrix/") && !FOR_WATCHING.contains(path);
+    if (now == Siblings.State.JOINING && (isForClients || path.equals(READY)))
+      throw refusal("This home server is catching up with the others.");
+  }
+
+  private static MatrixError refusal(String why) {
+    return new MatrixError(503, "CHAT.HARBOR_STANDBY", why).retryAfter(RETRY_MILLIS);
+  }
+}
