@@ -34,9 +34,7 @@ import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -63,7 +61,7 @@ class FrameFuzzTest implements Clock {
   private static final long ALLOCATED_PER_FRAME_MAX = 200 << 20;
 
   /** The tables that the whole node has one of, all full. */
-  private static final long TABLE_BYTES_MAX = 7 << 20;
+  private static final long TABLE_BYTES_MAX = 5 << 20;
 
   private static final long BYTES_PER_PEER_MAX = 100 << 10;
   private static final long TURNS_IN_AN_IDLE_MINUTE_MAX = 1_000;
@@ -84,7 +82,7 @@ class FrameFuzzTest implements Clock {
           new Sink(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 1_400),
           new Sink(Link.Medium.INTERNET, Link.Mode.UNICAST, Link.STREAM_MTU));
   private @Nullable Replica replica;
-  private final Deque<WeakReference<Event>> eventsRead = new ArrayDeque<>();
+  private final ArrayList<WeakReference<Event>> eventsRead = new ArrayList<>();
   private long heapAtFirst;
   private long nowMillis;
   private long reads;
@@ -129,6 +127,7 @@ class FrameFuzzTest implements Clock {
     System.gc();
     long kept = eventsRead.stream().filter(event -> event.get() != null).count();
     eventsRead.clear();
+    eventsRead.trimToSize();
     assertThat(heapBytes() - heapAtFirst)
         .as("memory held for %s", kindOf(ofKind.get(0)))
         .isLessThan(TABLE_BYTES_MAX + QUEUE_BYTES_MAX + peers * BYTES_PER_PEER_MAX);
