@@ -29,3 +29,16 @@ A relay passes blocks on as they come, unchecked. Storing and checking at each h
 ## Polls
 
 A poll is a message of a certain shape, and a vote is a reaction. A body of its own would have needed a codec in two languages, and shown stock clients nothing that they could vote on.
+
+## What a second look found
+
+Each was seen in Chromium against real processes, and now has a test.
+
+| Fault | Cause |
+| --- | --- |
+| No guest could send a file over 1 MB, and the browser uploaded it again for ever | The limit on a guest's parsed bodies applied to files too. The tests' large uploads were by a node's owner, who is exempt, and the photo shrank to under 1 MB |
+| A projector that was opened after 1,500 votes showed no poll | It loaded 1,000 events, and not a number of messages |
+| With no host, a changed vote did not show | The poll ignored the outbox |
+| Nothing was pushed from a sender whose clock was over six hours slow | A message's age went by that clock, and not by the venue's time |
+
+Reading the code showed two more. Three tapped files that nobody had could keep every other file waiting, since waiters polled for a free request while those asked again at once. And a push that waited for its service was still sent after its message was deleted.

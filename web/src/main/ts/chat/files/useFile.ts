@@ -11,6 +11,16 @@ const PAUSE_MAX_MILLIS = 10_000;
 
 const recent = new Map<string, Blob>();
 let requests = 0;
+const waiting: (() => void)[] = [];
+
+/** First come, first served, so that files which nobody has do not keep the others from being asked for. */
+async function inTurn<T>(request: () => Promise<T>): Promise<T> {
+  if (++requests > REQUESTS_MAX) await new Promise<void>((begin) => waiting.push(begin));
+  return request().finally(() => {
+    requests--;
+    waiting.shift()?.();
+  });
+}
 
 /** A blob's address has this page's origin, so nothing but a picture gets a type that opens. */
 export const blobOf = (file: Attachment, bytes: Uint8Array<ArrayBuffer>) =>
@@ -29,12 +39,7 @@ export function useFile(files: Files, file: Attachment, wanted: boolean, tapped:
   const [state, setState] = useState<Fetched>({ blob: recent.get(id) });
   useEffect(() => {
     let stopped = !wanted || state.blob !== undefined;
-    const ask = async () => {
-      while (requests >= REQUESTS_MAX) await pause(50);
-      if (stopped) return 0;
-      requests++;
-      return files.fetch(file, tapped).finally(() => requests--);
-    };
+    const ask = () => inTurn(async () => (stopped ? 0 : files.fetch(file, tapped)));
     void (async () => {
       for (let tries = 0; !stopped; tries++) {
         try {

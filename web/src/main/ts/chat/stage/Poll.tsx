@@ -10,12 +10,24 @@ import { counted } from "../ui/words";
 import { choiceOf, CHOICES_MAX, type Poll, textOf, voteFor, votesIn } from "./polls";
 
 export function PollView({ room, message, poll }: { room: Room; message: Message; poll: Poll }) {
-  const { user } = room.session;
+  const { user, outbox } = room.session;
+  const own = (message.reactions ?? []).filter(
+    ({ sender, content }) => sender === user && choiceOf(content["m.relates_to"]?.key) >= 0,
+  );
   const votes = votesIn(message, poll);
-  const vote = (choice: number) => {
-    for (const { sender, content, event_id } of message.reactions ?? [])
-      if (sender === user && choiceOf(content["m.relates_to"]?.key) >= 0)
-        attempt(room, { kind: "redact", target: event_id });
+  // What waits in the outbox is shown as if it had gone.
+  const unsent: string[] = [];
+  for (const { id, deed, refusal } of room.outgoing.value) {
+    if (refusal) continue;
+    if (deed.kind === "redact" && own.some((each) => each.event_id === deed.target))
+      votes.delete(user);
+    if (deed.kind !== "react" || deed.target !== message.id || choiceOf(deed.key) < 0) continue;
+    votes.set(user, choiceOf(deed.key));
+    unsent.push(id);
+  }
+  const vote = async (choice: number) => {
+    for (const id of unsent) await outbox.cancel(id);
+    for (const { event_id } of own) attempt(room, { kind: "redact", target: event_id });
     if (choice !== votes.get(user))
       attempt(room, { kind: "react", key: voteFor(choice), target: message.id });
   };
@@ -36,7 +48,10 @@ export function PollView({ room, message, poll }: { room: Room; message: Message
           </button>
         );
       })}
-      <span class="quiet">{counted(votes.size, "vote")}. Votes are not secret.</span>
+      <span class="quiet">
+        {counted(votes.size, "vote")}.{" "}
+        {unsent.length > 0 ? "Yours is not sent yet." : "Votes are not secret."}
+      </span>
     </div>
   );
 }

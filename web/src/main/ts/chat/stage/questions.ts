@@ -9,6 +9,8 @@ import { pollIn } from "./polls";
 export const ANSWERED = "✅";
 /** A vote follows its message, so the counts of all that is loaded are whole. */
 export const PAGE = 1_000;
+const PAGES_MAX = 20;
+const MESSAGES_WANTED = 500;
 
 export const leads = (room: Room, user: string) => room.state.may(user, "redact");
 
@@ -28,7 +30,13 @@ export function useQuestions(room: Room) {
   useEffect(() => {
     const load = async () => {
       await timeline.refresh();
-      if (timeline.events.value.length < PAGE) await timeline.loadEarlier(PAGE);
+      // In a full hall, most events are votes and joins.
+      for (
+        let pages = 0;
+        pages < PAGES_MAX && room.messages.value.length < MESSAGES_WANTED;
+        pages++
+      )
+        await timeline.loadEarlier(PAGE);
     };
     return live ? keepTrying(load) : undefined;
   }, [live, timeline.stale.value]);

@@ -54,27 +54,35 @@ final class Notifier implements Listener {
   @Override
   public void changed(Change change) {
     names.changed(change);
+    if (change.withdraws()) queue.withdraw(change.placed().id());
   }
 
   @Override
   public void placed(Placed placed) {
     names.placed(placed);
     EventId id = subscriptions.isEmpty() ? null : messageConcernedBy(placed);
-    long ageMillis = System.currentTimeMillis() - placed.event().clock();
+    long ageMillis = System.currentTimeMillis() - Math.max(placed.event().clock(), placed.time());
     if (id == null || ageMillis > PushQueue.LIFETIME.toMillis()) return;
     Room room = replica.room(placed.room());
     if (room == null || !room.entry(placed).verdict().isAccepted()) return;
+    if (placed.kind() == Kind.REDACTION) {
+      Placed target = replica.history().placed(id);
+      if (target != null && room.entry(target).redaction() != null) queue.withdraw(id);
+      return;
+    }
     UrgentAnnouncement urgent = UrgentAnnouncement.of(id, room, replica);
     if (urgent != null) tell(subscriptions.users(), urgent.message(), room, true);
     else if (placed.kind() == Kind.MESSAGE)
       tell(addressees(placed, room), room.entry(placed), room, false);
+    else if (placed.roomEvent().body() instanceof Body.Setting pin && pin.value().isEmpty())
+      queue.withdraw(id);
   }
 
   /** An announcement is told of again when it is pinned as urgent, and for each new wording. */
   private static @Nullable EventId messageConcernedBy(Placed placed) {
     return switch (placed.kind()) {
       case MESSAGE -> placed.id();
-      case EDIT -> placed.target();
+      case EDIT, REDACTION -> placed.target();
       case SETTING -> UrgentAnnouncement.pinnedBy(((Body.Setting) placed.roomEvent().body()).key());
       default -> null;
     };
@@ -103,7 +111,7 @@ final class Notifier implements Listener {
         users,
         to -> {
           if (!to.device().user().equals(sender) && (isUrgent || to.wants(room.id(), sender)))
-            queue.add(to, topic, payload);
+            queue.add(to, topic, message.placed().id(), payload);
         });
   }
 

@@ -1,5 +1,6 @@
 package harbor.cli.push;
 
+import harbor.room.event.EventId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,12 @@ final class PushQueue implements AutoCloseable {
 
   private record Slot(String endpoint, String topic) {}
 
-  private record Push(Subscription to, String payload, long sinceNanos) {}
+  private record Push(
+      Subscription to,
+      EventId message,
+      String payload,
+      long sinceNanos,
+      AtomicBoolean isWithdrawn) {}
 
   private final PushServices services;
   private final Consumer<Subscription> onGone;
@@ -41,10 +48,16 @@ final class PushQueue implements AutoCloseable {
     this.onGone = onGone;
   }
 
-  void add(Subscription to, String topic, String payload) {
+  void add(Subscription to, String topic, EventId message, String payload) {
     Slot slot = new Slot(to.endpoint(), topic);
-    if (owed.put(slot, new Push(to, payload, System.nanoTime())) == null)
-      after(0, () -> send(slot, GAP_MILLIS));
+    if (owed.put(slot, new Push(to, message, payload, System.nanoTime(), new AtomicBoolean()))
+        == null) after(0, () -> send(slot, GAP_MILLIS));
+  }
+
+  /** For a message that is deleted or withdrawn, or an urgent one that is over. */
+  void withdraw(EventId message) {
+    for (Push each : owed.values())
+      if (each.message().equals(message)) each.isWithdrawn().set(true);
   }
 
   private void send(Slot slot, long retryMillis) {
@@ -63,7 +76,7 @@ final class PushQueue implements AutoCloseable {
 
   private boolean isDealtWith(Push push) {
     Duration left = LIFETIME.minusNanos(System.nanoTime() - push.sinceNanos());
-    if (left.isNegative()) return true;
+    if (left.isNegative() || push.isWithdrawn().get()) return true;
     try {
       int status = services.send(push.to(), push.payload(), left);
       if (status == 404 || status == 410) onGone.accept(push.to());

@@ -154,6 +154,61 @@ class FilesIT extends BrowserTest {
     ben.tab().awaitNotice("cannot remove where it was taken");
   }
 
+  @Test
+  void filesCanBePastedAndDroppedAndOnesThatAreOutOfReachHoldUpNoOther() throws Exception {
+    List<Host> gateways = startGateways();
+    Chat ana = arrive(gateways.get(0), "u3");
+    Chat ben = arrive(gateways.get(1), "u4");
+    hand(ana, "drop", List.of("a.txt", "b.txt", "c.txt"), 0);
+    for (String name : List.of("a.txt", "b.txt", "c.txt")) {
+      assertThat(ana.page().getByRole(DIALOG)).containsText(name);
+      confirm(ana);
+      assertThat(ben.message(name)).isVisible();
+    }
+
+    // As from someone whose upload was cut short.
+    gateways.get(0).node().join(venue.room);
+    for (int i = 1; i <= 4; i++) {
+      String address = "mxc://harbor/" + String.valueOf(i).repeat(40) + "-9000_" + "0".repeat(32);
+      gateways
+          .get(0)
+          .call(
+              "PUT",
+              "rooms/!" + venue.room + ":harbor/send/m.room.message/" + i,
+              Map.of(
+                  "msgtype",
+                  "m.file",
+                  "body",
+                  "slides " + i,
+                  "url",
+                  address,
+                  "chat.harbor.upload_follows",
+                  true));
+      ben.message("slides " + i).getByText("Fetch").click();
+    }
+    hand(ana, "paste", List.of("largest.bin"), 8 << 20);
+    confirm(ana);
+    ben.message("largest.bin").getByText("Fetch").click();
+    assertThat(save(ben)).hasSize(8 << 20);
+    ben.message("a.txt").getByText("Fetch").click();
+    assertThat(ben.message("a.txt").getByRole(LINK)).containsText("Save");
+  }
+
+  private static void hand(Chat chat, String how, List<String> names, int size) {
+    chat.composer()
+        .evaluate(
+            """
+        (field, [how, names, size]) => {
+          const data = new DataTransfer();
+          for (const name of names) data.items.add(new File([new Uint8Array(size)], name));
+          field.dispatchEvent(how === "paste"
+            ? new ClipboardEvent(how, { clipboardData: data })
+            : new DragEvent(how, { dataTransfer: data }));
+        }
+        """,
+            List.of(how, names, size));
+  }
+
   private static void choose(Chat chat, String name, String type, byte[] bytes) {
     chat.page().locator("input[multiple]").setInputFiles(new FilePayload(name, type, bytes));
   }

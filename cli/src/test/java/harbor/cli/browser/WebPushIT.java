@@ -10,6 +10,7 @@ import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -80,6 +81,36 @@ class WebPushIT extends BrowserTest {
   }
 
   @Test
+  void whatIsDeletedWhileTheServiceIsDownIsNotToldButASlowClockHidesNothing() throws Exception {
+    try (MockPushService service = new MockPushService()) {
+      Host home =
+          startHome(SelfSigned.optionsIn(venue.shell) + " --push-service " + service.origin());
+      Host ana =
+          start(
+              SmallVenue.ANA
+                  + " --clock-skew-ms -43200000 --home 127.0.0.1:"
+                  + internetTo(home).port());
+      ana.node().join(venue.room);
+      Chat ben = subscribe(home, service);
+      assertThat(ben.page().getByText("A locked phone is told of")).isVisible();
+
+      mention(ana, "From half a day ago");
+      assertThat(service.next().path("body").asText()).isEqualTo("From half a day ago");
+
+      service.failures.set(Integer.MAX_VALUE);
+      String regretted = mention(ana, "An insult");
+      ana.call("PUT", "rooms/!" + venue.room + ":harbor/redact/" + regretted + "/1", Map.of());
+      ben.page().evaluate("id => { location.hash = `#/room/!${id}:harbor` }", venue.room);
+      assertThat(ben.timeline()).containsText(Pattern.compile("deleted", Pattern.CASE_INSENSITIVE));
+      service.failures.set(0);
+      // A retry comes within seconds, and the room's next push would take its place.
+      Thread.sleep(7_000);
+      mention(ana, "Sorry");
+      assertThat(service.next().path("body").asText()).isEqualTo("Sorry");
+    }
+  }
+
+  @Test
   void anAddressThatIsNoKnownServiceIsRefusedAndThePageSaysSo() throws Exception {
     try (MockPushService madeUp = new MockPushService()) {
       Chat ben = subscribe(startHome(SelfSigned.optionsIn(venue.shell)), madeUp);
@@ -97,12 +128,15 @@ class WebPushIT extends BrowserTest {
     return ben;
   }
 
-  private void mention(Host writer, String text) throws Exception {
+  private String mention(Host writer, String text) throws Exception {
     Map<String, ?> ben = Map.of("user_ids", List.of("@u4:harbor"));
-    writer.call(
-        "PUT",
-        "rooms/!" + venue.room + ":harbor/send/m.room.message/" + text.hashCode(),
-        Map.of("msgtype", "m.text", "body", text, "m.mentions", ben));
+    return writer
+        .call(
+            "PUT",
+            "rooms/!" + venue.room + ":harbor/send/m.room.message/" + text.hashCode(),
+            Map.of("msgtype", "m.text", "body", text, "m.mentions", ben))
+        .path("event_id")
+        .asText();
   }
 
   /** As the browser's own service would, once the browser has decrypted it. */

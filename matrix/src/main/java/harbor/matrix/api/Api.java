@@ -40,6 +40,7 @@ public final class Api {
 
   private final Routes routes = new Routes();
   private final InFlightLimit inFlight = new InFlightLimit(Runtime.getRuntime().maxMemory());
+  private final InFlightLimit uploads = InFlightLimit.ofUploads(Runtime.getRuntime().maxMemory());
   private final ReadQueue reads;
   private final Sessions sessions;
   private final SigningApi signing;
@@ -112,6 +113,26 @@ public final class Api {
   /** With the whole path. */
   void addAt(String method, String path, Endpoint endpoint) {
     routes.add(method, path, translated(authenticated(endpoint)));
+  }
+
+  /** With the whole path, for a body that is a file. It makes no event. */
+  void addUpload(String method, String path, Endpoint endpoint) {
+    routes.add(
+        method,
+        path,
+        translated(
+            call ->
+                sessions
+                    .authenticate(call.accessToken())
+                    .thenComposeAsync(
+                        session ->
+                            uploads.run(
+                                session.user(),
+                                call.content().length,
+                                () ->
+                                    endpoint.answer(
+                                        new Exchange(call, session, reads, this::signHere))),
+                        call.loop())));
   }
 
   void addDocument(String path, Routes.DocumentHandler handler) {

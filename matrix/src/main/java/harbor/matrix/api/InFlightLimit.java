@@ -1,6 +1,7 @@
 package harbor.matrix.api;
 
 import harbor.matrix.http.MatrixError;
+import harbor.room.event.BlobId;
 import harbor.room.identity.UserId;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,11 +27,23 @@ final class InFlightLimit {
   private record Load(int requests, int bodyBytes) {}
 
   private final Map<UserId, Load> underway = new HashMap<>();
+  private final int bodyBytesPerGuest;
   private final long bodyBytesMax;
   private long bodyBytesOfAll;
 
   InFlightLimit(long heapBytes) {
-    bodyBytesMax = heapBytes / 128;
+    this(BODY_BYTES_PER_GUEST, heapBytes / 128);
+  }
+
+  private InFlightLimit(int bodyBytesPerGuest, long bodyBytesMax) {
+    this.bodyBytesPerGuest = bodyBytesPerGuest;
+    this.bodyBytesMax = bodyBytesMax;
+  }
+
+  /** Files are far larger than other bodies, but are not parsed. */
+  static InFlightLimit ofUploads(long heapBytes) {
+    int largest = BlobId.FILE_BYTES_MAX + BlobId.TAG_BYTES;
+    return new InFlightLimit(2 * largest, Math.max(largest, heapBytes / 16));
   }
 
   <T> CompletableFuture<T> run(
@@ -46,7 +59,7 @@ final class InFlightLimit {
     Load load = underway.getOrDefault(guest, new Load(0, 0));
     boolean fits =
         bodyBytes <= SMALL_BODY_BYTES
-            || (load.bodyBytes() + bodyBytes <= BODY_BYTES_PER_GUEST
+            || (load.bodyBytes() + bodyBytes <= bodyBytesPerGuest
                 && bodyBytesOfAll + bodyBytes <= bodyBytesMax);
     if (load.requests() >= REQUESTS_MAX || !fits) throw MatrixError.tooMany(RETRY_MILLIS);
     underway.put(guest, new Load(load.requests() + 1, load.bodyBytes() + bodyBytes));

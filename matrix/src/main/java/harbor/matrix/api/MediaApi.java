@@ -60,7 +60,7 @@ final class MediaApi {
     api.addAt("GET", AUTHENTICATED + "/config", config);
     for (String prefix : older) {
       api.addAt("GET", prefix + "/config", config);
-      api.addAt("POST", prefix + "/upload", this::upload);
+      api.addUpload("POST", prefix + "/upload", this::upload);
     }
     for (String path :
         List.of("/download/harbor/:id", "/download/harbor/:id/:name", "/thumbnail/harbor/:id")) {
@@ -71,7 +71,7 @@ final class MediaApi {
         api.addOpenDocument(prefix + path, call -> downloadAnonymously(call, isTap));
     }
     api.addExtension("POST", "/files/quota", this::checkQuota);
-    api.addExtension("PUT", "/files/:event", this::uploadBlob);
+    api.addUpload("PUT", Api.EXTENSIONS + "/files/:event", this::uploadBlob);
     api.addExtension("GET", "/files/:event", exchange -> completedFuture(deliveryOf(exchange)));
     api.addExtension("POST", "/blobs/:blob", this::fetchBlob);
     api.addDocument(Api.EXTENSIONS + "/blobs/:blob", this::downloadBlob);
