@@ -156,9 +156,9 @@ class FilesIT extends BrowserTest {
 
   @Test
   void filesCanBePastedAndDroppedAndOnesThatAreOutOfReachHoldUpNoOther() throws Exception {
-    List<Host> gateways = startGateways();
-    Chat ana = arrive(gateways.get(0), "u3");
-    Chat ben = arrive(gateways.get(1), "u4");
+    Host gateway = startRoamingHosts(SmallVenue.GATEWAY).get(0);
+    Chat ana = arrive(gateway, "u3");
+    Chat ben = arrive(gateway, "u4");
     hand(ana, "drop", List.of("a.txt", "b.txt", "c.txt"), 0);
     for (String name : List.of("a.txt", "b.txt", "c.txt")) {
       assertThat(ana.page().getByRole(DIALOG)).containsText(name);
@@ -167,23 +167,21 @@ class FilesIT extends BrowserTest {
     }
 
     // As from someone whose upload was cut short.
-    gateways.get(0).node().join(venue.room);
+    gateway.node().join(venue.room);
     for (int i = 1; i <= 4; i++) {
       String address = "mxc://harbor/" + String.valueOf(i).repeat(40) + "-9000_" + "0".repeat(32);
-      gateways
-          .get(0)
-          .call(
-              "PUT",
-              "rooms/!" + venue.room + ":harbor/send/m.room.message/" + i,
-              Map.of(
-                  "msgtype",
-                  "m.file",
-                  "body",
-                  "slides " + i,
-                  "url",
-                  address,
-                  "chat.harbor.upload_follows",
-                  true));
+      gateway.call(
+          "PUT",
+          "rooms/!" + venue.room + ":harbor/send/m.room.message/" + i,
+          Map.of(
+              "msgtype",
+              "m.file",
+              "body",
+              "slides " + i,
+              "url",
+              address,
+              "chat.harbor.upload_follows",
+              true));
       ben.message("slides " + i).getByText("Fetch").click();
     }
     hand(ana, "paste", List.of("largest.bin"), 8 << 20);

@@ -1,15 +1,22 @@
 package harbor.cli.browser;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static com.microsoft.playwright.options.AriaRole.LINK;
 import static com.microsoft.playwright.options.AriaRole.REGION;
+import static java.util.Objects.requireNonNull;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.Organiser;
+import harbor.node.folder.Bundle;
+import harbor.room.History;
+import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +71,33 @@ class ProgrammeIT extends BrowserTest {
         .as("the copy is kept")
         .filteredOn(each -> each.url().contains("/programme?"))
         .hasSize(1);
+  }
+
+  @Test
+  void aPhonesOwnAppOpensOnTalkAndGetsTheProgrammeWhenAsked() throws Exception {
+    Organiser organiser = make("tracks", Files.readString(Path.of("../examples/schedule.xml")));
+    organiser.write("mara.badge", organiser.badges().get(0).code());
+    Bundle all = Bundle.read(organiser.fest().resolve("venue.events"));
+    History history = organiser.node();
+    EventId programme = requireNonNull(organiser.rooms().get("Programme data")).id();
+    List<Event> others =
+        all.events().stream()
+            .filter(each -> !requireNonNull(history.placed(each.id())).room().equals(programme))
+            .toList();
+    new Bundle(all.venue(), others).write(folder.resolve("others.events"));
+    Tab tab =
+        signIn(startKnowingNothing("phone --data mara --badge mara.badge --import others.events"));
+
+    tab.find(LINK, "Now and next").click();
+    tab.button("Get the programme").waitFor();
+    tab.audit("programme-on-a-phone");
+    tab.button("Get the programme").click();
+    assertThat(tab.page().getByText("Fetching the programme")).isVisible();
+    startKnowingNothing(GATEWAY);
+
+    tab.button("All days").click();
+    assertThat(tab.button("^Join the room")).hasCount(4);
+    assertThat(tab.page().getByText("on its way")).hasCount(0);
   }
 
   private Organiser make(String rooms, String schedule) throws IOException {
