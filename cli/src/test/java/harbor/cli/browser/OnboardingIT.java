@@ -3,7 +3,6 @@ package harbor.cli.browser;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static com.microsoft.playwright.options.AriaRole.ALERT;
 import static com.microsoft.playwright.options.AriaRole.ARTICLE;
-import static com.microsoft.playwright.options.AriaRole.BUTTON;
 import static com.microsoft.playwright.options.AriaRole.HEADING;
 import static com.microsoft.playwright.options.AriaRole.IMG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
@@ -260,7 +259,7 @@ class OnboardingIT extends BrowserTest {
     ben.find(LINK, "By votes").click();
     Locator questions = ben.find(LIST, "Questions").getByRole(LISTITEM);
     assertThat(questions).containsText(new String[] {"Why this?", "really"});
-    questions.last().getByRole(BUTTON).click();
+    questions.last().getByTitle("Vote").click();
     assertThat(questions.first()).containsText("1Is rm -rf really safe?");
     ben.audit("votes");
   }
