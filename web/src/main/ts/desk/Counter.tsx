@@ -3,7 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import { SearchBox } from "../chat/ui/SearchBox";
 import { counted } from "../chat/ui/words";
 import { ask, change, changes, close, type Person, type State, trouble } from "./desk";
-import { dialog, Replace, Retire, Unlock, WalkIn } from "./dialogs";
+import { dialog, Erase, Replace, Retire, Unlock, WalkIn } from "./dialogs";
 import { issued, NewBadge } from "./NewBadge";
 
 const STANDINGS = {
@@ -115,6 +115,9 @@ function Row({ person, isOrganiser }: { person: Person; isOrganiser: boolean }) 
           )}
           {isOrganiser && works && !replaced_by && (
             <button onClick={() => (dialog.value = <Retire holder={person} />)}>Revoke</button>
+          )}
+          {isOrganiser && (
+            <button onClick={() => (dialog.value = <Erase person={person} />)}>Erase</button>
           )}
         </div>
       )}

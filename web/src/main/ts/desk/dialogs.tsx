@@ -3,6 +3,7 @@ import type { VNode } from "preact";
 import { Badge } from "../chat/entry/Badge";
 import { ScanStep } from "../chat/entry/ScanStep";
 import { advice } from "../chat/entry/signIn";
+import { AskToErase } from "../chat/staff/ErasePerson";
 import { Dialog } from "../chat/ui/Dialog";
 import { FormDialog, mustShow } from "../chat/ui/FormDialog";
 import { change, type Holder, type Issued, type Person, state, unlock } from "./desk";
@@ -81,6 +82,17 @@ export function Retire({ holder: { badge, name, replaced_by } }: { holder: Holde
   );
 }
 
+export function Erase({ person: { badge, name } }: { person: Person }) {
+  return (
+    <AskToErase
+      badge={`u${badge}`}
+      name={name}
+      erase={() => change("erase", { badge })}
+      onClose={close}
+    />
+  );
+}
+
 function Reasons() {
   return (
     <div role="radiogroup" aria-label="Why">
@@ -111,7 +123,7 @@ export function Unlock() {
     <Dialog title="An organiser’s badge" onClose={close}>
       <div class="entry">
         <ScanStep
-          purpose="It is needed to retire and revoke badges."
+          purpose="It is needed to retire and revoke badges, and to erase people."
           busy={busy.value}
           problem={problem.value}
           onCode={offer}

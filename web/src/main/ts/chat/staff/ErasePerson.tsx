@@ -11,10 +11,16 @@ interface Props {
   onClose(): void;
 }
 
-/** Asks twice: first with what it means, and then for the badge's number. */
 export function ErasePerson({ session, user, name, onClose }: Props) {
+  const erase = () => session.request("POST", `${HARBOR}/erase`, { user_id: user });
+  return <AskToErase badge={badgeOf(user)} name={name} erase={erase} onClose={onClose} />;
+}
+
+type Question = Pick<Props, "name" | "onClose"> & { badge: string; erase(): Promise<unknown> };
+
+/** Asks twice: first with what it means, and then for the badge's number. */
+export function AskToErase({ badge, name, erase, onClose }: Question) {
   const hasAgreed = useSignal(false);
-  const badge = badgeOf(user);
   if (!hasAgreed.value) {
     return (
       <FormDialog
@@ -39,7 +45,7 @@ export function ErasePerson({ session, user, name, onClose }: Props) {
       title={`Erase ${name} for good?`}
       verb="Erase"
       danger
-      onSubmit={() => session.request("POST", `${HARBOR}/erase`, { user_id: user })}
+      onSubmit={erase}
       onClose={onClose}
     >
       <p>

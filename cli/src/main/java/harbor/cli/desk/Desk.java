@@ -82,7 +82,7 @@ final class Desk {
   }
 
   /** Takes in a new list of attendees, and the badges of other desks that have come into use. */
-  void refresh() {
+  void refresh() throws IOException {
     try {
       FileTime changedAt = Files.getLastModifiedTime(path);
       if (!changedAt.equals(readAt)) {
@@ -96,12 +96,32 @@ final class Desk {
     } catch (IOException e) {
       LOG.warn("Going on with the last list, since {} cannot be used: {}", path, e.getMessage());
     }
+    forgetTheErased();
     BadgeRange own = file.certified().range();
     for (Badge each : ask(replica -> strangersIn(replica.history()))) {
       hasTwin |= own.contains(each.user());
       guests.put(
           new Person(each.user().number(), each.name(), "", each.role() == Role.ORGANISER, 0));
     }
+  }
+
+  /** A line stays while the badge that it replaces has yet to be ended. */
+  void forgetTheErased() throws IOException {
+    ledger.forget(
+        ask(
+            replica ->
+                ledger.lines().stream()
+                    .filter(
+                        each ->
+                            !each.name().isEmpty()
+                                && isErased(each.badge(), replica.history())
+                                && (!each.pending()
+                                    || isErased(each.replaces(), replica.history())))
+                    .toList()));
+  }
+
+  private static boolean isErased(int badge, History history) {
+    return history.end() != null || history.erasures().isErased(new UserId(badge));
   }
 
   private List<Badge> strangersIn(History history) {
@@ -123,7 +143,10 @@ final class Desk {
   }
 
   List<Person> find(String term, int limit) {
-    return guests.find(term, limit);
+    List<Person> found = guests.find(term, limit);
+    return ask(
+        replica ->
+            found.stream().filter(each -> !isErased(each.badge(), replica.history())).toList());
   }
 
   /** The attendee with this badge. */
@@ -142,6 +165,7 @@ final class Desk {
 
   /** Why no badge can be issued here, or null if one can. */
   @Nullable String obstacle() {
+    if (ask(replica -> replica.history().end() != null)) return "The event is over.";
     String remedy = " Ask an organiser to add a desk with another name to the venue file.";
     if (hasTwin)
       return "Another copy of this desk has issued badges, so two people could get one number."

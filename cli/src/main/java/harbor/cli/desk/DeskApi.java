@@ -33,8 +33,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,8 +53,8 @@ public final class DeskApi {
     JsonNode answer(Fields body) throws IOException;
   }
 
-  private final ExecutorService clerk =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("harbor-desk", true));
+  private final ScheduledExecutorService clerk =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("harbor-desk", true));
   private final Desk desk;
   private final String password;
   private final boolean isSecure;
@@ -68,6 +69,8 @@ public final class DeskApi {
     desk = new Desk(file, data, venue, node);
     password = desk.file().password();
     this.isSecure = isSecure;
+    var unused = clerk.scheduleWithFixedDelay(this::tidyUp, 0, 1, TimeUnit.MINUTES);
+    var unusedEnd = node.stopped().whenComplete((nothing, cause) -> clerk.shutdown());
     style =
         new Document(
             "text/css; charset=utf-8", BadgeSheet.style().getBytes(UTF_8), false, Map.of());
@@ -83,6 +86,8 @@ public final class DeskApi {
             this::find,
             "issue",
             this::issue,
+            "erase",
+            this::erase,
             "retire",
             this::retire,
             "challenge",
@@ -125,7 +130,7 @@ public final class DeskApi {
     }
   }
 
-  private JsonNode state(Fields body) {
+  private JsonNode state(Fields body) throws IOException {
     desk.refresh();
     Supervisor present = holderOf(body);
     ObjectNode json =
@@ -204,6 +209,21 @@ public final class DeskApi {
   private JsonNode retire(Fields body) throws IOException {
     organiserIn(body).retire(body.number("badge", Ledger.NONE), reasonIn(body));
     return Json.object();
+  }
+
+  private JsonNode erase(Fields body) throws IOException {
+    organiserIn(body).erase(body.number("badge", Ledger.NONE));
+    desk.forgetTheErased();
+    return Json.object();
+  }
+
+  /** The ledger must heed an erasure, and the end of the event, with no page open too. */
+  private void tidyUp() {
+    try {
+      desk.forgetTheErased();
+    } catch (IOException e) {
+      LOG.warn("The desk cannot write its ledger", e);
+    }
   }
 
   private static Revocation.Reason reasonIn(Fields body) {

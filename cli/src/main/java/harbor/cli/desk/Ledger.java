@@ -6,6 +6,8 @@ import harbor.node.folder.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -47,6 +49,30 @@ final class Ledger {
 
   Optional<Line> replacementOf(int badge) {
     return lines.stream().filter(each -> badge != NONE && each.replaces() == badge).findFirst();
+  }
+
+  /** This one, those that it replaces, and those that replace it. */
+  List<Integer> badgesOfHolder(int badge) {
+    List<Integer> badges = new ArrayList<>(List.of(badge));
+    for (int i = lines.size() - 1; i >= 0; i--) {
+      Line line = lines.get(i);
+      if (line.replaces() != NONE && badges.contains(line.badge())) badges.add(line.replaces());
+    }
+    for (Line line : lines)
+      if (badges.contains(line.replaces()) && !badges.contains(line.badge()))
+        badges.add(line.badge());
+    return badges;
+  }
+
+  /** Drops the names and emails on these lines. Their numbers stay taken. */
+  void forget(Collection<Line> erased) throws IOException {
+    if (!erased.isEmpty())
+      save(
+          lines.stream()
+              .map(
+                  each ->
+                      erased.contains(each) ? new Line(each.badge(), "", "", NONE, false) : each)
+              .toList());
   }
 
   void add(Line line) throws IOException {

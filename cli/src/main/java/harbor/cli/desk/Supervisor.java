@@ -104,9 +104,7 @@ final class Supervisor {
     usedAt = Clock.SYSTEM.steadyMillis();
     Ledger.Line replacement = desk.ledger.replacementOf(badge).orElse(null);
     UserId user = new UserId(replacement != null ? badge : desk.attendee(badge).badge());
-    if (!isCaughtUp(desk))
-      throw new CompletionException(
-          new Refused(Refused.Reason.CATCHING_UP, "the desk may lack events"));
+    requireCaughtUp();
     // Someone who has lost two badges gets the first one's bans by way of the second.
     for (Ledger.Line each : desk.ledger.lines())
       if (each.badge() == badge && each.pending()) retire(each.replaces(), reason);
@@ -117,6 +115,25 @@ final class Supervisor {
     desk.ledger.amend(
         replacement.badge(),
         line -> new Ledger.Line(line.badge(), line.name(), line.email(), badge, false));
+  }
+
+  /**
+   * Erases the holder of this badge, under each of the badges that this desk knows to be theirs.
+   */
+  void erase(int badge) {
+    usedAt = Clock.SYSTEM.steadyMillis();
+    requireCaughtUp();
+    for (int each : desk.ledger.badgesOfHolder(desk.attendee(badge).badge())) {
+      UserId user = new UserId(each);
+      if (!desk.ask(replica -> replica.history().erasures().isErased(user)))
+        sign(request(EventId.VENUE, new Action.Retire(user, Revocation.Reason.ERASED)));
+    }
+  }
+
+  private void requireCaughtUp() {
+    if (!isCaughtUp(desk))
+      throw new CompletionException(
+          new Refused(Refused.Reason.CATCHING_UP, "the desk may lack events"));
   }
 
   /** The venue file can give a level in a room that the badge has never joined. */

@@ -54,6 +54,9 @@ public final class ArchiveCommand implements Callable<Integer> {
     LagFile.Lag lag = LagFile.read(data);
     try (NodeHistory node = new NodeHistory(data, DataFolder.venueOf(data))) {
       History history = node.history();
+      if (history.end() != null)
+        throw new IOException(
+            "the event was ended, so this node has deleted its history: restore a backup");
       List<String> warnings = ExportCommand.doubtsAbout(node, data, lag);
       ArchivePages pages =
           new ArchivePages(Files.createDirectories(folder), data.resolve(DataFolder.FILES), zone);

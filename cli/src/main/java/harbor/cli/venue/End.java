@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     name = "end",
     description = {
       "End the event: every node that hears of it deletes its history. This cannot be undone.",
-      "It asks twice. Run 'harbor export' first for what you want to keep."
+      "It asks twice. Run 'harbor archive' first for what you want to keep."
     })
 final class End extends Chore {
   @Override

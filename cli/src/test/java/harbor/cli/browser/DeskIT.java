@@ -194,6 +194,39 @@ class DeskIT extends BrowserTest {
         .noneMatch(organiser.node()::isBadgeRevoked);
   }
 
+  @Test
+  void anOrganiserErasesAPersonUnderAllHerBadgesAndTheEndClosesTheDesk() throws Exception {
+    Host home = startKnowingNothing(HOME + " --erase-after 2");
+    Host desk =
+        startKnowingNothing(DESK + " --erase-after 2 --home 127.0.0.1:" + internetTo(home).port());
+    Tab tab = browsers.open(desk.localAddress() + "/desk#token=" + password());
+    call(desk, "issue", "{\"name\": \"Xaver\"}");
+    find(tab, "Wanda");
+    tab.button("New badge").click();
+    tab.button("Make the badge").click();
+    arriveWith(desk, take(tab));
+    PrintedBadge second = replace(tab, "Wanda");
+    Tab wanda = arriveWith(home, second);
+
+    unlock(tab, organiser.badges().get(0));
+    assertThat(tab.page().getByText("Signing as")).isVisible();
+    assertThat(find(tab, second.badge().user().toString()).getByRole(AriaRole.LISTITEM))
+        .hasCount(1);
+    tab.button("^Erase$").click();
+    tab.audit("desk-erase");
+    tab.button("Continue").click();
+    tab.page().getByLabel("Type their badge number").fill(second.badge().user().toString());
+    tab.page().keyboard().press("Enter");
+
+    assertThat(wanda.page().getByText("You were erased")).isVisible();
+    assertThat(find(tab, "Wanda")).containsText("Nobody was found.");
+    Shell.await("no file has her name", () -> filesWith("Wanda").isEmpty());
+
+    venue.shell.answer("venue end fest", "y", "end the event");
+    assertThat(tab.page().getByRole(ALERT)).containsText("The event is over.");
+    Shell.await("no file has a walk-in's name", () -> filesWith("Xaver").isEmpty());
+  }
+
   private void make(String people) throws IOException {
     organiser.make(
         0,

@@ -4,12 +4,14 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static com.microsoft.playwright.options.AriaRole.DIALOG;
 import static com.microsoft.playwright.options.AriaRole.LINK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.options.FilePayload;
+import harbor.cli.role.Shell;
 import harbor.cli.role.SmallVenue;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
@@ -190,6 +192,38 @@ class FilesIT extends BrowserTest {
     assertThat(save(ben)).hasSize(8 << 20);
     ben.message("a.txt").getByText("Fetch").click();
     assertThat(ben.message("a.txt").getByRole(LINK)).containsText("Save");
+  }
+
+  @Test
+  void aFileLeavesEveryDiskWithItsMessageAndAllDoAtTheEnd() throws Exception {
+    Chat ana = arrive(startRoamingHosts(SmallVenue.GATEWAY + " --erase-after 2").get(0), "u3");
+    Chat cy = enter(start(SmallVenue.CY + " --erase-after 2"), venue.room);
+    for (String name : List.of("first.txt", "second.txt")) {
+      choose(ana, name, "text/plain", name.getBytes(ISO_8859_1));
+      confirm(ana);
+      cy.message(name).getByText("Fetch").click();
+      assertThat(cy.message(name).getByRole(LINK)).containsText("Save");
+    }
+    assertThat(blobCounts()).containsExactly(2L, 2L);
+
+    ana.choose(ana.message("first.txt"), "Delete");
+    ana.tab().button("^Delete$").click();
+    Shell.await(
+        "the sender's host and a reader have dropped it",
+        () -> blobCounts().equals(List.of(1L, 1L)));
+
+    venue.shell.answer("venue end v", "y", "end the event");
+    Shell.await("none is left", () -> blobCounts().equals(List.of(0L, 0L)));
+  }
+
+  private List<Long> blobCounts() {
+    return Stream.of("gateway/files", "cy/files")
+        .map(
+            each ->
+                Stream.of(requireNonNull(folder.resolve(each).toFile().list()))
+                    .filter(name -> !name.contains("."))
+                    .count())
+        .toList();
   }
 
   private static void hand(Chat chat, String how, List<String> names, int size) {

@@ -163,10 +163,7 @@ public final class BlobStore {
         pathOf(blob).toFile().length() == blob.size() ? read(blob, 0, blob.size()) : null;
     if (bytes != null && BlobId.of(bytes).equals(blob)) return bytes;
     for (Pin pin : pins()) if (pin.blob().equals(blob)) unpin(pin.message());
-    synchronized (this) {
-      cache.remove(blob);
-    }
-    Files.deleteIfExists(pathOf(blob));
+    uncache(blob);
     return null;
   }
 
@@ -216,6 +213,19 @@ public final class BlobStore {
     }
     if (!has(pin.blob())) Files.deleteIfExists(pathOf(pin.blob()));
     Files.deleteIfExists(folder.resolve(pin.fileName()));
+  }
+
+  /** Deletes it, unless a message has pinned it. */
+  void uncache(BlobId blob) throws IOException {
+    synchronized (this) {
+      cache.remove(blob);
+    }
+    if (!has(blob)) Files.deleteIfExists(pathOf(blob));
+  }
+
+  synchronized void clear() throws IOException {
+    for (Pin pin : pins()) unpin(pin.message());
+    for (BlobId blob : new ArrayList<>(cache.keySet())) uncache(blob);
   }
 
   void trimCache() throws IOException {

@@ -23,6 +23,7 @@ import harbor.room.wire.Malformed;
 import harbor.sync.SideChannel;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Power;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,10 @@ public final class Media implements Listener {
   private final RouteDiscovery discovery;
   private final Uploads uploads;
   private final BlobCustody custody;
+
+  /** A stub does not name its blob. Any that this has forgotten leaves the cache within a day. */
+  private final Map<EventId, BlobId> blobsOfMessages = new Latest<>(4_096);
+
   private final Map<BlobId, Download> downloads = new LinkedHashMap<>();
   private final Map<BlobId, List<Runnable>> waiters = new LinkedHashMap<>();
 
@@ -90,6 +95,8 @@ public final class Media implements Listener {
     Device device = replica.device();
     long cacheBytes = Replica.usualPower(device) == Power.MAINS ? 4L << 30 : 64L << 20;
     BlobStore store = new BlobStore(folder, cacheBytes, Clock.SYSTEM::wallMillis);
+    // A node is started anew once it has emptied its store.
+    if (replica.history().end() != null) store.clear();
     // Asking for the channel sets its timers to the present.
     Executor there = task -> node.tell(each -> each.sideChannel().timers.alarm(task).after(0));
     Media media =
@@ -109,10 +116,23 @@ public final class Media implements Listener {
   @Override
   public void placed(Placed placed) {
     BlobId blob = BlobId.in(placed.event());
+    if (blob != null) blobsOfMessages.put(placed.id(), blob);
     if (blob == null || !store.has(blob)) return;
     if (!custody.isServer() && !placed.id().author().equals(self.user())) return;
     Pin pin = new Pin(blob, placed.id(), Delivery.ONLY_ON_THIS_DEVICE);
     disk.write(() -> store.pin(pin), custody::changed);
+  }
+
+  @Override
+  public void erased(EventId message) {
+    BlobId blob = blobsOfMessages.remove(message);
+    if (blob == null && store.pinOf(message) == null) return;
+    disk.write(
+        () -> {
+          store.unpin(message);
+          if (blob != null) store.uncache(blob);
+        },
+        () -> {});
   }
 
   /**
