@@ -60,3 +60,4 @@ No limit, timing or rate has changed, and no fault was taken out.
 | The forgery that takes away a stock client's marks has no case if no such client spoke while its host was alone | In seed 4403 none did, so it told no lie, and was reported as missed | The judge is the same |
 | A browser asks its host for a time after all that it has shown | The app now does (W70) | Its posts no longer test whether a host orders them by itself |
 | Badges enrol in version 3, with their labels, and a browser brings a new host both its last act and its last talk in each room | The app does | The same. Nothing more is excused |
+| "Same state" leaves out one entry: the membership that a reader who follows the announcements with no join is shown as their own. In `rough`, such a follower counts as a member. Two forgeries go with it: the same entry in another room, and for another user | That entry is no event, and so differs by reader. In seed 7301 it was the only difference, in all 17 views | The digest and every event of the state are still compared. A client's join of the announcements now signs nothing |

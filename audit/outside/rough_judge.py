@@ -109,6 +109,9 @@ class RoughJudge(Judge):
     def check_state(self):
         for room, truth in self.truth.items():
             joined = {key for _, key, _, content in map(json.loads, truth["state"]) if content.get("membership") == "join"}
+            if room == self.cast["news"]:  # Everyone follows it whose badge is valid, unless an event says otherwise.
+                decided = {key for _, key, _, _ in map(json.loads, truth["state"])}
+                joined |= set(self.cast["users"].values()) - decided - {self.cast["users"][l["target"]] for l in self.removals if l["how"] in ("venue ban", "revocation")}
             for client in self.cast["members"][room]:
                 self.must("members follow from what was done", (self.cast["users"][client] in joined) != self.is_shut_out(client, room), client, room)
         for line in self.lines["last_topic"]:

@@ -317,6 +317,15 @@ class VenueMakeTest {
   }
 
   @Test
+  void aRevocationReachesTheServersFoldersAtOnce() throws Exception {
+    make(0);
+
+    venue(0, "revoke", "u5", "--keep-nothing");
+
+    assertThat(node().isBadgeRevoked(new UserId(5))).isTrue();
+  }
+
+  @Test
   void aBadgeNeverChangesItsRole() throws Exception {
     make(0);
     replace(csv, "ana@example.org,", "ana@example.org,organiser");

@@ -102,7 +102,8 @@ record Handouts(Path folder, Plan plan, VenueFolder venue, Allotment allotment) 
 
   private void setUp(Path setup, Holder server, PrintedBadge badge) throws IOException {
     write(setup.resolve(StartScript.BADGE), plan.codeWithGateways(badge) + "\n");
-    PrivateFiles.write(setup.resolve(StartScript.EVENTS), Files.readAllBytes(venue.eventsFile()));
+    if (!VenueFolder.exists(setup))
+      PrivateFiles.write(setup.resolve(StartScript.EVENTS), Files.readAllBytes(venue.eventsFile()));
     Path script = write(setup.resolve("start"), StartScript.of(plan, server));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
   }

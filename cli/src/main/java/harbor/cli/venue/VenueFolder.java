@@ -274,7 +274,11 @@ final class VenueFolder implements Closeable {
           "a venue has " + UserId.RESERVED_FROM + " badges at most, and each desk takes 1,000");
     register.write(path.resolve(REGISTER));
     desks.write(path.resolve(DESKS));
-    new Bundle(venue(), events).write(eventsFile());
+    Bundle bundle = new Bundle(venue(), events);
+    bundle.write(eventsFile());
+    // A server that runs in its set-up folder imports the copy there.
+    for (Path setup : KnownNodes.entriesOf(path.resolve("setup")))
+      if (exists(setup)) bundle.write(setup.resolve(EVENTS));
   }
 
   @Override
