@@ -9,7 +9,7 @@
 
 **Cause.** The pace was set by delay, which phones at the edge of a crowd do not see. Digests started again too, and their answers kept to no pace. Hubs broadcast the same backlog, and phones on Wi-Fi asked them for it.
 
-**Fix.** The backlog is never released at once. It has [a share of the air](../docs/sync.md#when-a-copy-for-everyone-does-not-fit), divided by the crowd, and a phone compares room by room for as long as counts show it far behind. The preference for feeders ends 30 s after the load, or in a crowd after its backlog ([Y53](bug-y53-floor-jams-after-the-talk.md)), and not after 15 minutes. The reproduction passed on two seeds, with a p90 of 0.7 s.
+**Fix.** The backlog is never released at once. It has [a share of the air](../docs/connections.md#push-or-name), divided by the crowd, and a phone compares room by room for as long as counts show it far behind. The preference for feeders ends 30 s after the load, or in a crowd after its backlog ([Y53](bug-y53-floor-jams-after-the-talk.md)), and not after 15 minutes. The reproduction passed on two seeds, with a p90 of 0.7 s.
 
 | `summit-floor` | Before (seed 20270105) | After (seed 20270202) |
 | --- | --- | --- |

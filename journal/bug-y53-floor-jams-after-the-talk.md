@@ -9,7 +9,7 @@
 
 **Cause.** Thirty seconds after the talk, the broadcasts ceased to count as swamped, and every phone with its screen on became a listener again. Each was still thousands of events behind, in its own way. Hubs took on the rooms that leaves and other hubs compared with them, and fetched and repeated their backlogs as talk, which keeps to no share of the air. Basins took the names of partitions, so crossings formed, and were sent every withheld room at once. The same happened while the internet was down, so its return found the floor in the wrong mode. The fix of [Y51](bug-y51-old-events-spread-as-talk.md) was not the cause: the second rise was there before it.
 
-**Fix.** A crowd [stays swamped](../docs/sync.md#when-a-copy-for-everyone-does-not-fit) until its backlog has gone. A phone leaves sooner if its own rooms need the broadcasts; without that exception, the 280 phones had a p90 of 34 s.
+**Fix.** A crowd [stays swamped](../docs/connections.md#push-or-name) until its backlog has gone. A phone leaves sooner if its own rooms need the broadcasts; without that exception, the 280 phones had a p90 of 34 s.
 
 | `summit-floor` | Before | After | After, seed 20270311 |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 > This describes the first design of sync. [The relay election](relay-election.md) and [connection pacing](connection-pacing.md) describe what replaced it.
 
-Today's rules are in [docs/sync.md](../docs/sync.md#when-a-copy-for-everyone-does-not-fit), and the figures of that time are [with the other Summits](summit-first-design.md#the-summit-on-connections).
+Today's rules are in [docs/sync.md](../docs/connections.md#push-or-name), and the figures of that time are [with the other Summits](summit-first-design.md#the-summit-on-connections).
 
 ## The problem
 

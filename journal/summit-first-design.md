@@ -77,7 +77,7 @@ Sessions carried 12 to 30 kB/s before the rush. So the catch-up has little air u
 | [With the present relay election](relay-election.md#what-ships), four seeds | p90 6.2 s | | **500 s** | **only after the scenario's end** |
 
 The referee passes the two runs with basins. The second took 353 s and 7.4 GiB on 7 threads of a busy machine. The whole scenario was never run on the trees alone,
-and has not been run to its end since catch-up was [paced by the size of the crowd](../docs/sync.md#when-a-copy-for-everyone-does-not-fit).
+and has not been run to its end since catch-up was [paced by the size of the crowd](../docs/connections.md#push-or-name).
 
 **The limit** is the session's channel of 125 kB/s. A copy costs about 280 bytes of it, and 49 of the 70 phones have no Wi-Fi. So it carries about **nine events a second for everyone**.
 The Summit says ten, and then the keynote's 1,000, which alone take 110 s. Members need only about half an event a second, and two in the busiest session, so they are served at once.

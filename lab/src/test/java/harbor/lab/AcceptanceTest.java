@@ -27,7 +27,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standard scenarios, simulated. Each leaves its record and its report in a folder. */
 class AcceptanceTest {
@@ -121,7 +120,6 @@ class AcceptanceTest {
   /** One test for both, since each does on some seeds. */
   @Test
   @Execution(CONCURRENT)
-  @ExpectedToFail("One of them takes longer than its scenario allows")
   void crowdedFloorsKeepTheScenariosOwnLimitsToo() throws Exception {
     for (String name : List.of("real-phones", "changeover"))
       assertKeeps(name, (promise, flaw) -> true);

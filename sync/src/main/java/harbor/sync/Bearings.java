@@ -117,12 +117,6 @@ final class Bearings implements Routes {
   }
 
   @Override
-  public boolean isPushedUnderLoad() {
-    Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
-    return connections != null && connections.mesh.isPushedUnderLoad();
-  }
-
-  @Override
   public boolean isInServersTree() {
     Port connections = ports.connectionsOn(Link.Medium.BLUETOOTH);
     return connections != null

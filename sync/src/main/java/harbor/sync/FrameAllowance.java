@@ -28,7 +28,7 @@ final class FrameAllowance {
   private static final long PER_FRAME = 500 * READ;
 
   /** A request names an event in four bytes. */
-  private static final long PER_BYTE = 300;
+  private static final long PER_BYTE = READ / 4;
 
   /** Honest listings and digests in one frame do not overlap, so a few passes do for them all. */
   private static final long PER_EVENT_HELD = 40;

@@ -162,7 +162,7 @@ final class Ports implements Attachments {
 
   @Override
   public void noteQueue(Link.Medium medium, long millis) {
-    for (Port port : all()) if (port.link.medium() == medium) port.mesh.overheardQueue(millis);
+    for (Port port : all()) if (port.link.medium() == medium) port.channel.overheard(millis);
   }
 
   @Override

@@ -30,7 +30,7 @@ final class QueueLimit {
       // Well below the bound, so that the next frame does not have everything measured again.
       if (totalBytes <= bytesMax / 4 * 3) break;
       each.server.dropLaterHalf();
-      dropQueued(each);
+      each.lane.dropQueued();
       measure(each);
     }
   }
@@ -38,18 +38,12 @@ final class QueueLimit {
   /** Its peer has left. Timers and tables may refer to it for minutes yet, so it is emptied. */
   void release(Station station) {
     station.server.dropAll();
-    dropQueued(station);
+    station.lane.dropQueued();
     record(station, 0);
   }
 
-  private static void dropQueued(Station station) {
-    station.lane.dropQueued();
-    if (station instanceof UnicastStation unicast) unicast.partner.dropOwed();
-  }
-
   private void measure(Station station) {
-    long owed = station instanceof UnicastStation unicast ? unicast.partner.owedMemoryBytes() : 0;
-    record(station, owed + station.server.memoryBytes() + station.lane.memoryBytes());
+    record(station, station.server.memoryBytes() + station.lane.memoryBytes());
   }
 
   private void record(Station station, long bytes) {

@@ -13,6 +13,7 @@ import harbor.sync.fetch.Listener;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
+import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.pull.Pull;
 import harbor.sync.reconcile.Appetites;
@@ -85,10 +86,11 @@ final class Reception {
     if (frame.venueTag() != local.venueTag || frame.sender().equals(local.self())) return;
     boolean wasAlone =
         station.lane.silentMillis() > 30_000 || station.lane.crowd.lastHeard() == null;
-    Neighbour from = station.lane.heard(frame, bytes.length);
+    Lane.Heard heard = station.lane.heard(frame, bytes.length);
+    Neighbour from = heard.from();
     census.heard(from.device);
     if (station.isIgnored()) {
-      for (Item item : frame.items()) {
+      for (Item item : heard.items()) {
         boolean isPartial = appetites.isPartial() && !local.isServer;
         if (isPartial && item instanceof Item.Listing listing) gatherer.unheeded.note(listing);
         if (isPartial || !compares(item)) continue;
@@ -108,7 +110,7 @@ final class Reception {
     gatherer.reconciler.heard(
         from, (station.isResponsible() || fromHub) && !station.isCatchingUp());
     allowance.open(bytes.length);
-    for (Item item : frame.items()) {
+    for (Item item : heard.items()) {
       if (!allowance.admits(item)) break;
       if (item instanceof Item.Extension extension) {
         if (!exchanges.side.take(extension, from)) outlook.noteUnknownItem();
@@ -161,6 +163,8 @@ final class Reception {
       gatherer.reconciler.heard(sketch, from);
     } else if (item instanceof Item.Span span) {
       gatherer.heard(span, from, station);
+    } else if (item instanceof Item.Have have && have.tone() == Item.Tone.OWED) {
+      if (!from.lane.isBroadcast()) gatherer.pull.order(have.hints(), from);
     } else if (item instanceof Item.Have have) {
       boolean bulk = have.tone() == Item.Tone.BULK;
       // Slow broadcasts are needed for talk, and what a partial phone wants of a backlog it pulls.

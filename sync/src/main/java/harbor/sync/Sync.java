@@ -153,7 +153,7 @@ public final class Sync {
   /** The owner has had no time for some of a link's broadcasts, and has dropped them unread. */
   public void missedFrames(Link link) {
     Station station = port(link).stations.get(Link.EVERYONE);
-    if (station != null) station.lane.noteOverrun();
+    if (station != null) station.lane.overrun.noteDrop();
   }
 
   public void heard(Link link, long peer, byte[] delivered) {

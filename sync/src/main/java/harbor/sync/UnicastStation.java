@@ -94,12 +94,6 @@ final class UnicastStation extends Station {
   }
 
   @Override
-  void answer(Item.Want want, Neighbour asker) {
-    partner.withdraw(want);
-    super.answer(want, asker);
-  }
-
-  @Override
   boolean isCrossing() {
     return partner.isCrossing();
   }

@@ -54,7 +54,7 @@ class AnswerBudgetTest {
       rig.pass(100);
       for (Item item : List.copyOf(tap.sent().subList(before, tap.sent().size()))) {
         if (item instanceof Item.Ping ping)
-          rig.hear(tap, Samples.BEN, new Item.Pong(null, ping.serial()));
+          rig.hear(tap, Samples.BEN, new Item.Pong(null, ping.serial()), tap.ack());
       }
     }
   }

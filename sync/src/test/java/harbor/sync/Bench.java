@@ -37,7 +37,7 @@ public final class Bench {
   /** Tells the lane of one frame, and returns its sender. */
   public Neighbour hear(Lane lane, DeviceId sender, Item... items) {
     Frame frame = new Frame(local.venueTag, sender, false, List.of(items));
-    return lane.heard(frame, frame.encode().length);
+    return lane.heard(frame, frame.encode().length).from();
   }
 
   public void pass(long millis) {

@@ -170,12 +170,17 @@ public final class RandomItems {
   }
 
   private Item pairwise() {
-    Item.Mark mark = new Item.Mark(flag() ? 0 : random.nextInt(32), number(), random.nextInt(8));
-    return switch (random.nextInt(8)) {
+    Item.Mark mark =
+        new Item.Mark(flag() ? number() : random.nextInt(Item.Mark.NUMBERS), random.nextInt(8));
+    return switch (random.nextInt(10)) {
+      case 8 -> new Item.Indexed(number(), number(), number());
+      case 9 -> new Item.Unreadable(number());
       case 0 -> new Item.Serial(mark);
       case 1 -> new Item.Tally(mark);
-      case 2 -> new Item.Counted(number());
-      case 3 -> new Item.Gaps(some(200, this::number));
+      case 2 -> new Item.Opening(random.nextInt(3), number());
+      case 3 ->
+          new Item.Ack(
+              mark.number(), some(200, this::number).stream().distinct().sorted().toList());
       case 4 -> new Item.Origin(hint(), root(), flag());
       case 6 -> new Item.Storage(flag());
       case 5 -> flag() ? stand() : flag() ? subscribe() : new Item.Resubscribe();

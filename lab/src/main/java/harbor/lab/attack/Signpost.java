@@ -54,10 +54,14 @@ final class Signpost {
 
   /** It has just started, has sent much that never came, and has itself missed everything. */
   void gaps(int number) {
-    int from = number % 2 * 128;
+    say(new Item.Opening(number, 0), new Item.Tally(new Item.Mark(500, Item.Mark.TALLIES_MAX)));
+    List<Hearsay.Said<Item.Serial>> heard = means.hearsay().said(Item.Serial.class);
+    List<Integer> all = IntStream.range(0, 128).boxed().toList();
+    // An acknowledgement counts only if it fits the numbers of whoever hears it.
     say(
-        new Item.Tally(new Item.Mark(number % Item.Mark.RUNS, 31, Item.Mark.TALLIES_MAX)),
-        new Item.Gaps(IntStream.range(from, from + 128).boxed().toList()));
+        heard.subList(Math.max(0, heard.size() - 10), heard.size()).stream()
+            .map(said -> new Item.Ack(said.item().mark().number(), all))
+            .toArray(Item[]::new));
   }
 
   /** It is on a faster network. In the second half of every two minutes, one that is flooded. */

@@ -27,9 +27,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Repairs keep to a rate that was cut",
-      withExceptions = AssertionError.class)
   void talkIsInTimeSoonAfterABurstOnLossyConnections() throws IOException {
     assertThat(Trial.findings(read("burst-on-connections"))).isEmpty();
   }

@@ -92,7 +92,6 @@ class BasinTest {
   }
 
   @Test
-  @ExpectedToFail("A phone that is also in the foyer takes more than its share of its hall's air")
   void soItDoesWhateverTheSeed() {
     for (int each = 9; each <= 40; each++)
       new BasinTest().aRushThatFillsTheChannelForAMinuteLetsOtherRoomsPass(each);

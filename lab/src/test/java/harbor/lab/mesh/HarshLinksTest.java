@@ -27,7 +27,6 @@ class HarshLinksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The copies queue for the channel", withExceptions = AssertionError.class)
   void aHundredPhonesOnWifiWithoutMulticastGetLongerMessagesInTime() {
     for (int seed = 1; seed <= 6; seed++) {
       Plan plan = new Plan(200, seed);

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two broadcast cells, and between them a doorway from which both are heard. */
 class WalkingTest {
@@ -38,7 +37,6 @@ class WalkingTest {
   }
 
   @Test
-  @ExpectedToFail("That hub is missed 17 s after it has left, and its successor leaves at once")
   void soItDoesWhereBothRoomsBeginWithOneHubInTheDoorway() {
     for (int seed : new int[] {41, 93}) crossADoorway(new Floor(40, seed));
   }

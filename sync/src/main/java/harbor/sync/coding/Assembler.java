@@ -41,13 +41,15 @@ public final class Assembler {
       Event event = decode(bytes);
       if (event != null) complete.add(event);
     } else {
+      Event held = knownEvent(first);
       int count = Math.min(Piece.countFor(bytes.length), first.count() - first.index());
       for (int i = 0; i < count; i++) {
         Piece piece = new Piece(first.hint(), first.count(), first.index() + i);
         int end = Math.min(bytes.length, (i + 1) * Piece.BYTES);
         byte[] part = Arrays.copyOfRange(bytes, i * Piece.BYTES, end);
         // Comparing bytes, not hints, lets in an event whose hint collides with a held one's.
-        if (!Arrays.equals(part, ofKnownEvent(piece))) keep(piece, part, complete);
+        if (held == null || !Arrays.equals(part, piece.cutFrom(held)))
+          keep(piece, part, held, complete);
       }
     }
     return complete;
@@ -84,7 +86,7 @@ public final class Assembler {
     return wasSpoiled(piece.hint()) ? null : pieces.get(piece);
   }
 
-  private void keep(Piece piece, byte[] bytes, List<Event> complete) {
+  private void keep(Piece piece, byte[] bytes, @Nullable Event held, List<Event> complete) {
     pieces.put(piece, bytes);
     List<Piece> all = Piece.allOf(piece.hint(), piece.count());
     WireWriter whole = new WireWriter();
@@ -93,7 +95,7 @@ public final class Assembler {
       byte[] part = pieces.get(each);
       borrowed |= part == null;
       // What it has in common with a held event of the same hint was never kept.
-      if (part == null) part = ofKnownEvent(each);
+      if (part == null && held != null) part = each.cutFrom(held);
       if (part == null) return;
       whole.bytes(part);
     }
@@ -104,9 +106,9 @@ public final class Assembler {
     all.forEach(pieces::remove);
   }
 
-  private byte @Nullable [] ofKnownEvent(Piece piece) {
+  private @Nullable Event knownEvent(Piece piece) {
     for (Event event : known.apply(piece.hint())) {
-      if (piece.fits(event)) return piece.cutFrom(event);
+      if (piece.fits(event)) return event;
     }
     return null;
   }

@@ -89,7 +89,9 @@ public final class Listener {
   public boolean awaits(int hint) {
     dropStale();
     Following stream = streams.get(parent);
-    return stream != null && reliesOnStreams() && stream.willBring(hint);
+    // A phone that has gone into a pocket will hear too few of the mixes.
+    boolean listens = lane.isHurried() || local.power().listens();
+    return listens && stream != null && reliesOnStreams() && stream.willBring(hint);
   }
 
   public void overheard(Item.More request) {
@@ -110,7 +112,7 @@ public final class Listener {
    */
   public boolean reliesOnStreams() {
     if (lane.crowd.size() < SMALL_CROWD || lane.isSpeaker() || lane.isImpatient()) return false;
-    return !lane.isOutOfRange();
+    return !lane.misses.isOutOfRange();
   }
 
   /** Other hubs' repairs are used as they come, but only this one is asked for more. */
@@ -141,7 +143,7 @@ public final class Listener {
   /** Counted in signed events, which nobody can hold back or make up. */
   private long patienceMillis() {
     long least = lane.roundTripMillis() * 3L / 2;
-    if (lane.missShare() > MISS_SHARE_MAX || lane.isBriskCrowd() || isStarving()) return least;
+    if (lane.misses.share() > MISS_SHARE_MAX || lane.isBriskCrowd() || isStarving()) return least;
     long most = lane.isHurried() ? HURRIED_PATIENCE_MAX_MILLIS : PATIENCE_MAX_MILLIS;
     return Math.max(
         least, (long) Math.min((double) most, 1_000 * PATIENCE_EVENTS / lane.traffic.perSecond()));

@@ -174,7 +174,7 @@ final class Need {
 
   int roundTripMillis(Lane lane) {
     // No request is lost there. An answer that is late is waiting for air, and would come twice.
-    boolean waitsForAir = queued && lane.link.isLossless() && !lane.isStream();
+    boolean waitsForAir = queued && !lane.isBroadcast() && !lane.isStream();
     if (!yieldsToLiveTalk()) return lane.roundTripMillis() + (waitsForAir ? AIR_WAIT_MILLIS : 0);
     return Math.max(lane.bulkRoundTripMillis(), waitsForAir ? CONNECTION_PATIENCE_MILLIS : 0);
   }

@@ -45,6 +45,14 @@ public record Frame(int venueTag, DeviceId sender, boolean backlogged, List<Item
     return frame;
   }
 
+  /** The reverse of {@link #encode(Item)}, for any number of items. */
+  public static List<Item> decodeItems(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    List<Item> items = new ArrayList<>();
+    while (in.remaining() > 0) items.add(ItemCodec.read(in));
+    return items;
+  }
+
   static Frame readHeader(WireReader in) {
     int head = in.u8();
     Malformed.unless((head & ~UNNAMED) >>> 1 == VERSION, Flaw.UNKNOWN_VERSION);

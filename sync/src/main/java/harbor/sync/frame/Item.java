@@ -39,6 +39,10 @@ public sealed interface Item {
       return event.bytes().length + 4 <= room;
     }
 
+    public Slice withBytes(byte[] other) {
+      return new Slice(first, other, bulk, claimed, hops);
+    }
+
     /** As few slices as fit, each into {@code room} bytes. */
     public static List<Slice> cut(Event event, int room, boolean bulk, boolean claimed, int hops) {
       byte[] bytes = event.bytes();
@@ -152,7 +156,9 @@ public sealed interface Item {
     LIVE,
     BULK,
     /** Yours was the first copy that I got. */
-    THANKS
+    THANKS,
+    /** I would have pushed these, had there been room. Pull those that you lack. */
+    OWED
   }
 
   /** Send me these events and pieces. */
@@ -470,16 +476,30 @@ public sealed interface Item {
   /** Items that mean something only between the two ends of a unicast link. */
   sealed interface Pairwise extends Item {}
 
+  /** These change what the two ends know of each other, and so must keep their order. */
+  sealed interface Ordered extends Pairwise {}
+
   /**
-   * A place in the sender's count.
+   * A place in the sender's count of frames.
    *
-   * @param run drawn anew whenever the count starts over
-   * @param number modulo 256
    * @param tallies how many have been sent since the number before, which shows runs of losses
    */
-  record Mark(int run, int number, int tallies) {
-    public static final int RUNS = 32;
+  record Mark(int number, int tallies) {
+    public static final int NUMBERS = 1 << 13;
     public static final int TALLIES_MAX = 7;
+
+    public static int wrap(int number) {
+      return number & (NUMBERS - 1);
+    }
+  }
+
+  /**
+   * I keep no frame from before this number.
+   *
+   * @param run drawn anew whenever the count starts over
+   */
+  record Opening(int run, int oldest) implements Pairwise {
+    public static final int RUNS = 1 << 24;
   }
 
   /** What follows in this frame has this number. */
@@ -488,14 +508,28 @@ public sealed interface Item {
   /** I have sent all numbers before this one. */
   record Tally(Mark mark) implements Pairwise {}
 
-  /** I know of all numbers before this one, and will ask for any that I lack. */
-  record Counted(int next) implements Pairwise {}
+  /**
+   * All frames before this number have come.
+   *
+   * @param missing how far beyond it those are that I know to lack, ascending
+   */
+  record Ack(int next, List<Integer> missing) implements Pairwise {}
 
   /** I cannot store, and so pass nothing on; or I can again. */
-  record Storage(boolean works) implements Pairwise {}
+  record Storage(boolean works) implements Ordered {}
 
-  /** These numbers have not come. */
-  record Gaps(List<Integer> numbers) implements Pairwise {}
+  /**
+   * The slice that follows has this place in the connection's history.
+   *
+   * @param lag it is deflated, with a dictionary that ends so many places earlier; or {@link
+   *     #PLAIN}
+   */
+  record Indexed(int index, int lag, int checksum) implements Pairwise {
+    public static final int PLAIN = 255;
+  }
+
+  /** I could not inflate the slice with this index. */
+  record Unreadable(int index) implements Pairwise {}
 
   /**
    * This event goes along the tree of this root, which is not its author.
@@ -505,7 +539,7 @@ public sealed interface Item {
   record Origin(int hint, int root, boolean foreign) implements Pairwise {}
 
   /** Those of my routes that have changed. If there are none, forget all of mine. */
-  record Routes(List<Route> routes) implements Pairwise {}
+  record Routes(List<Route> routes) implements Ordered {}
 
   /**
    * @param root three bytes that stand for a node
@@ -537,7 +571,7 @@ public sealed interface Item {
       AirPlan plan,
       int partition,
       boolean listens)
-      implements Pairwise {
+      implements Ordered {
     public static final int DEPTH_MAX = 40;
     public static final int NO_PARTITION = 0;
     public static final Stand OUTSIDE =
@@ -580,7 +614,7 @@ public sealed interface Item {
    * @param all I want every other room too
    * @param checksum of all the rooms that I now want. If it is that of these, there are no others
    */
-  record Subscribe(Map<Integer, Integer> readers, boolean all, int checksum) implements Pairwise {
+  record Subscribe(Map<Integer, Integer> readers, boolean all, int checksum) implements Ordered {
     public static final int ROOMS_MAX = 127;
 
     public static int roomsIn(int bytes) {
@@ -589,7 +623,7 @@ public sealed interface Item {
   }
 
   /** My list of your rooms does not fit your checksum. Tell me all of them. */
-  record Resubscribe() implements Pairwise {}
+  record Resubscribe() implements Ordered {}
 
   enum Role {
     NONE,

@@ -4,6 +4,8 @@ import harbor.room.wire.Flaw;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +14,18 @@ import java.util.Map;
 final class PairwiseCodec {
   private static final int SERIAL = 0;
   private static final int TALLY = 1;
-  private static final int GAPS = 2;
+  private static final int ACK = 2;
   private static final int FOREIGN_ORIGIN = 3;
   private static final int ROUTES = 4;
-  private static final int COUNTED = 5;
+  private static final int OPENING = 5;
   private static final int NATIVE_ORIGIN = 6;
   private static final int STAND = 7;
   private static final int STORAGE = 8;
   private static final int SUBSCRIBE = 9;
   private static final int RESUBSCRIBE = 10;
+  private static final int INDEXED = 11;
+  private static final int UNREADABLE = 12;
+  private static final int BITMAP_BYTES_MAX = 64;
 
   private static final int LIST_MAX = 255;
   private static final int ROOT_BYTES = 3;
@@ -34,8 +39,10 @@ final class PairwiseCodec {
     return switch (kind) {
       case SERIAL -> new Item.Serial(mark(in));
       case TALLY -> new Item.Tally(mark(in));
-      case COUNTED -> new Item.Counted(in.u8());
-      case GAPS -> new Item.Gaps(in.list(LIST_MAX, WireReader::u8));
+      case OPENING -> new Item.Opening((int) in.fixed(3), number(in));
+      case ACK -> ack(in);
+      case INDEXED -> new Item.Indexed(in.u8(), in.u8(), in.u8());
+      case UNREADABLE -> new Item.Unreadable(in.u8());
       case FOREIGN_ORIGIN, NATIVE_ORIGIN ->
           new Item.Origin(Fields.hint(in), (int) in.fixed(ROOT_BYTES), kind == FOREIGN_ORIGIN);
       case ROUTES -> new Item.Routes(in.list(LIST_MAX, PairwiseCodec::route));
@@ -52,12 +59,19 @@ final class PairwiseCodec {
       mark(serial.mark(), out.u8(head | SERIAL));
     } else if (item instanceof Item.Tally tally) {
       mark(tally.mark(), out.u8(head | TALLY));
-    } else if (item instanceof Item.Counted counted) {
-      out.u8(head | COUNTED).u8(counted.next());
+    } else if (item instanceof Item.Opening opening) {
+      out.u8(head | OPENING).fixed(3, opening.run()).fixed(2, opening.oldest());
+    } else if (item instanceof Item.Indexed place) {
+      out.u8(head | INDEXED).u8(place.index()).u8(place.lag()).u8(place.checksum());
+    } else if (item instanceof Item.Unreadable lost) {
+      out.u8(head | UNREADABLE).u8(lost.index());
     } else if (item instanceof Item.Storage storage) {
       out.u8(head | STORAGE).bool(storage.works());
-    } else if (item instanceof Item.Gaps gaps) {
-      out.u8(head | GAPS).list(gaps.numbers(), (number, each) -> each.u8(number));
+    } else if (item instanceof Item.Ack ack) {
+      BitSet missing = new BitSet();
+      ack.missing().forEach(missing::set);
+      byte[] bitmap = missing.toByteArray();
+      out.u8(head | ACK).fixed(2, ack.next()).u8(bitmap.length).bytes(bitmap);
     } else if (item instanceof Item.Origin origin) {
       out.u8(head | (origin.foreign() ? FOREIGN_ORIGIN : NATIVE_ORIGIN))
           .fixed(4, origin.hint())
@@ -123,13 +137,29 @@ final class PairwiseCodec {
     out.bool(change.all()).fixed(4, change.checksum());
   }
 
+  private static Item ack(WireReader in) {
+    int next = number(in);
+    int length = in.u8();
+    Malformed.unless(length <= BITMAP_BYTES_MAX, Flaw.TOO_MANY);
+    BitSet bits = BitSet.valueOf(in.bytes(length));
+    List<Integer> missing = new ArrayList<>();
+    for (int at = bits.nextSetBit(0); at >= 0; at = bits.nextSetBit(at + 1)) missing.add(at);
+    return new Item.Ack(next, missing);
+  }
+
+  private static int number(WireReader in) {
+    int number = (int) in.fixed(2);
+    Malformed.unless(number < Item.Mark.NUMBERS, Flaw.OUT_OF_RANGE);
+    return number;
+  }
+
   private static Item.Mark mark(WireReader in) {
-    int packed = in.u8();
-    return new Item.Mark(packed % Item.Mark.RUNS, in.u8(), packed / Item.Mark.RUNS);
+    int packed = (int) in.fixed(2);
+    return new Item.Mark(packed % Item.Mark.NUMBERS, packed / Item.Mark.NUMBERS);
   }
 
   private static void mark(Item.Mark mark, WireWriter out) {
-    out.u8(mark.tallies() * Item.Mark.RUNS + mark.run()).u8(mark.number());
+    out.fixed(2, (long) mark.tallies() * Item.Mark.NUMBERS + mark.number());
   }
 
   private static Item.Route route(WireReader in) {

@@ -79,9 +79,10 @@ public final class Ledger {
     return entry != null && timers.since(entry.listedAt) <= millis;
   }
 
-  /** This node put it on the air, with a claim for a receipt. */
-  void claimed(int hint) {
-    entry(hint).claimedAt = timers.now();
+  /** This node put it on the air, perhaps with a claim for a receipt. */
+  public void sent(int hint, boolean claimed) {
+    aired(hint);
+    if (claimed) entry(hint).claimedAt = timers.now();
   }
 
   public boolean wasClaimedWithin(long millis, int hint) {

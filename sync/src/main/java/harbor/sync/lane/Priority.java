@@ -1,14 +1,36 @@
 package harbor.sync.lane;
 
-/** The order in which a lane spends its air. */
+import harbor.room.event.Event;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.Role;
+import harbor.sync.held.Local;
+import java.util.List;
+
+/** The order in which a radio spends its air. */
 public enum Priority {
   CONTROL,
+  /** Announcements. */
+  URGENT,
+  /** Talk. */
   LIVE,
+  /** Catch-up that somebody is waiting for, and the names that lead to any. */
   RECONCILIATION,
+  /** Backfill, and what is carried for others. */
   BULK;
 
-  /** Whether it is about the past, so that nobody is waiting for it this very second. */
-  boolean isCatchUp() {
-    return this == RECONCILIATION || this == BULK;
+  static final List<Priority> ALL = List.of(values());
+
+  /** Whether the event is a post or a pin of an organiser or the home server. */
+  public static boolean isAnnouncement(Event event, Local local) {
+    return event instanceof RoomEvent signed
+        && (event.kind().isPost() || event.kind() == Kind.SETTING)
+        && local.holdings.trustedEnrolments(signed.device()).stream()
+            .map(enrolment -> enrolment.badge().role())
+            .anyMatch(role -> role == Role.ORGANISER || role == Role.HOME);
+  }
+
+  boolean isAtLeast(Priority other) {
+    return compareTo(other) <= 0;
   }
 }

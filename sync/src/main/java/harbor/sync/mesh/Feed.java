@@ -94,13 +94,7 @@ final class Feed {
 
   /** Whether the peer is this node's parent, and is working through a backlog for it. */
   boolean isSendingBacklog(Partner partner) {
-    return partner == tree.parent()
-        && !tree.hasRoutes()
-        && local.timers.since(caughtUpAt) < FLOW_MILLIS;
-  }
-
-  boolean isPushedUnderLoad() {
-    return tree.hasRoutes() && topics.isHeavy() && isFlowing();
+    return partner == tree.parent() && local.timers.since(caughtUpAt) < FLOW_MILLIS;
   }
 
   boolean isIdle(Partner partner) {
@@ -126,8 +120,7 @@ final class Feed {
   boolean heeds(Partner partner, long fewer) {
     if (!partner.tie.isFeeding()) return comparesWith(partner) || (!tree.hasRoutes() && !isFed());
     int lag = partner.queue.lag();
-    return (lag == 0 && !isFed())
-        || (partner != tree.parent() && fewer > lag && lag < Arrears.COUNT_MAX / 2);
+    return (lag == 0 && !isFed()) || (partner != tree.parent() && fewer > lag);
   }
 
   /** A child's digest shows its parent what the feed has left out. */
@@ -135,12 +128,9 @@ final class Feed {
     return !isFlooded() && (partner == tree.parent() || comparesWith(partner));
   }
 
-  /** Whether what the event refers to is best left to the feed, which keeps each room's order. */
+  /** Whether what the event refers to is of a room that the feed leaves out. */
   boolean willBringPastOf(Event event) {
-    int room = Topics.roomOf(event);
-    // Where parents change every minute, the last one's queue has gone with it.
-    if (!tree.hasRoutes()) return isFed() && tree.wanted().readersOf(room) == 0;
-    return isFed() && !(topics.own().contains(room) && topics.isCurrent(room));
+    return isFed() && tree.wanted().readersOf(Topics.roomOf(event)) == 0;
   }
 
   /** By a tree that spans both, or as wells of one network. Two with no name may not be one. */

@@ -4,12 +4,10 @@ import harbor.room.event.Event;
 import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
-import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.time.Timers;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -18,6 +16,7 @@ import java.util.function.IntPredicate;
 /** One peer of a unicast link. */
 public final class Partner {
   private static final long NEWS_MILLIS = 120_000;
+  private static final long THANKS_LINGER_MIN_MILLIS = 1_500;
 
   /** A parent that has let more events go by in a row is frozen, or lies. */
   private static final int LAPSES_MAX = 1;
@@ -38,8 +37,6 @@ public final class Partner {
   final PeerSendQueue queue;
   private final Mesh mesh;
   private final Timers timers;
-  private final Dispatch dispatch;
-  private final GapWatch gaps;
   private final Timers.Alarm pardon;
   private OptionalInt root = OptionalInt.empty();
   private long shunMillis = SHUN_MIN_MILLIS;
@@ -51,26 +48,14 @@ public final class Partner {
     this.lane = lane;
     this.mesh = mesh;
     this.timers = local.timers;
-    this.dispatch = new Dispatch(lane, local, mesh.losses);
-    this.routes = new RouteExchange(this, local, mesh.table, dispatch, mesh::reroute);
-    this.gaps = new GapWatch(lane, timers, mesh.losses, this::restarted);
+    this.routes = new RouteExchange(this, local, mesh.table, mesh::reroute);
     this.usefulness = new Usefulness(lane, timers);
-    this.tie = new Tie(this, local, dispatch);
-    this.queue = new PeerSendQueue(this, local, mesh.scheduler);
-    lane.offers.leaveTo(tie::takesOn);
+    this.tie = new Tie(this, local);
+    this.queue = new PeerSendQueue(this, local);
+    lane.onRestart(this::restarted);
     this.pardon = timers.alarm(mesh::reroute);
     this.lapsedAt = timers.now();
     this.cameAt = timers.now();
-  }
-
-  /** About how much memory it takes to remember what the peer is owed. */
-  public long owedMemoryBytes() {
-    return queue.memoryBytes();
-  }
-
-  /** Reconciliation finds it again. */
-  public void dropOwed() {
-    queue.clear();
   }
 
   public void heard(Item item, Neighbour from) {
@@ -89,12 +74,7 @@ public final class Partner {
       mesh.reroute();
       if (lane.link.isLossless()) lane.ping();
     }
-    if (item instanceof Item.Serial serial) gaps.heard(serial);
-    else if (item instanceof Item.Tally tally) gaps.heard(tally);
-    else if (item instanceof Item.Counted counted) dispatch.heard(counted);
-    else if (item instanceof Item.Gaps lost) dispatch.heard(lost);
-    else if (item instanceof Item.Recall) lane.setKnown(false);
-    else if (item instanceof Item.Origin origin) mesh.heard(origin);
+    if (item instanceof Item.Origin origin) mesh.heard(origin);
     else if (item instanceof Item.Routes told) heard(told);
     else if (item instanceof Item.Stand stand) heard(stand);
     else if (item instanceof Item.Subscribe change) heard(change);
@@ -148,11 +128,6 @@ public final class Partner {
 
   public boolean isCrossing() {
     return tie.isCrossing();
-  }
-
-  /** The peer has asked for these, and gets them another way. */
-  public void withdraw(Item.Want want) {
-    if (lane.link.isLossless()) queue.withdraw(want.hints());
   }
 
   boolean isInTree() {
@@ -210,30 +185,6 @@ public final class Partner {
     return lane.ledger.wasMentionedWithin(NEWS_MILLIS, hint);
   }
 
-  /**
-   * @param vital much of the mesh waits for this copy
-   * @param preface goes before each slice
-   */
-  void push(Arrival arrival, boolean claimed, boolean vital, List<Item> preface) {
-    Neighbour from = arrival.from();
-    int hops = from != null && from.lane.link == lane.link ? arrival.hops() : 0;
-    if (lane.isStream()) {
-      lane.sendEvent(arrival.event(), false, claimed, hops);
-      return;
-    }
-    lane.ledger.aired(arrival.event().id().hint());
-    gaps.confirmIfDue();
-    int room = lane.room() - Dispatch.SERIAL_BYTES;
-    for (Item item : preface) room -= Frame.encode(item).length;
-    List<Item.Slice> slices = Item.Slice.cut(arrival.event(), room, arrival.bulk(), claimed, hops);
-    for (Item slice : slices) {
-      List<Item> items = new ArrayList<>(preface);
-      items.add(slice);
-      if (vital) dispatch.sendSurely(items);
-      else dispatch.send(() -> items);
-    }
-  }
-
   /** On a full channel the event is most likely waiting in a queue, and would come twice. */
   void name(int hint, Item.Tone tone, long withinMillis) {
     if (!lane.channel.isFull()) lane.mentionWithin(withinMillis, tone, hint);
@@ -241,7 +192,8 @@ public final class Partner {
 
   /** Its copy was the first. On a stream, silence says so. */
   void thank(int hint) {
-    if (!lane.isStream()) name(hint, Item.Tone.THANKS, GapWatch.restMillis(lane));
+    if (!lane.isStream())
+      name(hint, Item.Tone.THANKS, Math.max(THANKS_LINGER_MIN_MILLIS, 2L * lane.roundTripMillis()));
   }
 
   void nameSurely(List<Integer> hints) {
@@ -249,11 +201,11 @@ public final class Partner {
   }
 
   void nameSurely(List<Integer> hints, Item.Tone tone) {
-    int perItem = (lane.room() - Dispatch.SERIAL_BYTES - 3) / Integer.BYTES;
+    int perItem = (lane.room() - 3) / Integer.BYTES;
     for (int at = 0; at < hints.size(); at += perItem) {
       Item have = new Item.Have(tone, hints.subList(at, Math.min(hints.size(), at + perItem)));
       if (!lane.budget.affordsNames(Frame.encode(have).length)) return;
-      dispatch.send(() -> List.of(have));
+      lane.send(Priority.LIVE, have);
     }
   }
 
@@ -290,7 +242,6 @@ public final class Partner {
   private void heard(Item.Subscribe change) {
     boolean wantedAll = tie.demand().wantsAll();
     Set<Integer> added = tie.take(change);
-    if (wantedAll && !tie.demand().wantsAll() && mesh.tree.hasRoutes()) queue.dropUnwanted();
     boolean wantsRest = !wantedAll && tie.demand().wantsAll() && !mesh.tree.hasRoutes();
     if (tie.isFeeding() && (wantsRest || !added.isEmpty()))
       recall(room -> wantsRest || added.contains(room));
@@ -312,7 +263,6 @@ public final class Partner {
   }
 
   private void restarted() {
-    lane.setKnown(false);
     routes.startOver();
     tie.startOver();
     mesh.reroute();

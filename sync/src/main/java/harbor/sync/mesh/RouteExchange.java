@@ -3,6 +3,7 @@ package harbor.sync.mesh;
 import harbor.sync.frame.Item;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
+import harbor.sync.lane.Priority;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
@@ -33,7 +34,6 @@ final class RouteExchange {
   private final Lane lane;
   private final Local local;
   private final RouteTable table;
-  private final Dispatch dispatch;
   private final TreeMap<Integer, Item.Route> heard = new TreeMap<>();
   private final Map<Integer, Item.Route> told = new HashMap<>();
   private final Fading changesTold;
@@ -45,13 +45,11 @@ final class RouteExchange {
   private long calmAt;
   private long nextFrameAt = Timers.LONG_AGO;
 
-  RouteExchange(
-      Partner partner, Local local, RouteTable table, Dispatch dispatch, Runnable onChange) {
+  RouteExchange(Partner partner, Local local, RouteTable table, Runnable onChange) {
     this.partner = partner;
     this.lane = partner.lane;
     this.local = local;
     this.table = table;
-    this.dispatch = dispatch;
     this.changesTold = new Fading(local.timers, CHANGES_SPAN_MILLIS);
     this.changesHeard = new Fading(local.timers, CHANGES_SPAN_MILLIS);
     this.onChange = onChange;
@@ -128,12 +126,12 @@ final class RouteExchange {
 
   private void tell() {
     if (!lane.isOpen()) return;
-    long wait = lane.channel.isCongested() ? lane.channel.waitMillis() : 0;
-    if (wait > 0) {
-      tell.after(wait);
+    // They would be stale by the time that they left.
+    if (lane.channel.isCongested() && lane.queuedBytes(Priority.LIVE) > 0) {
+      tell.after(lane.roundTripMillis() / 2);
       return;
     }
-    int perItem = Math.min(255, (lane.room() - Dispatch.SERIAL_BYTES - 3) / Item.Route.BYTES);
+    int perItem = Math.min(255, (lane.room() - 3) / Item.Route.BYTES);
     List<Integer> untold = untold();
     if (untold.isEmpty()) return;
     List<Integer> roots = List.copyOf(untold.subList(0, Math.min(untold.size(), perItem)));
@@ -142,18 +140,17 @@ final class RouteExchange {
       told.clear();
       hushed = true;
       calmAt = local.timers.now() + local.about(2.0 * CHANGES_SPAN_MILLIS);
-      dispatch.send(() -> List.of(tellOf(List.of())));
+      lane.send(Priority.LIVE, tellOf(List.of()));
       onChange.run();
       return;
     }
-    dispatch.send(() -> List.of(tellOf(roots)));
+    lane.send(Priority.LIVE, tellOf(roots));
     if (untold.size() > perItem) nextFrameAt = local.timers.now() + lane.repeatRoundTripMillis();
     tableChanged();
   }
 
   private Item tellOf(List<Integer> roots) {
     List<Item.Route> routes = new ArrayList<>();
-    if (hushed) return new Item.Routes(routes);
     for (int root : roots) {
       Item.Route route = current(root);
       if (route.distance() == Item.Route.UNREACHABLE) told.remove(root);

@@ -1,30 +1,27 @@
 package harbor.sync.mesh;
 
-import harbor.room.event.Event;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Root;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Lane;
+import harbor.sync.lane.Priority;
 import harbor.sync.link.Demand;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
-import java.util.List;
 import java.util.Set;
 
 /** What this node and one peer have told each other of the {@link Tree}, and the feed to it. */
 final class Tie {
-  /** A stranger could otherwise have its peers retell without end. */
-  private static final int TAKEN_ON_AT_ONCE_MAX = 4_000;
 
+  /** A stranger could otherwise have its peers retell without end. */
   private static final long TELLINGS_SPAN_MILLIS = 60_000;
 
-  private static final long REPEAT_MILLIS = 40_000;
   private static final int QUICK_TELLINGS = 12;
+  private static final long RENAMING_MILLIS = 20_000;
 
   private final Partner partner;
   private final Local local;
-  private final Dispatch dispatch;
   private final Timers.Alarm tell;
   private final Fading tellings;
   private final Subscriptions subscriptions;
@@ -34,28 +31,30 @@ final class Tie {
   private Item.Stand told = Item.Stand.OUTSIDE;
   private Demand wanted = new Demand();
   private boolean feeding;
-  private long takenOnAt = Timers.LONG_AGO;
-  private int takenOnCount;
   private long toldAt = Timers.LONG_AGO;
   private long alikeAt;
+  private long heardAlikeAt = Timers.LONG_AGO;
 
-  Tie(Partner partner, Local local, Dispatch dispatch) {
+  Tie(Partner partner, Local local) {
     this.partner = partner;
     this.local = local;
-    this.dispatch = dispatch;
     this.tell = local.timers.alarm(this::tell);
     this.tellings = new Fading(local.timers, TELLINGS_SPAN_MILLIS);
     this.subscriptions = new Subscriptions(local.timers);
-    this.subscriber = newSubscriber(partner.lane, local, dispatch);
+    this.subscriber = newSubscriber(partner.lane, local);
     this.alikeAt = local.timers.now();
   }
 
-  private static Subscriber newSubscriber(Lane lane, Local local, Dispatch dispatch) {
+  private static Subscriber newSubscriber(Lane lane, Local local) {
     // By the name, so that a crowd that has come together does not renew together.
     long third = Subscriptions.LEASE_MILLIS / 3;
     long renewalMillis = third + Item.Route.rootOf(local.self()) % third;
-    int rooms = Item.Subscribe.roomsIn(lane.room() - Dispatch.SERIAL_BYTES);
-    return new Subscriber(local.timers, renewalMillis, rooms, dispatch::send);
+    int rooms = Item.Subscribe.roomsIn(lane.room());
+    return new Subscriber(
+        local.timers,
+        renewalMillis,
+        rooms,
+        items -> items.get().forEach(item -> lane.send(Priority.CONTROL, item)));
   }
 
   Item.Stand heard() {
@@ -97,6 +96,14 @@ final class Tie {
     return isForeign && local.timers.since(alikeAt) >= millis;
   }
 
+  /** Whether the peer hears this partition, or did just now: a new name reaches one end first. */
+  boolean hears(int partition) {
+    if (partition == Item.Stand.NO_PARTITION || heard.partition() == Item.Stand.NO_PARTITION)
+      return false;
+    if (heard.partition() == partition) heardAlikeAt = local.timers.now();
+    return local.timers.since(heardAlikeAt) < RENAMING_MILLIS;
+  }
+
   /** Whether the connection is part of the tree. */
   boolean isFeeding() {
     return feeding;
@@ -126,53 +133,28 @@ final class Tie {
     // A beat matters to a child, and to a peer that may be waiting for one to come back.
     boolean needsBeat = isChild() || !heard.root().equals(mine.root());
     if (mine.equals(needsBeat ? told : told.withBeat(mine.beat()))) return;
-    // Far enough apart not to overtake each other.
     long gap = partner.lane.roundTripMillis() * (tellings.count() < QUICK_TELLINGS ? 1L : 16L) / 4;
     tell.within(Math.max(0, gap - local.timers.since(toldAt)));
   }
 
-  /**
-   * Opens or closes the feed, as the two stands call for. An overload may swallow every copy of a
-   * stand, so it is repeated until it has been told once after the overload.
-   *
-   * @param overloadedAt when the talk was last heavy, or the channel full of its backlog
-   */
-  void settle(long overloadedAt) {
-    if (overloadedAt >= toldAt
-        && !partner.lane.link.isLossless()
-        && mine.isInside()
-        && feeding
-        && local.timers.since(toldAt) > REPEAT_MILLIS) {
-      subscriber.renew();
-      tell.within(0);
-    }
-    if (subscriptions.review(isChild())) dispatch.send(() -> List.of(new Item.Resubscribe()));
+  /** Opens or closes the feed, as the two stands call for. */
+  void settle() {
+    if (subscriptions.review(isChild()))
+      partner.lane.send(Priority.CONTROL, new Item.Resubscribe());
     if (!isChild() && !isCrossing() && mine.role() != Item.Role.PARENT) close();
     else if (!feeding) open();
     partner.lane.setToChild(isChild() || isCrossing());
-  }
-
-  /** Returns whether a feed will see to an event that the peer has turned out to lack. */
-  boolean takesOn(int hint) {
-    if (!feeding) return false;
-    if (takenOnAt != local.timers.now()) takenOnCount = 0;
-    takenOnAt = local.timers.now();
-    // One empty listing must not have everything read. A later comparison finds the rest.
-    if (++takenOnCount > TAKEN_ON_AT_ONCE_MAX) return true;
-    for (Event event : local.withHint(hint)) partner.queue.owe(event, true);
-    return true;
   }
 
   void startOver() {
     heard = Item.Stand.OUTSIDE;
     told = Item.Stand.OUTSIDE;
     subscriptions.clear();
-    subscriber = newSubscriber(partner.lane, local, dispatch);
+    subscriber = newSubscriber(partner.lane, local);
   }
 
   void close() {
     if (!feeding) return;
-    partner.queue.clear();
     partner.lane.link.setInTree(partner.lane.peer, false);
     feeding = false;
   }
@@ -180,7 +162,7 @@ final class Tie {
   private void open() {
     feeding = true;
     partner.lane.link.setInTree(partner.lane.peer, true);
-    partner.queue.replay();
+    if (!partner.isFeeder() || !partner.lane.link.isLossless()) partner.recall(this::wants);
   }
 
   private void tell() {
@@ -189,7 +171,7 @@ final class Tie {
       tellings.add(1);
     told = mine;
     toldAt = local.timers.now();
-    dispatch.send(() -> List.of(told));
+    partner.lane.send(Priority.CONTROL, told);
     subscriber.want(wanted, mine.role() == Item.Role.PARENT);
   }
 }

@@ -103,7 +103,10 @@ public final class Courier {
         (number & Item.Share.RUSH) == 0
             ? size * spare + margin
             : Math.max(size * spare, size * SPARE_USUAL / 2 + margin);
-    int spares = lane.link.isLossless() ? 0 : Math.min(2 * size, (int) Math.ceil(wished));
+    // A connection repeats what it loses, so spares only save the last parcel a round trip.
+    boolean needsSpares =
+        lane.isBroadcast() || (last && !lane.link.isLossless() && lane.isInARow());
+    int spares = !needsSpares ? 0 : Math.min(2 * size, (int) Math.ceil(wished));
     boolean affordable = lane.budget.affordsEvents(spares, consignment.parcel.share(0).length);
     consignment.owed = size + (affordable ? spares : 0);
     consignments.put(number, consignment);
@@ -191,7 +194,7 @@ public final class Courier {
       each.owed--;
       each.sentAt = local.timers.now();
       // A parcel can take minutes, and its events are on their way until it has ended.
-      if (each.owed == 0 && lane.link.isLossless()) each.hints.forEach(lane.ledger::aired);
+      if (each.owed == 0 && !lane.isBroadcast()) each.hints.forEach(lane.ledger::aired);
       int index = each.sent++;
       lane.send(
           Priority.BULK,

@@ -24,7 +24,6 @@ final class Interest {
   private static final long GAP_MAX_MILLIS = 600_000;
   private static final long RETRY_MILLIS = 500;
   private static final int MISSES_MAX = 4;
-  private static final long PUSH_MAX_MILLIS = 120_000;
   private static final long PROMPTED_GAP_MILLIS = 3_000;
   private static final long CLAIM_MEMORY_MILLIS = 120_000;
 
@@ -71,7 +70,6 @@ final class Interest {
   private boolean hasVouchedInError;
   private int heldAtLastRound;
   private long startedAt;
-  private long leftAt = Timers.LONG_AGO;
 
   /** When the last round began that left nothing missing. */
   private long settledAt = Timers.LONG_AGO;
@@ -237,20 +235,10 @@ final class Interest {
     return room != null && local.holdings.paging().hasGap(room);
   }
 
-  /** What is missing is most likely in the parent's queue then, and would come twice. */
-  private boolean leavesToThePush(Lane lane) {
-    if (!routes.isPushedUnderLoad() || hasGap()) return false;
-    if (isStrandedKnown && !lane.channel.wasLatelyFull()) return false;
-    if (!compared && local.timers.since(local.startedAt) < GAP_UNDER_TALK_MILLIS / 2) return false;
-    if (leftAt < startedAt) leftAt = local.timers.now();
-    return local.timers.since(leftAt) < PUSH_MAX_MILLIS;
-  }
-
   private void start() {
     Neighbour source = choose();
     if (source == null || !local.canStore()) return;
     Lane lane = source.lane;
-    if (leavesToThePush(lane)) return;
     // One broadcast may be serving all who lack the same, and a full channel has no air for more.
     boolean canWait = compared && local.timers.since(dueAt) < GAP_UNDER_TALK_MILLIS;
     if (canWait

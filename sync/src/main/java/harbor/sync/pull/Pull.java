@@ -144,6 +144,16 @@ public final class Pull {
         || (interest != null && (interest.hasGap() || interest.isWhole()));
   }
 
+  /** A peer has named these instead of pushing them, so they are passed on when they have come. */
+  public void order(List<Integer> hints, Neighbour from) {
+    for (int hint : hints) {
+      from.lane.ledger.mentioned(hint, from);
+      if (local.held.hasHint(hint) || local.spurned.contains(hint) || host.isAtHand(hint)) continue;
+      if (local.canStore() && transfers.hasRoomFor(from)) transfers.want(hint, from, false, true);
+    }
+    tick.within(BUSY_TICK_MILLIS);
+  }
+
   /** The node is far behind, so its own rooms must not wait for the rest. */
   public void compareAll() {
     for (Interest interest : interests) if (!interest.isRunning()) interest.doubt();

@@ -128,7 +128,7 @@ final class Queries {
           || local.timers.since(query.sentAt) > patienceMillis(key, query)) {
         open.remove(key);
         query.listener.answered(null);
-      } else if (!key.lane.link.isLossless() && query.repeatAt <= local.timers.now()) {
+      } else if (key.lane.isBroadcast() && query.repeatAt <= local.timers.now()) {
         send(key.lane, query);
       }
     }

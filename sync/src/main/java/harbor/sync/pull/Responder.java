@@ -267,7 +267,7 @@ final class Responder {
     transfers.noteNamed(answer.names(), open.asker);
     byte[] bytes = answer.encode();
     Lane lane = open.asker.lane;
-    if (lane.link.isLossless()) cases.remove(new Key(open.asker, open.query.tag()));
+    if (!lane.isBroadcast()) cases.remove(new Key(open.asker, open.query.tag()));
     else open.answer = bytes;
     if (!isPaid && !affords(lane, bytes)) return;
     send(open, bytes);

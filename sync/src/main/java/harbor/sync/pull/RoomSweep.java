@@ -85,7 +85,7 @@ final class RoomSweep extends Sweep {
   boolean putsOff(Stretch next, @Nullable RoomHints mine) {
     boolean isFresh = mine == null || (pressing && mine.size() < FRESH_BELOW);
     // In a rush the source has holes of its own, so no page of its is whole.
-    boolean isFarBehind = next.lead() > PAGED_FROM && !means.routes().isPushedUnderLoad();
+    boolean isFarBehind = next.lead() > PAGED_FROM;
     if (room == null || paged || !(isFresh || isFarBehind))
       return mine != null && isLeftToReconciliation();
     paged = true;

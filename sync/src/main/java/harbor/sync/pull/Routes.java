@@ -27,7 +27,4 @@ public interface Routes {
 
   /** Whether one tree spans the crowd around this node, and leads to a server. */
   boolean isInServersTree();
-
-  /** Whether a parent is pushing heavy talk, or its backlog, over connections that lose frames. */
-  boolean isPushedUnderLoad();
 }

@@ -81,7 +81,7 @@ final class Supply {
   void delivered(int hint) {
     Request request = owed.get(hint);
     if (request == null) return;
-    window.delivered(owed.size());
+    window.delivered();
     progressAt = timers.now();
     if (request.tries == 1) answeredUpTo = Math.max(answeredUpTo, request.askedAt);
   }
@@ -123,8 +123,10 @@ final class Supply {
     Lane lane = source.lane;
     long roundTrip = lane.bulkRoundTripMillis();
     long stall = (urgent ? URGENT_STALL_MILLIS : BACKFILL_STALL_MILLIS) + TRIES_MAX * roundTrip;
+    // On a full channel the source may have to serve many, and talk first.
+    boolean isBusy = !urgent && lane.channel.wasLatelyFull() && lane.silentMillis() < stall;
     List<Integer> hopeless = new ArrayList<>();
-    if (!lane.isOpen() || (!owed.isEmpty() && timers.since(progressAt) > stall)) {
+    if (!lane.isOpen() || (!owed.isEmpty() && !isBusy && timers.since(progressAt) > stall)) {
       hopeless.addAll(owed.keySet());
       hopeless.addAll(queued);
       return hopeless;
@@ -140,7 +142,7 @@ final class Supply {
           long patience =
               roundTrip * (urgent && Window.isRoomy(lane) ? 5 : 4 + 4L * request.tries) / 4;
           boolean isLost =
-              !lane.link.isLossless()
+              lane.isBroadcast()
                   && waited > patience
                   && (isQuiet || (!isMending && request.askedAt + roundTrip < answeredUpTo));
           if (waited > STALLS_PER_EVENT * stall || (isLost && request.tries == 2 * TRIES_MAX))

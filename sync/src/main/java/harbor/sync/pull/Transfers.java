@@ -174,8 +174,12 @@ final class Transfers {
       boolean canForward = source != null && source.lane.isOpen() && source != asker;
       // Whoever asks again where nothing is lost was sent another event with that hint.
       boolean wasWrong = canForward && lane.isStillDelivering(hint) && lane.ledger.wasServed(hint);
+      if (!wasWrong
+          && lane.queuedBytes(Priority.BULK) > 0
+          && !get.urgent()
+          && lane.isStillDelivering(hint)) continue;
       boolean isHeld = !wasWrong && local.held.hasHint(hint);
-      if (isHeld && (!lane.link.isLossless() || local.proofs.markers().contains(hint))) {
+      if (isHeld && (goesInParcels(lane) || local.proofs.markers().contains(hint))) {
         forParcels.add(hint);
       } else if (wasWrong || !sendAtHand(hint, asker, get.urgent())) {
         if (source == null || !canForward || !forward(hint, source, asker, get.urgent()))
@@ -279,7 +283,7 @@ final class Transfers {
     for (Supply supply : supplies.values()) {
       Supply ahead = supply.urgent ? null : supplies.get(new Key(supply.source, true));
       // Parcels leave in the order in which they were packed, so backfill would hold up a page.
-      if (ahead == null || ahead.isEmpty() || supply.source.lane.link.isLossless()) supply.ask();
+      if (ahead == null || ahead.isEmpty() || !goesInParcels(supply.source.lane)) supply.ask();
     }
   }
 
@@ -310,6 +314,11 @@ final class Transfers {
     refusals.forEach((asker, refused) -> refuse(refused, asker));
   }
 
+  /** A parcel fills its frames and needs no round trip for a loss, but nothing can overtake it. */
+  private static boolean goesInParcels(Lane lane) {
+    return lane.isBroadcast() || (!lane.link.isLossless() && Window.isRoomy(lane));
+  }
+
   private static void refuse(List<Integer> hints, Neighbour asker) {
     Supply.send(asker.lane, hints, false, some -> new Item.Lack(asker.address(), some));
   }
@@ -335,7 +344,7 @@ final class Transfers {
     // A page is of use only once it is whole, and a loss would cost it a round trip.
     if (urgent
         && !to.isAsleep()
-        && !to.lane.link.isLossless()
+        && to.lane.isBroadcast()
         && Window.isRoomy(to.lane)
         && to.lane.budget.affordsEvents(1, event.bytes().length)) to.lane.doAgain(sending);
   }

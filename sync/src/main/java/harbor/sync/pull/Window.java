@@ -1,21 +1,17 @@
 package harbor.sync.pull;
 
 import harbor.sync.lane.Lane;
+import harbor.sync.time.Fading;
 import harbor.sync.time.Timers;
 
 /**
- * How many events one neighbour may owe this node at a time. The delay of the frames that come sets
- * it, as in LEDBAT (RFC 6817). Backfill aims at a shorter queue than pages that someone is waiting
- * for, so it yields to those of everyone in range. Both leave the queue short enough for talk.
+ * How many events one neighbour may owe this node at a time: about what it brings in a few round
+ * trips. That keeps it busy, and leaves the rest free to be asked of another. How much of the air
+ * they take is for the sender's radio to decide.
  */
 final class Window {
-  /** As multiples of the queue that the channel's own controller aims at. */
-  private static final double URGENT_LOAD = 3;
 
-  private static final double BACKFILL_LOAD = 1.2;
-  private static final double CUT = 0.7;
-  private static final double GROWTH = 3;
-
+  private static final int ROUND_TRIPS = 2;
   private static final int ROOMY_FIRST = 512;
   private static final int URGENT_FIRST = 24;
   private static final int BACKFILL_FIRST = 4;
@@ -40,18 +36,13 @@ final class Window {
   private static final int PEERS_IN_A_ROW = 2;
 
   private final Lane lane;
-  private final Timers timers;
-  private final boolean urgent;
-  private double size;
-  private long cutAt = Timers.LONG_AGO;
+  private final int least;
+  private final Fading delivered;
 
   Window(Lane lane, Timers timers, boolean urgent) {
     this.lane = lane;
-    this.timers = timers;
-    this.urgent = urgent;
-    int first =
-        (urgent ? URGENT_FIRST : BACKFILL_FIRST) * (lane.channel.wasLatelyFull() ? 1 : CALM_FACTOR);
-    this.size = isRoomy(lane) || lane.isBroadcast() ? ROOMY_FIRST : first;
+    this.least = urgent ? URGENT_FIRST : BACKFILL_FIRST;
+    this.delivered = new Fading(timers, (long) ROUND_TRIPS * lane.bulkRoundTripMillis());
   }
 
   /** Whether so few share the lane's air that a round trip costs more than a spare frame. */
@@ -61,23 +52,19 @@ final class Window {
             || lane.isHurried()
             || lane.channel.laneCount() <= PEERS_IN_A_ROW)
         && !lane.link.isInDenseCrowd()
-        && !lane.channel.isFull()
+        && !lane.channel.wasLatelyFull()
+        && !lane.channel.isCongested()
         && !lane.channel.wasLatelyJammed();
   }
 
   int size() {
-    return (int) Math.min(size, sizeMax());
+    int first = least * (lane.channel.wasLatelyFull() ? 1 : CALM_FACTOR);
+    if (isRoomy(lane) || lane.isBroadcast()) first = ROOMY_FIRST;
+    return (int) Math.min(first + 2 * delivered.count(), sizeMax());
   }
 
-  /** An event has come, while so many were owed. */
-  void delivered(int owed) {
-    if (isRoomy(lane) || lane.channel.load() <= (urgent ? URGENT_LOAD : BACKFILL_LOAD)) {
-      boolean slowStart = cutAt == Timers.LONG_AGO;
-      if (2 * owed >= size) size = Math.min(sizeMax(), size + (slowStart ? 1 : GROWTH / size));
-    } else if (timers.since(cutAt) > lane.bulkRoundTripMillis()) {
-      cutAt = timers.now();
-      size = Math.max(urgent ? 6 : 1, CUT * Math.min(size, sizeMax()));
-    }
+  void delivered() {
+    delivered.add(1);
   }
 
   private int sizeMax() {

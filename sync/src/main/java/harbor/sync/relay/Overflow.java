@@ -1,9 +1,7 @@
 package harbor.sync.relay;
 
 import harbor.room.event.Event;
-import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
-import harbor.room.identity.Role;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
@@ -74,7 +72,8 @@ final class Overflow {
     if (overflows || (repeating && wasWithin(Rush.WAKE_MILLIS) && parcelling)) {
       if (!isOfRush) quietTalk.add(1);
       boolean isRare = repeating && !isOfRush && quietTalk.perSecond() < URGENT_PER_SECOND_MAX;
-      if ((isRare && lane.fitsWhole(event)) || isAnnouncement(event)) return Way.URGENT;
+      if ((isRare && lane.fitsWhole(event)) || Priority.isAnnouncement(event, local))
+        return Way.URGENT;
     }
     if (overflows) overflowedAt = local.timers.now();
     return overflows ? Way.PARCEL : Way.LIVE;
@@ -110,13 +109,5 @@ final class Overflow {
     pace.add(1);
     talk.put(room, pace);
     return pace.perSecond();
-  }
-
-  private boolean isAnnouncement(Event event) {
-    return event instanceof RoomEvent signed
-        && (event.kind().isPost() || event.kind() == Kind.SETTING)
-        && local.holdings.trustedEnrolments(signed.device()).stream()
-            .map(enrolment -> enrolment.badge().role())
-            .anyMatch(role -> role == Role.ORGANISER || role == Role.HOME);
   }
 }

@@ -9,23 +9,24 @@ import harbor.room.event.EventId;
 import harbor.sync.Bench;
 import harbor.sync.Samples;
 import harbor.sync.Stands;
-import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.Priority;
 import harbor.sync.lane.SharedChannel;
+import harbor.sync.lane.Unpacking;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a backlog reaches the phones of a crowd. This node has two peers. */
 class CrowdedFeedTest {
@@ -35,6 +36,9 @@ class CrowdedFeedTest {
   private static final int SHARE_BYTES_PER_SECOND = 1_250;
 
   private final Bench bench = new Bench();
+  private final Set<Event> sent = new HashSet<>();
+  private final List<Unpacking> peers = List.of(new Unpacking(), new Unpacking());
+  private boolean lossless = true;
   private final Link radio = new Radio();
   private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
   private final Mesh mesh = new Mesh(radio, bench.local, new Listener(), channel);
@@ -43,7 +47,6 @@ class CrowdedFeedTest {
   private int radiosInRange = 20;
   private final OptionalInt partition = OptionalInt.of(1);
 
-  private boolean lossless = true;
   private boolean answersPings;
   private Link.Reliance reliance = Link.Reliance.USUAL;
   private int pathMillis;
@@ -67,7 +70,7 @@ class CrowdedFeedTest {
     assertThat(channel.isFull()).isTrue();
     second.lane.drain(new EndlessAnswers());
     bytesPerSecond(5, 400);
-    for (int i = 0; i < 1_000; i++) first.queue.owe(store(WANTED), true);
+    for (int i = 0; i < 1_000; i++) serve(store(WANTED));
     for (int round = 0; round < 3; round++) assertThat(bytesPerSecond(10, 400)).isGreaterThan(100);
   }
 
@@ -78,7 +81,6 @@ class CrowdedFeedTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-y107-lossless-connections-overrun-the-channel.md")
   void soItDoesOnConnectionsThatLoseNothing() {
     talkOnACongestedChannel();
   }
@@ -122,22 +124,17 @@ class CrowdedFeedTest {
   }
 
   @Test
-  void talkStillTakesWhatItNeedsAheadOfABacklog() {
-    lossless = false;
+  void talkAndWhatIsAskedForInAHurryGoAheadOfABacklog() {
     oweABacklog();
-    for (int i = 0; i < 1_000; i++) first.queue.owe(store(WANTED), true);
-    // The first has to wait its turn, since its room is in a rush.
-    for (boolean calm : new boolean[] {false, true}) {
-      Event needed = store(WANTED);
-      first.queue.owe(needed, true);
-      Event talk = store(WANTED, needed);
-      if (calm) hearTalk(talk);
-      else first.queue.owe(talk, false);
-      bytesPerSecond(2, 0);
-      assertThat(first.queue.hasBacklogOf(WANTED.hint())).isTrue();
-      for (Event event : List.of(needed, talk))
-        assertThat(first.lane.ledger.wasAiredWithin(5_000, event.id().hint())).isTrue();
-    }
+    bytesPerSecond(20, 400);
+    topUp();
+    Event needed = store(WANTED);
+    first.lane.sendEvent(Priority.RECONCILIATION, needed, true, false, 0);
+    Event talk = store(WANTED, needed);
+    hearTalk(talk);
+    bytesPerSecond(2, 400);
+    assertThat(first.lane.queuedBytes(Priority.BULK)).isPositive();
+    assertThat(sent).contains(needed, talk);
   }
 
   /** The delay is near the aim, so the channel seems to be in full use for as long as it lasts. */
@@ -159,15 +156,31 @@ class CrowdedFeedTest {
   }
 
   @Test
+  void backfillYieldsToAQueueThatOnlyAHubShows() {
+    oweABacklog();
+    for (int step = 0; step < 240; step++) {
+      if (step == 120) sentBytes = 0;
+      if (step % 60 == 0) topUp();
+      stamp(step % 2 == 0 ? first : second, 0);
+      channel.overheard(1_000);
+      bench.pass(250);
+    }
+    assertThat(sentBytes / 30).isBetween(50, 400);
+    bytesPerSecond(90, 0);
+    topUp();
+    assertThat(bytesPerSecond(10, 0)).isGreaterThan(SHARE_BYTES_PER_SECOND);
+  }
+
+  @Test
   void jitterDoesNotHoldTheBacklogAgainAndAgain() {
     oweABacklog();
     Random random = new Random(1);
     for (int minute = 0; minute < 20; minute++) {
-      for (int i = 0; i < 700; i++) first.queue.owe(store(WANTED), true);
+      for (int i = 0; i < 700; i++) serve(store(WANTED));
       sentBytes = 0;
       for (int step = 0; step < 60; step++) {
         stamp(random.nextBoolean() ? first : second, random.nextInt(1_500));
-        mesh.overheardQueue(0);
+        channel.overheard(0);
         bench.pass(1_000);
       }
       if (minute >= 2) assertThat(sentBytes / 60).isGreaterThan(SHARE_BYTES_PER_SECOND * 3 / 4);
@@ -184,8 +197,13 @@ class CrowdedFeedTest {
     assertThat(reliance).isEqualTo(Link.Reliance.USUAL);
   }
 
+  /** As if the first peer had pulled it. */
+  private void serve(Event event) {
+    first.lane.sendEvent(event, true, false, 0);
+  }
+
   private void topUp() {
-    for (int i = 0; i < 3_000; i++) first.queue.owe(store(WANTED), true);
+    for (int i = 0; i < 3_000; i++) serve(store(WANTED));
   }
 
   /** To the first peer, as its feeder. By the end the rate has grown to what the share needs. */
@@ -204,7 +222,7 @@ class CrowdedFeedTest {
     sentBytes = 0;
     for (int step = 0; step < 4 * seconds; step++) {
       stamp(step % 2 == 0 ? first : second, delayMillis);
-      if (step % 4 == 0) mesh.overheardQueue(delayMillis);
+      if (step % 4 == 0) channel.overheard(delayMillis);
       bench.pass(250);
     }
     return sentBytes / seconds;
@@ -305,9 +323,16 @@ class CrowdedFeedTest {
 
     @Override
     public void send(long peer, byte[] frame) {
-      for (Item item : Frame.decode(frame).items())
-        if (item instanceof Item.Slice slice) sentBytes += slice.bytes().length;
-        else if (item instanceof Item.Ping ping) answer(ping, peer == 1 ? first : second);
+      for (Item item : peers.get((int) peer - 1).itemsOf(frame)) {
+        Partner partner = peer == 1 ? first : second;
+        if (item instanceof Item.Slice slice && sent.add(Event.decode(slice.bytes())))
+          sentBytes += slice.bytes().length;
+        if (item instanceof Item.Ping ping) answer(ping, partner);
+        if (item instanceof Item.Serial serial) {
+          Item ack = new Item.Ack(Item.Mark.wrap(serial.mark().number() + 1), List.of());
+          bench.timers.alarm(() -> speak(partner, ack)).after(300);
+        }
+      }
     }
   }
 

@@ -2,7 +2,10 @@ package harbor.sync.mesh;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harbor.room.event.Body;
+import harbor.room.event.Draft;
 import harbor.room.event.Event;
+import harbor.room.event.EventId;
 import harbor.sync.Rig;
 import harbor.sync.Samples;
 import harbor.sync.Stands;
@@ -29,25 +32,25 @@ class FalseStandTest {
   void askingToBeFedOverAndOverBringsTheLatestTalkOnlyOnce() {
     say(Item.Stand.OUTSIDE, 1_000);
     store(5, false);
+    rig.sync.peerCame(radio, Rig.PEER);
     say(Item.Stand.OUTSIDE, 1_000);
     radio.sent().clear();
     for (int i = 0; i < 10; i++) {
       say(GREEDY, 1_000);
       say(Item.Stand.OUTSIDE, 250);
     }
-    assertThat(radio.sent(Item.Slice.class))
-        .extracting(slice -> Event.decode(slice.bytes()).id())
-        .isNotEmpty()
-        .doesNotHaveDuplicates();
+    assertThat(radio.sent(Item.Slice.class)).isEmpty();
+    assertThat(named()).isNotEmpty().doesNotHaveDuplicates();
   }
 
   @Test
-  void oneWhoWantsEverythingAndAnswersNoPingGetsATrickle() {
+  void oneWhoWantsEverythingAndAsksForNothingGetsOnlyNames() {
     say(GREEDY, 1_000);
     say(GREEDY, 1_000);
     store(2_000, true);
     for (int i = 0; i < 60; i++) say(GREEDY, 1_000);
-    assertThat(radio.sent(Item.Slice.class)).hasSizeBetween(30, 100);
+    assertThat(radio.sent(Item.Slice.class)).isEmpty();
+    assertThat(named()).hasSize(2_000);
   }
 
   @Test
@@ -57,10 +60,20 @@ class FalseStandTest {
     assertThat(radio.sent(Item.Stand.class)).hasSizeBetween(10, 100);
   }
 
+  private List<Integer> named() {
+    return radio.sent(Item.Have.class).stream().flatMap(have -> have.hints().stream()).toList();
+  }
+
   private void store(int count, boolean bulk) {
-    List<Event> events = IntStream.range(0, count).mapToObj(Samples::numbered).toList();
+    List<Event> events = IntStream.range(0, count).mapToObj(FalseStandTest::message).toList();
     events.forEach(rig.shelf::add);
     rig.sync.stored(events.stream().map(each -> new Arrival(each, null, bulk, false, 0)).toList());
+  }
+
+  private static Event message(int clock) {
+    EventId room = new EventId(7L << 32, 0, 0);
+    Body body = new Body.Message("hello");
+    return Samples.ANA.sign(new Draft(room, 0, null, clock, null, Samples.JOINED, List.of(), body));
   }
 
   private void say(Item.Stand stand, long millis) {

@@ -24,57 +24,12 @@ class PartnerTest {
   private final Tap tap = rig.attach(Link.Medium.BLUETOOTH, Link.Mode.UNICAST, 244);
 
   @Test
-  void aPushIsSentAgainWhenAskedForAndOnlySoOften() {
-    post();
-    rig.pass(60_000);
-    assertThat(tap.sent(Item.Slice.class)).hasSize(2);
-
-    for (int i = 0; i < 100; i++) hear(new Item.Gaps(List.of(0)), 2_000);
-    assertThat(tap.sent(Item.Slice.class)).hasSize(2 + 2 * Dispatch.RESENDS_MAX - 1);
-  }
-
-  @Test
-  void aPushOfLongAgoIsNotSentAgainToAPeerThatHasForgottenItsNumber() {
-    post();
-    rig.pass(300_000);
-    tap.sent().clear();
-    hear(new Item.Gaps(List.of(0)), 2_000);
-    assertThat(tap.sent(Item.Slice.class)).isEmpty();
-  }
-
-  @Test
-  void talliesGoOnUntilThePeerKnowsTheCount() {
-    hear(new Item.Routes(List.of()), 1_000);
-    hear(new Item.Counted(0), 9_000);
-    int tallies = tap.sent(Item.Tally.class).size();
-    assertThat(tallies).isGreaterThan(3);
-
-    hear(new Item.Counted(1), 60_000);
-    assertThat(tap.sent(Item.Tally.class)).hasSize(tallies);
-  }
-
-  @Test
-  void aSkippedNumberIsAskedForUntilItComesButNotOneThatWasOvertaken() {
-    hear(serial(1, 1), 50);
-    hear(serial(1, 0), 50);
-    hear(new Item.Tally(new Item.Mark(1, 3, 0)), 3_000);
-    hear(serial(1, 2), 60_000);
-    assertThat(tap.sent(Item.Gaps.class)).hasSize(4).containsOnly(new Item.Gaps(List.of(2)));
-  }
-
-  @Test
-  void theNumbersWrapAround() {
-    for (int i = 0; i < 600; i++) if (i != 511) hear(serial(1, i & 0xff), 10);
-    assertThat(tap.sent(Item.Gaps.class)).containsOnly(new Item.Gaps(List.of(255)));
-  }
-
-  @Test
   void aPeerThatStartsOverIsToldTheRoutesAgain() {
     Item.Routes all = new Item.Routes(List.of(new Item.Route(BEN, 1, true)));
-    hear(serial(1, 0), 60_000);
-    hear(serial(1, 1), 60_000);
+    hear(opening(1), 60_000);
+    hear(opening(1), 60_000);
     assertThat(tap.sent(Item.Routes.class)).containsExactly(all);
-    hear(serial(2, 0), 60_000);
+    hear(opening(2), 60_000);
     assertThat(tap.sent(Item.Routes.class)).containsExactly(all, all);
   }
 
@@ -141,7 +96,7 @@ class PartnerTest {
     byte[] ping = new Frame(0, Frame.AS_BEFORE, false, List.of(new Item.Ping(null, 7))).encode();
     assertThat(ping).hasSize(5);
     rig.sync.heard(tap, Rig.PEER, ping);
-    hear(serial(1, 0), 1_000);
+    hear(opening(1), 1_000);
     assertThat(tap.sent(Item.Pong.class)).isEmpty();
 
     rig.sync.heard(tap, Rig.PEER, ping);
@@ -178,7 +133,7 @@ class PartnerTest {
     rig.pass(thenMillis);
   }
 
-  private static Item serial(int run, int number) {
-    return new Item.Serial(new Item.Mark(run, number, 0));
+  private static Item opening(int run) {
+    return new Item.Opening(run, 0);
   }
 }

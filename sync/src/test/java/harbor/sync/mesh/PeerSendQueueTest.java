@@ -9,25 +9,27 @@ import harbor.room.event.EventId;
 import harbor.sync.Bench;
 import harbor.sync.Samples;
 import harbor.sync.Stands;
-import harbor.sync.frame.Frame;
 import harbor.sync.frame.Item;
 import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Lane;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.lane.SharedChannel;
+import harbor.sync.lane.Unpacking;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
 import harbor.sync.link.Link;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 /**
- * A {@link Scheduler} and its {@link PeerSendQueue}s. This node is online, and feeds two peers over
- * Bluetooth connections. Both want one room, and only carry the other.
+ * This node is online, and feeds two peers over Bluetooth connections. Both want one room, and only
+ * carry the other.
  */
-class SchedulerTest {
+class PeerSendQueueTest {
   private static final EventId WANTED = new EventId(1L << 32, 0, 0);
   private static final EventId CARRIED = new EventId(2L << 32, 0, 0);
 
@@ -35,6 +37,9 @@ class SchedulerTest {
 
   private final Bench bench = new Bench();
   private final List<Sent> sent = new ArrayList<>();
+  private final List<Sent> named = new ArrayList<>();
+  private final Map<Long, Unpacking> peers = new HashMap<>();
+  private final List<Integer> namedAsTalk = new ArrayList<>();
   private final Link radio = new Radio();
   private final SharedChannel channel = new SharedChannel(radio.medium(), bench.timers);
   private final Mesh mesh = new Mesh(radio, bench.local, new Online(), channel);
@@ -44,23 +49,15 @@ class SchedulerTest {
   private int radiosInRange;
 
   @Test
-  void aBacklogIsPacedAndComesWholeInOrderAndOnce() {
+  void aBacklogIsNamedWholeInOrderAndOnceAndIsNotPushed() {
     List<Event> backlog = owe(first, WANTED, 100);
     bench.pass(1_000);
-    assertThat(sentTo(first)).isNotEmpty().hasSizeLessThan(30);
+    assertThat(namedTo(first)).isEqualTo(backlog);
     assertThat(first.queue.lag()).isGreaterThan(70);
-
     bench.pass(600_000);
-    assertThat(sentTo(first)).isEqualTo(backlog);
+    assertThat(namedTo(first)).isEqualTo(backlog);
+    assertThat(sent).isEmpty();
     assertThat(first.queue.lag()).isZero();
-  }
-
-  @Test
-  void peersOfOneRankTakeTurns() {
-    owe(first, WANTED, 60);
-    owe(second, WANTED, 60);
-    passUntilSent(40);
-    assertThat(sentTo(first).size()).isBetween(12, 28);
   }
 
   @Test
@@ -68,16 +65,29 @@ class SchedulerTest {
     owe(first, CARRIED, 20);
     List<Event> wanted = owe(second, WANTED, 20);
     bench.pass(600_000);
-    assertThat(sent).extracting(Sent::event).isEqualTo(wanted);
+    assertThat(named).extracting(Sent::event).isEqualTo(wanted);
+    assertThat(sent).isEmpty();
   }
 
   @Test
-  void aRoomThatThePeerJoinsDoesNotWaitBehindAnother() {
+  void aStragglerOfAnotherRoomIsNamedAsTalkSoThatItNeedNotWaitBehindABacklog() {
     owe(first, WANTED, 60);
     want(first, CARRIED);
-    List<Event> joined = owe(first, CARRIED, 10);
-    passUntilSent(20);
-    assertThat(sentTo(first)).containsAll(joined);
+    List<Event> stragglers = owe(first, CARRIED, 3);
+    bench.pass(1_000);
+    assertThat(namedAsTalk).isEqualTo(stragglers.stream().map(it -> it.id().hint()).toList());
+    assertThat(namedTo(first)).hasSize(60);
+  }
+
+  @Test
+  void anAnnouncementOvertakesAllTheTalkThatIsWaiting() {
+    bench.shelf.add(Samples.HOME.enrolment());
+    for (int i = 0; i < 200; i++) talk(first, WANTED);
+    Body body = new Body.Message("Please leave the hall");
+    Draft draft = new Draft(WANTED, 0, null, ++clock, null, Samples.JOINED, List.of(), body);
+    Event announcement = add(first, Samples.HOME.sign(draft), false);
+    bench.pass(1_000);
+    assertThat(sentTo(first)).startsWith(announcement);
   }
 
   @Test
@@ -94,7 +104,8 @@ class SchedulerTest {
     List<Event> wanted = owe(first, WANTED, 20);
     talk(first, CARRIED);
     bench.pass(120_000);
-    assertThat(sentTo(first)).isEqualTo(wanted);
+    assertThat(namedTo(first)).isEqualTo(wanted);
+    assertThat(sent).isEmpty();
     Event carried = talk(first, CARRIED);
     bench.pass(500);
     assertThat(sentTo(first)).endsWith(carried);
@@ -121,63 +132,33 @@ class SchedulerTest {
     List<Event> backlog = owe(first, WANTED, 3);
     first.lane.ledger.mentioned(backlog.get(1).id().hint(), speak(first));
     bench.pass(60_000);
-    assertThat(sentTo(first)).containsExactly(backlog.get(0), backlog.get(2));
+    assertThat(namedTo(first)).containsExactly(backlog.get(0), backlog.get(2));
   }
 
   @Test
-  void aPeerThatChoosesAnotherFeederIsOwedNothing() {
-    owe(first, WANTED, 100);
-    first.heard(Item.Stand.OUTSIDE, speak(first));
-    bench.pass(600_000);
-    assertThat(sentTo(first)).hasSizeLessThan(30);
-  }
-
-  @Test
-  void talkOvertakesARushInItsOwnRoomAndBringsWhatItNeeds() {
+  void whatARushLeavesNoRoomForIsNamedAndLaterTalkOvertakesIt() {
     List<Event> rush = new ArrayList<>();
     while (rush.size() < 200) rush.add(talk(first, WANTED));
     bench.pass(5_000);
-    Event needed = rush.get(190);
-    Body body = new Body.Message("and another thing");
-    Draft draft = new Draft(WANTED, 1, needed.id(), ++clock, null, Samples.JOINED, List.of(), body);
-    Event talk = add(first, Samples.BEN.sign(draft), false);
+    int pushed = sentTo(first).size();
+    assertThat(sentTo(first)).hasSizeBetween(16, 99).isEqualTo(rush.subList(0, pushed));
+    assertThat(namedTo(first)).isEqualTo(rush.subList(pushed, 200));
+    Event talk = talk(first, WANTED);
     bench.pass(500);
-    assertThat(sentTo(first)).containsSubsequence(needed, talk).hasSizeLessThan(100);
-
-    bench.pass(600_000);
-    assertThat(sentTo(first)).hasSize(201).containsAll(rush);
+    assertThat(sentTo(first)).endsWith(talk);
   }
 
   @Test
-  void inAJammedCrowdCatchUpKeepsASmallShareAndIsQuickAgainAMinuteLater() {
+  void lateRepairsOfARushAreOnlyNamedAndNewTalkIsPushed() {
     radiosInRange = 100;
-    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
-    List<Event> owed = owe(first, WANTED, 30);
-    for (int second = 0; second < 60; second++) {
-      mesh.overheardQueue(1_000);
-      bench.pass(1_000);
-      if (second == 20) assertThat(sentTo(first)).hasSizeBetween(10, 22);
-    }
-    assertThat(sentTo(first)).isEqualTo(owed);
-
-    bench.pass(60_000);
-    owe(first, WANTED, 30);
-    bench.pass(10_000);
-    assertThat(sentTo(first)).hasSize(60);
-  }
-
-  @Test
-  void lateRepairsOfARushKeepToTheShareAndNewTalkDoesNot() {
-    radiosInRange = 100;
-    for (int second = 0; second < 10; second++) mesh.overheardQueue(1_000);
     Lane air = bench.broadcastLane();
     bench.local.ages.keepTimeBy(millis -> true);
     for (int second = 0; second < 10; second++) {
       for (int i = 0; i < 3; i++) hearOn(air, message(WANTED));
-      mesh.overheardQueue(1_000);
       bench.pass(1_000);
     }
-    assertThat(sentTo(first)).hasSizeBetween(1, 15);
+    assertThat(sentTo(first)).isEmpty();
+    assertThat(namedTo(first)).hasSize(30);
 
     bench.local.ages.keepTimeBy(millis -> false);
     Event talk = message(WANTED);
@@ -241,9 +222,11 @@ class SchedulerTest {
     return event;
   }
 
-  private void passUntilSent(int count) {
-    for (int step = 0; step < 60_000 && sent.size() < count; step++) bench.pass(10);
-    assertThat(sent).hasSizeGreaterThanOrEqualTo(count);
+  private List<Event> namedTo(Partner partner) {
+    return named.stream()
+        .filter(each -> each.peer() == partner.lane.peer)
+        .map(Sent::event)
+        .toList();
   }
 
   private List<Event> sentTo(Partner partner) {
@@ -279,8 +262,14 @@ class SchedulerTest {
 
     @Override
     public void send(long peer, byte[] frame) {
-      for (Item item : Frame.decode(frame).items())
+      for (Item item : peers.computeIfAbsent(peer, each -> new Unpacking()).itemsOf(frame)) {
         if (item instanceof Item.Slice slice) sent.add(new Sent(peer, Event.decode(slice.bytes())));
+        if (item instanceof Item.Have have && have.tone() == Item.Tone.LIVE)
+          namedAsTalk.addAll(have.hints());
+        if (item instanceof Item.Have have && have.tone() == Item.Tone.OWED)
+          for (int hint : have.hints())
+            named.add(new Sent(peer, bench.local.withHint(hint).get(0)));
+      }
     }
   }
 

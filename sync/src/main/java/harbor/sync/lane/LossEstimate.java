@@ -1,7 +1,7 @@
-package harbor.sync.mesh;
+package harbor.sync.lane;
 
 /** How one radio loses frames, as seen in what it hears. It is taken to hold for sending too. */
-final class Losses {
+final class LossEstimate {
   private static final double RISK_MAX = 0.02;
 
   private static final class Share {

@@ -1,0 +1,127 @@
+package harbor.sync.lane;
+
+import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Timers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends on a broadcast link. Whoever sends much keeps to its {@link Pacer}. The others answer
+ * {@link Congestion} by starting things only once in a cycle.
+ */
+final class BroadcastSender extends Sender {
+  private static final long STAMP_GAP_BUSY_MILLIS = 100;
+  private static final long STAMP_GAP_IDLE_MILLIS = 20_000;
+  private static final double HELD_BACK_MIN = 2;
+  private static final byte[] ASLEEP = Frame.encode(new Item.Asleep());
+
+  final QueueGauge queue;
+  final Congestion congestion;
+  Lane.@Nullable Trailer trailer;
+  boolean hub;
+
+  private final Train train;
+
+  /** Frames that were heard with a cycle. */
+  private final Fading heldBack;
+
+  private long stampedAt = Timers.LONG_AGO;
+
+  BroadcastSender(Lane lane, Local local) {
+    super(lane, local);
+    this.queue = new QueueGauge(timers);
+    this.congestion = new Congestion(timers, lane.crowd, queue);
+    this.train = new Train(timers);
+    this.heldBack = new Fading(timers, 1_500);
+  }
+
+  @Override
+  List<Item> heard(Frame frame, Neighbour from, int bytes) {
+    int bytesOnAir = bytes + FRAMING_BYTES;
+    if (!lane.isHurried()) noteAsleep(frame, bytes, from);
+    long sendersCycleMillis = 0;
+    for (Item item : frame.items()) {
+      if (item instanceof Item.Pulse pulse) queue.heard(pulse.tick(), from.device);
+      else if (item instanceof Item.Cycle cycle) sendersCycleMillis = cycle.millis();
+    }
+    if (sendersCycleMillis > 0) heldBack.add(1);
+    if (from.isSpeaker() || frame.backlogged()) congestion.countPaced(bytesOnAir);
+    else congestion.countUnpaced(bytesOnAir, sendersCycleMillis);
+    pacer.noteUnpaced(congestion.unpacedBytesPerSecond());
+    // A full channel has shown what it carries, which may be far less than the first guess.
+    if (isCongested()) pacer.expect(congestion.peakLoad() / 1_000);
+    if (!lane.doubt.isRaised()) train.heard(frame, from, bytesOnAir).ifPresent(pacer::expect);
+    return frame.items();
+  }
+
+  /** A sleeper says so in every frame that has room, so one frame of its own undoes a forgery. */
+  private void noteAsleep(Frame frame, int bytes, Neighbour from) {
+    boolean says = frame.items().contains(new Item.Asleep());
+    if (says) lane.budget.expectRepeats();
+    if (says || bytes + ASLEEP.length <= lane.link.frameBytesMax()) from.setAsleep(says);
+  }
+
+  /** A hub cannot hear its own stamps, so it goes by what the others say. */
+  boolean isCongested() {
+    return congestion.cycleMillis() > 0
+        || (lane.isSpeaker() && heldBack.count() > HELD_BACK_MIN && congestion.isPlausible());
+  }
+
+  /** A speaker sends in proportion to the talk that it hears, so it slows down with the crowd. */
+  @Override
+  long cycleMillis() {
+    if (lane.isSpeaker()) return 0;
+    // A node that cannot keep up would only drop the answers, and its neighbours may be as slow.
+    return Math.max(congestion.cycleMillis(), lane.overrun.isByACrowd() ? JAMMED_CYCLE_MILLIS : 0);
+  }
+
+  @Override
+  long sendNext() {
+    boolean trails = trailer != null && trailer.isDue();
+    long wait = waitMillis(trails ? Timers.LONG_AGO : outbox.dueAt(lane.room(), Priority.BULK));
+    if (wait > 0) return wait;
+    probeCapacity();
+    Outbox.Payload payload = new Outbox.Payload(lane.room());
+    outbox.pack(payload, timers.now(), Priority.BULK);
+    if (payload.room() >= 2) addPulse(payload);
+    Item last = trailer == null ? null : trailer.take(payload.room());
+    if (last != null) payload.add(Frame.encode(last));
+    outbox.packRiders(payload);
+    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : outbox.queuedBytes(Priority.LIVE));
+    emit(true, payload.bytes.toBytes());
+    return 0;
+  }
+
+  /** A hub adds its clock, and one who holds back its cycle. */
+  private void addPulse(Outbox.Payload payload) {
+    boolean busy =
+        timers.since(sentAt) < 500 || congestion.unpacedBytesPerSecond() > Congestion.LOAD_MIN;
+    if (hub && timers.since(stampedAt) > (busy ? STAMP_GAP_BUSY_MILLIS : STAMP_GAP_IDLE_MILLIS)) {
+      stampedAt = timers.now();
+      queue.noteOwnStamp();
+      payload.add(Frame.encode(OneWayDelay.stamp(timers.now())));
+    } else if (cycleMillis() > 0) {
+      payload.add(Frame.encode(Item.Cycle.of(cycleMillis())));
+    }
+  }
+
+  @Override
+  void emit(boolean named, byte[] items) {
+    WireWriter all = new WireWriter().bytes(items);
+    if (lane.isAsleep() && items.length + ASLEEP.length <= lane.room()) all.bytes(ASLEEP);
+    super.emit(named, all.toBytes());
+    if (lane.isNewcomerInAHurry()) super.emit(named, all.toBytes());
+  }
+
+  /** In a small crowd, a node's own frames are much of the load. */
+  @Override
+  void sent(int bytesOnAir) {
+    long cycleMillis = cycleMillis();
+    if (cycleMillis > 0) congestion.countUnpaced(bytesOnAir, cycleMillis);
+    super.sent(bytesOnAir);
+  }
+}

@@ -1,0 +1,96 @@
+package harbor.sync.lane;
+
+import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Frame;
+import harbor.sync.frame.Item;
+import harbor.sync.time.Latest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.Deflater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deflates the events to one peer, with those that it got before as the dictionary. They share
+ * devices, rooms, clocks and words, and cite each other's ids. As in QPACK (RFC 9204), only what is
+ * known to have arrived is referred to, so a lost frame holds up no other.
+ */
+final class Compressor {
+  /** With more under way than this, the peer's history would wrap around. */
+  private static final int LAG_MAX = History.SLOTS - 2 * History.DICTIONARY_SLICES;
+
+  /** The pull finds any more that the peer could not read. */
+  private static final int TAKEN_BACK_MAX = 16;
+
+  /** Each takes 256 KiB, which is too much to keep for every peer. */
+  private static final ThreadLocal<Deflater> DEFLATER =
+      ThreadLocal.withInitial(() -> new Deflater(Deflater.DEFAULT_COMPRESSION, true));
+
+  private final History history = new History();
+  private final Map<Integer, Item.Slice> latest = new Latest<>(TAKEN_BACK_MAX);
+  private int count;
+  private int delivered;
+
+  /** How many slices it has packed. */
+  int count() {
+    return count;
+  }
+
+  /** So many of them have arrived. */
+  void delivered(int count) {
+    delivered = Math.max(delivered, count);
+    history.keepOnly(delivered, this.count);
+  }
+
+  /**
+   * @param items encoded, and the last is a slice
+   * @return null, and nothing is remembered, if they would not fit
+   */
+  byte @Nullable [] pack(byte[] items, int room) {
+    if (count - delivered > LAG_MAX || room < items.length * 3 / 5) return null;
+    List<Item> all = Frame.decodeItems(items);
+    Item.Slice slice = (Item.Slice) all.remove(all.size() - 1);
+    byte[] deflated = deflate(slice);
+    boolean gains = deflated.length < slice.bytes().length;
+    int index = Math.floorMod(count, History.SLOTS);
+    int lag = gains ? count - delivered : Item.Indexed.PLAIN;
+    all.add(new Item.Indexed(index, lag, History.checksum(slice.bytes())));
+    all.add(gains ? slice.withBytes(deflated) : slice);
+    WireWriter out = new WireWriter();
+    for (Item item : all) out.bytes(Frame.encode(item));
+    if (out.size() > room) return null;
+    history.put(count++, slice);
+    latest.put(index, slice);
+    return out.toBytes();
+  }
+
+  /** The peer could not read this one, so its history is not what was thought. */
+  Item.@Nullable Slice takeBack(int index) {
+    reset();
+    return latest.remove(index);
+  }
+
+  void reset() {
+    history.clear();
+    delivered = count;
+  }
+
+  /** A signature would only grow, and follows as it is. */
+  private byte[] deflate(Item.Slice slice) {
+    byte[] bytes = slice.bytes();
+    int length = History.lengthWithoutSignature(slice);
+    Deflater deflater = DEFLATER.get();
+    deflater.reset();
+    byte[] dictionary = history.dictionaryBefore(delivered);
+    if (dictionary.length > 0) deflater.setDictionary(dictionary);
+    deflater.setInput(bytes, 0, length);
+    deflater.finish();
+    byte[] out = new byte[length];
+    int size = deflater.deflate(out);
+    if (!deflater.finished() || size * Decompressor.GROWTH_MAX < length) return bytes;
+    return new WireWriter()
+        .bytes(Arrays.copyOf(out, size))
+        .bytes(Arrays.copyOfRange(bytes, length, bytes.length))
+        .toBytes();
+  }
+}

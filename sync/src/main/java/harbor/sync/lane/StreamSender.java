@@ -1,0 +1,51 @@
+package harbor.sync.lane;
+
+import harbor.sync.frame.Item;
+import harbor.sync.held.Local;
+
+/** Sends on a stream over the internet, where catch-up keeps to a {@link StreamWindow}. */
+final class StreamSender extends Sender {
+  private final StreamWindow window;
+
+  StreamSender(Lane lane, Local local) {
+    super(lane, local);
+    this.window = new StreamWindow(timers);
+  }
+
+  @Override
+  long sendNext() {
+    if (catchUpBytes() > 0) {
+      if (window.wantsPing()) lane.ping();
+      if (!window.isOpen()) flush.within(StreamWindow.PING_AGAIN_MILLIS);
+    }
+    Priority least = window.isOpen() ? Priority.BULK : Priority.LIVE;
+    long wait = waitMillis(outbox.dueAt(lane.room(), least));
+    if (wait > 0) return wait;
+    probeCapacity();
+    int before = catchUpBytes();
+    Outbox.Payload payload = new Outbox.Payload(lane.room());
+    outbox.pack(payload, timers.now(), least);
+    outbox.packRiders(payload);
+    window.sent(before - catchUpBytes());
+    pacer.setBacklog(hasBacklog() ? Long.MAX_VALUE : outbox.queuedBytes(Priority.LIVE));
+    emit(true, payload.bytes.toBytes());
+    return 0;
+  }
+
+  @Override
+  void sendTimed(Item item) {
+    if (item instanceof Item.Ping ping) window.pinged(ping.serial());
+    super.sendTimed(item);
+  }
+
+  @Override
+  void pong(int serial, Neighbour from) {
+    super.pong(serial, from);
+    window.pong(serial, from.isBacklogged());
+    flush.within(0);
+  }
+
+  private int catchUpBytes() {
+    return outbox.queuedBytes(Priority.RECONCILIATION) + outbox.queuedBytes(Priority.BULK);
+  }
+}
