@@ -108,6 +108,11 @@ final class PlainTalk {
     if (last != null) unread.adopt(user, last.unread(), last.position());
   }
 
+  /** No copy of an erased text may stay. */
+  void forget(EventId room) {
+    tails.remove(room);
+  }
+
   void publish(Set<EventId> touched, Status status, long statusPosition) {
     if (isIdle()) tails.clear();
     for (EventId room : touched) {

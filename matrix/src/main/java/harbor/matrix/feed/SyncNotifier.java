@@ -270,6 +270,12 @@ final class SyncNotifier implements Listener {
   }
 
   @Override
+  public void erased(EventId id) {
+    Placed placed = replica.history().placed(id);
+    if (placed != null) plainTalk.forget(placed.room());
+  }
+
+  @Override
   public void delivered(EventId id, Delivery delivery) {
     Placed placed = replica.history().placed(id);
     if (placed == null || placed.room().equals(EventId.VENUE)) return;

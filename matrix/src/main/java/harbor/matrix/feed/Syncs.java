@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,13 @@ public final class Syncs {
   /** A stream's first line has no members. A busy node has only some 30 turns in a second. */
   static final int STREAMS_AT_ONCE = IS_LARGE ? SMALL_AT_ONCE : AT_ONCE;
 
+  /** How long a poll waited for its loop. That is news for as long again. */
+  private record Delay(long from, long to) {
+    long millisAt(long now) {
+      return now - to < to - from ? to - from : 0;
+    }
+  }
+
   // Apart, so that a crowd at the door keeps no news from those inside.
   private final FairScheduler arrivals;
   private final FairScheduler followers;
@@ -65,6 +73,7 @@ public final class Syncs {
   private final ScrollRaces races = new ScrollRaces();
   private final long startMillis = Clock.SYSTEM.steadyMillis();
   private final CompletableFuture<SyncNotifier> notifier;
+  private volatile Delay plainDelay = new Delay(0, 0);
 
   public Syncs(Node node, ReadCache cache, ReadThrottle throttle, FairScheduler.Timer timer) {
     this.cache = cache;
@@ -106,7 +115,8 @@ public final class Syncs {
 
   /** How long news is waiting for its readers' turns. */
   public long delayMillis() {
-    return Math.max(followers.delayMillis(), lazyFollowers.delayMillis());
+    long atNode = Math.max(followers.delayMillis(), lazyFollowers.delayMillis());
+    return Math.max(atNode, plainDelay.millisAt(nowMillis()));
   }
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
@@ -197,6 +207,7 @@ public final class Syncs {
     private final UserId user;
     private final Set<EventId> uncounted = new HashSet<>();
     private final Map<EventId, Map<String, UnreadCounter.Counts>> unread = new HashMap<>();
+    private final AtomicInteger turnsAtNode = new AtomicInteger();
     private SyncQuery query;
     private boolean found;
 
@@ -217,37 +228,53 @@ public final class Syncs {
 
     @Override
     public void run() {
-      scheduler.take(
-          user,
-          () ->
-              (mayBePlain ? notifier.thenComposeAsync(this::readPlainly, writer) : askNode())
-                  .whenComplete(
-                      (restMillis, failure) -> {
-                        if (failure != null) answer.completeExceptionally(failure);
-                      }));
+      if (!mayBePlain) {
+        askNode();
+        return;
+      }
+      long wokenAt = nowMillis();
+      notifier
+          .thenAcceptAsync(news -> readPlainly(news, wokenAt), writer)
+          .whenComplete((done, failure) -> failIf(failure));
     }
 
-    /** On the writer. */
-    private CompletableFuture<Long> readPlainly(SyncNotifier news) {
-      news.forget(this);
-      while (!found && !answer.isDone()) {
+    /** It needs no turn, since a user has one bookmark, which serves one poll for each change. */
+    private void readPlainly(SyncNotifier news, long wokenAt) {
+      plainDelay = new Delay(wokenAt, nowMillis());
+      // While the node may be at work on this poll, only its turns keep two readings apart.
+      while (turnsAtNode.get() == 0) {
+        news.forget(this);
+        if (found || answer.isDone()) return;
         PlainSync sync = maxWaitMillis(query) > 0 ? news.readPlainly(query) : null;
-        if (sync == null) return askNode();
+        if (sync == null) break;
 
         found = !sync.isEmpty() || timeout.isDone();
         if (found) {
           races.noteSync(query.client(), query.token().reloads(), nowMillis());
-          return completedFuture(write(sync.answer()));
+          answer.complete(writing.apply(sync.answer()));
         }
-        if (news.awaitMoreThan(sync, user, this)) break;
+        if (found || news.awaitMoreThan(sync, user, this)) return;
       }
-      return completedFuture(0L);
+      askNode();
     }
 
-    /** The node answers questions in order, so the notifier is there by then. */
-    private CompletableFuture<Long> askNode() {
-      return node.<@Nullable Batch>ask(replica -> look(replica, notifier.join()))
-          .thenCompose(batch -> batch == null ? completedFuture(0L) : finish(batch));
+    private void askNode() {
+      turnsAtNode.incrementAndGet();
+      // The node answers questions in order, so the notifier is there by then.
+      scheduler.take(
+          user,
+          () ->
+              node.<@Nullable Batch>ask(replica -> look(replica, notifier.join()))
+                  .thenCompose(batch -> batch == null ? completedFuture(0L) : finish(batch))
+                  .whenComplete(
+                      (restMillis, failure) -> {
+                        turnsAtNode.decrementAndGet();
+                        failIf(failure);
+                      }));
+    }
+
+    private void failIf(@Nullable Throwable failure) {
+      if (failure != null) answer.completeExceptionally(failure);
     }
 
     /** The rooms that are left are counted in further turns, with others' work between them. */
