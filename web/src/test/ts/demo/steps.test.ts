@@ -9,6 +9,8 @@ function stateOf(histories: string[], internet: boolean, foyer: boolean, away = 
   const nodeOf = (name: string) =>
     ({ name, role: name === "home" ? "home" : "phone", away: name === away }) as MeshNode;
   return {
+    homes: {},
+    guest: "",
     lobby: "",
     switches: { internet, foyer, chatter: false },
     nodes: NAMES.map(nodeOf),
