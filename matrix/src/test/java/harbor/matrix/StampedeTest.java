@@ -113,6 +113,7 @@ class StampedeTest {
         query,
         new CompletableFuture<>(),
         batch -> (batch.next() + " " + batch.rooms().size()).getBytes(UTF_8),
+        writer,
         writer);
   }
 

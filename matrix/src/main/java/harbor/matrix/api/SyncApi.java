@@ -60,7 +60,12 @@ final class SyncApi {
     if (timeoutMillis == 0) giveUp.run();
     Future<?> timer = call.loop().schedule(giveUp, timeoutMillis, TimeUnit.MILLISECONDS);
     CompletableFuture<byte[]> answer =
-        syncs.sync(query, timeout, batch -> json.write(batch, exchange.session()), call.loop());
+        syncs.sync(
+            query,
+            timeout,
+            batch -> json.write(batch, exchange.session()),
+            call.loop(),
+            syncs.readerOn(call.loop()));
     call.hungUp().thenRun(() -> answer.complete(new byte[0])).thenRun(giveUp);
     return answer
         .whenComplete((bytes, failure) -> timer.cancel(false))

@@ -1,13 +1,9 @@
 package harbor.matrix.feed;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import harbor.matrix.session.Session;
 import harbor.node.Clock;
 import harbor.room.event.EventId;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The streams of one event loop. The node's thread hands it each edition once, and it finds the
  * readers. They are written to in turn and a few at a time, so that requests pass an announcement.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A slice has no result.
 final class Fanout {
-  private static final int WRITES_PER_SLICE = 64;
+
   private static final int WRITES_PER_MILLISECOND = 64;
   private static final long WRITE_GAP_MILLIS_MAX = 50;
   private static final long HOST_GAP_MILLIS = 500;
@@ -26,21 +21,19 @@ final class Fanout {
   /** So many are told of a count or a status at once. More are told with their next write. */
   private static final int FEW = 64;
 
-  private record Turn(Subscriber subscriber, long sinceMillis) {}
-
   private final ScheduledExecutorService loop;
   private final SyncJson json;
   private final Streams.Host host;
   private final Audience<Subscriber> audience = new Audience<>();
-  private final Queue<Turn> turns = new ArrayDeque<>();
+  private final SlicedQueue writes;
   private Edition.@Nullable Cursor cursor;
-  private boolean isWriting;
-  private volatile long delayMillis;
+
   private byte[] hostLine = new byte[0];
   private long hostDueAt = Long.MIN_VALUE;
 
   Fanout(ScheduledExecutorService loop, SyncJson json, Streams.Host host) {
     this.loop = loop;
+    this.writes = new SlicedQueue(loop);
     this.json = json;
     this.host = host;
   }
@@ -106,9 +99,9 @@ final class Fanout {
     }
   }
 
-  /** How long the last stream to be written to had waited for its turn. Any thread may ask. */
+  /** How long the next stream to be written to has waited for its turn. Any thread may ask. */
   long delayMillis() {
-    return delayMillis;
+    return writes.delayMillis();
   }
 
   ScheduledExecutorService loop() {
@@ -145,20 +138,6 @@ final class Fanout {
   }
 
   void enqueue(Subscriber subscriber) {
-    turns.add(new Turn(subscriber, nowMillis()));
-    if (!isWriting) loop.execute(this::writeSlice);
-    isWriting = true;
-  }
-
-  private void writeSlice() {
-    try {
-      for (int i = 0; i < WRITES_PER_SLICE && !turns.isEmpty(); i++)
-        turns.remove().subscriber().write();
-    } finally {
-      isWriting = !turns.isEmpty();
-      delayMillis = isWriting ? nowMillis() - turns.element().sinceMillis() : 0;
-      // A timer, since the loop reads its sockets before those, but not between its tasks.
-      if (isWriting) loop.schedule(this::writeSlice, 0, MILLISECONDS);
-    }
+    writes.execute(subscriber::write);
   }
 }

@@ -23,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +57,6 @@ public final class Syncs {
   /** A stream's first line has no members. A busy node has only some 30 turns in a second. */
   static final int STREAMS_AT_ONCE = IS_LARGE ? SMALL_AT_ONCE : AT_ONCE;
 
-  /** How long a poll waited for its loop. That is news for as long again. */
-  private record Delay(long from, long to) {
-    long millisAt(long now) {
-      return now - to < to - from ? to - from : 0;
-    }
-  }
-
   // Apart, so that a crowd at the door keeps no news from those inside.
   private final FairScheduler arrivals;
   private final FairScheduler followers;
@@ -73,7 +68,7 @@ public final class Syncs {
   private final ScrollRaces races = new ScrollRaces();
   private final long startMillis = Clock.SYSTEM.steadyMillis();
   private final CompletableFuture<SyncNotifier> notifier;
-  private volatile Delay plainDelay = new Delay(0, 0);
+  private final Map<ScheduledExecutorService, SlicedQueue> plainReads = new ConcurrentHashMap<>();
 
   public Syncs(Node node, ReadCache cache, ReadThrottle throttle, FairScheduler.Timer timer) {
     this.cache = cache;
@@ -96,17 +91,24 @@ public final class Syncs {
   /**
    * @param timeout completes when the client wants an answer, news or not
    * @param writing makes the answer, on the {@code writer}
+   * @param reader reads and writes an answer that needs no node, one at a time
    * @return the answer. Complete it if the client has gone, and none is worked out
    */
   public CompletableFuture<byte[]> sync(
       SyncQuery query,
       CompletableFuture<?> timeout,
       Function<Batch, byte[]> writing,
-      Executor writer) {
-    LongPoll poll = new LongPoll(query, timeout, writing, writer);
+      Executor writer,
+      Executor reader) {
+    LongPoll poll = new LongPoll(query, timeout, writing, writer, reader);
     if (!timeout.isDone()) timeout.thenRun(poll);
     poll.run();
     return poll.answer;
+  }
+
+  /** The reader for the syncs of one event loop. */
+  public Executor readerOn(ScheduledExecutorService loop) {
+    return plainReads.computeIfAbsent(loop, SlicedQueue::new);
   }
 
   CompletableFuture<SyncNotifier> notifier() {
@@ -115,8 +117,9 @@ public final class Syncs {
 
   /** How long news is waiting for its readers' turns. */
   public long delayMillis() {
-    long atNode = Math.max(followers.delayMillis(), lazyFollowers.delayMillis());
-    return Math.max(atNode, plainDelay.millisAt(nowMillis()));
+    long millis = Math.max(followers.delayMillis(), lazyFollowers.delayMillis());
+    for (SlicedQueue each : plainReads.values()) millis = Math.max(millis, each.delayMillis());
+    return millis;
   }
 
   /** The longest that the sync should wait: a stock client may be due to read a room again. */
@@ -199,6 +202,7 @@ public final class Syncs {
     private final CompletableFuture<?> timeout;
     private final Function<Batch, byte[]> writing;
     private final Executor writer;
+    private final Executor reader;
     private final FairScheduler scheduler;
 
     /** One that does not wait must show all that was confirmed, which only the node knows. */
@@ -215,12 +219,14 @@ public final class Syncs {
         SyncQuery query,
         CompletableFuture<?> timeout,
         Function<Batch, byte[]> writing,
-        Executor writer) {
+        Executor writer,
+        Executor reader) {
       this.query = query;
       this.user = query.user();
       this.timeout = timeout;
       this.writing = writing;
       this.writer = writer;
+      this.reader = reader;
       this.mayBePlain = !timeout.isDone() && PlainSync.suits(query);
       if (query.since() == null || timeout.isDone()) this.scheduler = arrivals;
       else this.scheduler = query.filter().lazyMembers() ? lazyFollowers : followers;
@@ -232,15 +238,14 @@ public final class Syncs {
         askNode();
         return;
       }
-      long wokenAt = nowMillis();
+
       notifier
-          .thenAcceptAsync(news -> readPlainly(news, wokenAt), writer)
+          .thenAcceptAsync(this::readPlainly, reader)
           .whenComplete((done, failure) -> failIf(failure));
     }
 
     /** It needs no turn, since a user has one bookmark, which serves one poll for each change. */
-    private void readPlainly(SyncNotifier news, long wokenAt) {
-      plainDelay = new Delay(wokenAt, nowMillis());
+    private void readPlainly(SyncNotifier news) {
       // While the node may be at work on this poll, only its turns keep two readings apart.
       while (turnsAtNode.get() == 0) {
         news.forget(this);

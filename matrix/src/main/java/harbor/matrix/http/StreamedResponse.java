@@ -78,7 +78,7 @@ final class StreamedResponse extends DefaultFullHttpResponse {
         CloseReason.NOT_ACTIVE.close(channel);
         return;
       }
-      ByteBuf bytes = channel.alloc().ioBuffer(GzipFraming.sizeOf(pieces));
+      ByteBuf bytes = channel.alloc().heapBuffer(GzipFraming.sizeOf(pieces));
       for (byte[] piece : pieces) bytes.writeBytes(piece);
       writing = channel.writeAndFlush(new DefaultHttpContent(bytes));
       if (isReady()) return;
