@@ -5,10 +5,10 @@ import { test } from "node:test";
 import { SEALED, UNREADABLE } from "../../../main/ts/chat/model/events";
 import type { Request } from "../../../main/ts/chat/model/requests";
 import { exhibitsOf } from "../../../main/ts/chat/reports/evidence";
-import { BadDraft, parse } from "../../../main/ts/chat/roaming/drafts";
+import { BadDraft, parse, Reader } from "../../../main/ts/chat/roaming/drafts";
 import { userOf, wordsIn } from "../../../main/ts/chat/roaming/intents";
-import { toBase64 } from "../../../main/ts/chat/roaming/signing";
-import { Auditor, type Told } from "../../../main/ts/chat/sealing/Auditor";
+import { fromBase64, toBase64 } from "../../../main/ts/chat/roaming/signing";
+import { Auditor, type Told, type Writing } from "../../../main/ts/chat/sealing/Auditor";
 import { bodyOf, fillContent } from "../../../main/ts/chat/sealing/bodies";
 import { readEnrolment } from "../../../main/ts/chat/sealing/devices";
 import { shareOf } from "../../../main/ts/chat/sealing/Epoch";
@@ -207,4 +207,31 @@ test("a report proves one private message, with a key that opens no other", () =
       post!.bytes.slice(0, at) + (post!.bytes[at] === "0" ? "1" : "0") + post!.bytes.slice(at + 1);
     assert.equal(shown({ bytes }), undefined);
   }
+});
+
+test("only a reader's earlier invitation, of someone not known to have gone, earns a late key", () => {
+  const [creation, ...invitations] = TOLD.invitations;
+  const invitation = invitations.find(
+    (each) => parse(fromBase64(each)).user === parse(fromBase64(creation!)).user,
+  )!;
+  const { user: host, declaredTime: time, body } = parse(fromBase64(invitation));
+  const guest = new Reader(body).varint();
+  const proof = { invitations: [invitation], signers: TOLD.signers };
+  const overlooked = (change: Partial<Writing>, room = ROOM, given = proof) =>
+    new Auditor(base64(vectors.venue)).overlookedBy(
+      { epoch: "", time: time + 1, users: [host], gone: [], ...change },
+      given,
+      room,
+    );
+
+  assert.deepEqual(overlooked({}), [guest]);
+  for (const change of [
+    { time: time - 1 },
+    { users: [999] },
+    { gone: [guest] },
+    { users: [host, guest] },
+  ])
+    assert.deepEqual(overlooked(change), []);
+  assert.throws(() => overlooked({}, `!${"0".repeat(40)}:harbor`), BadDraft);
+  assert.throws(() => overlooked({}, ROOM, { ...proof, signers: [] }), BadDraft);
 });

@@ -1,5 +1,6 @@
 package harbor.matrix;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -178,7 +179,10 @@ class GuestsTest {
     assertThat(ben.get(Client.HARBOR + "/announcements").path("room_id").asText()).isEqualTo(real);
     assertThat(ben.get("/publicRooms").findValuesAsText("chat.harbor.official"))
         .containsExactly("true", "true", "false");
-    assertThat(ana.get(SYNC).findValuesAsText("chat.harbor.official")).containsOnly("false");
+    ObjectNode anasRooms = (ObjectNode) ana.get(SYNC).at("/rooms/join");
+    assertThat(anasRooms.remove(real).findValuesAsText("chat.harbor.official"))
+        .containsOnly("true");
+    assertThat(anasRooms.findValuesAsText("chat.harbor.official")).containsOnly("false");
     assertThat(organiser.get(SYNC).findValuesAsText("chat.harbor.official")).containsOnly("true");
   }
 

@@ -17,10 +17,21 @@ export interface Told extends Proof {
   enrolments: string[];
   invited: string[];
   revoked: string[];
+  /** All who have ever left or been removed. */
+  gone?: string[];
 
   obstacle?: string;
   epochs: string[][];
-  grants: { source: string; follows: string; enrolments: string[] }[];
+  grants: ({ source: string; follows: string; enrolments: string[] } & Proof)[];
+}
+
+/** What this browser knew when it first wrote under an epoch. No later host has a say in it. */
+export interface Writing {
+  epoch: string;
+  /** Of the epoch's last share, in the room's order. */
+  time: number;
+  users: number[];
+  gone: number[];
 }
 
 /** Checks the signatures in what a host tells of a sealed room, so that it can slip nobody in. */
@@ -71,6 +82,21 @@ export class Auditor {
     );
     expect(/^[0-9a-f]{40}$/.test(told.digest), "digest");
     return { digest: told.digest, invited, devices };
+  }
+
+  /** Those who were invited before an epoch, by someone who was to have it, and yet were left out. */
+  overlookedBy({ time, users, gone }: Writing, proof: Proof, room: string): number[] {
+    const signers = proof.signers.map(this.genuine);
+    const found: number[] = [];
+    for (const text of proof.invitations) {
+      const event = this.signedByOneOf(signers, text);
+      expect(event?.kind === "invite" && hexOf(room).startsWith(event.roomPrefix), "invitation");
+      const guest = new Reader(event.body).varint();
+      const isByReader = users.includes(event.user) || found.includes(event.user);
+      if (isByReader && event.declaredTime <= time && ![...users, ...gone].includes(guest))
+        found.push(guest);
+    }
+    return found;
   }
 
   signedByOneOf(devices: Enrolled[], text: string): Parsed | undefined {

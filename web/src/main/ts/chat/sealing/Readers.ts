@@ -5,12 +5,13 @@ import { isFinal, pauseAfter, roomPath } from "../model/requests";
 import type { Session } from "../model/Session";
 import type { Shelf } from "../model/Shelf";
 import { hashOf } from "../roaming/drafts";
-import { userOf } from "../roaming/intents";
-import type { Told } from "./Auditor";
+import { numberOf, userOf } from "../roaming/intents";
+import type { Told, Writing } from "./Auditor";
 import { readEnrolment } from "./devices";
 import type { Witness } from "./Sealer";
 
 const TRIES_MAX = 8;
+const WRITINGS_MAX = 32;
 
 export interface ReadingDevice {
   user: string;
@@ -32,6 +33,7 @@ interface Known {
   /** For each user who was seen to go, the id and the order key of that event. */
   departures: Record<string, [id: string, order: string]>;
   revoked: string[];
+  writings?: Writing[];
 }
 
 const NOTHING: Known = { devices: [], seen: {}, news: [], departures: {}, revoked: [] };
@@ -104,6 +106,17 @@ export class Readers implements Witness {
     }
     const revoked = [...new Set([...before.revoked, ...told.revoked])];
     this.change({ digest: told.digest, devices, seen, news, revoked });
+  }
+
+  noteWriting(writing: Writing) {
+    if (this.writingUnder(writing.epoch)) return;
+    const { writings = [], departures } = this.known.peek();
+    const gone = [...writing.gone, ...Object.keys(departures).map(numberOf)];
+    this.change({ writings: [...writings, { ...writing, gone }].slice(-WRITINGS_MAX) });
+  }
+
+  writingUnder(epoch: string): Writing | undefined {
+    return this.known.peek().writings?.find((each) => each.epoch === epoch);
   }
 
   dismissNews() {

@@ -4,11 +4,11 @@ import { type RoomEvent, SEALED } from "../model/events";
 import { type Deed, requestOf } from "../model/Outbox";
 import { BEHIND, type Request, roomPath, SEEN } from "../model/requests";
 import { expect, hashOf, idOfSigned, parse, type Parsed } from "../roaming/drafts";
-import { hexOf, type Intent, intentsOf, userOf } from "../roaming/intents";
+import { hexOf, type Intent, intentsOf, numberOf, userOf } from "../roaming/intents";
 import { type Ask, asking } from "../roaming/places";
 import type { Signer } from "../roaming/Signer";
 import { derive, type DeviceKey, fromBase64, toBase64 } from "../roaming/signing";
-import type { Told } from "./Auditor";
+import type { Told, Writing } from "./Auditor";
 import { bodyOf } from "./bodies";
 import { isSameDevice } from "./devices";
 import { type Audience, Epoch, readShare, SECRET_BYTES, shareOf } from "./Epoch";
@@ -23,7 +23,11 @@ export interface Witness {
   exclusions(): object;
   showsAsGone(user: string): boolean;
   take(told: Told): void;
+  noteWriting(writing: Writing): void;
+  writingUnder(epoch: string): Writing | undefined;
 }
+
+type Shared = [epoch: Epoch, lastShare: string, time: number];
 
 interface Current {
   epoch: Epoch;
@@ -93,17 +97,23 @@ export class Sealer {
 
   /** Gives an epoch's secret to those who were invited when it was made, and have joined since. */
   async grant(send: Request, room: string, grants: Told["grants"]) {
-    for (const { source, follows, enrolments } of grants) {
+    for (const { source, follows, enrolments, ...proof } of grants) {
       const epoch = this.keys.openAny(room, [source]);
       if (!epoch) continue;
       // The secret opens only under the header that it was sealed with.
       const { invited } = readShare(parse(fromBase64(source)).body)!;
-      const devices = enrolments.map(this.keys.auditor.genuine);
-      expect(
-        devices.every(({ user }) => invited.includes(user)),
-        "members",
-      );
-      await this.publish(send, room, epoch.grantTo(devices), follows);
+      const writing = this.witnessOf(room).writingUnder(epoch.id);
+      const owed = [
+        ...invited,
+        ...(writing ? this.keys.auditor.overlookedBy(writing, proof, room) : []),
+      ];
+      const devices = enrolments
+        .map(this.keys.auditor.genuine)
+        .filter(({ user }) => owed.includes(user));
+      // An honest host cannot know whom this browser will take for overlooked.
+      expect(devices.length === enrolments.length || proof.invitations.length > 0, "members");
+      if (devices.length > 0 || enrolments.length === 0)
+        await this.publish(send, room, epoch.grantTo(devices), follows);
     }
   }
 
@@ -125,26 +135,36 @@ export class Sealer {
     if (users.some((user) => witness.showsAsGone(userOf(user))))
       throw new Refusal(409, BEHIND, "This node counts someone as a member who has gone.");
     witness.take(told);
-    const [epoch, share] =
+    const [epoch, share, time] =
       this.adopt(room, audience, told) ?? (await this.make(send, room, audience));
+    witness.noteWriting({
+      epoch: epoch.id,
+      time,
+      users: [...new Set(users)],
+      gone: (told.gone ?? []).map(numberOf),
+    });
     this.current.set(room, { epoch, share, exclusions });
     return { epoch, share, exclusions };
   }
 
   /** An epoch whose shares a member has signed, and which give it to just this audience. */
-  private adopt(room: string, audience: Audience, told: Told): [Epoch, string] | undefined {
+  private adopt(room: string, audience: Audience, told: Told): Shared | undefined {
     for (const parts of told.epochs) {
       const events = parts.map((each) => this.keys.auditor.signedByOneOf(audience.devices, each));
       const epoch = this.keys.openAny(room, parts);
       const bodies = events.map((each) => each && toBase64(each.body));
       if (epoch && `${epoch.sharesFor(audience).map(toBase64)}` === `${bodies}`)
-        return [epoch, `$${idOfSigned(fromBase64(parts[parts.length - 1]!))}`];
+        return [
+          epoch,
+          `$${idOfSigned(fromBase64(parts[parts.length - 1]!))}`,
+          events[events.length - 1]!.declaredTime,
+        ];
     }
     return undefined;
   }
 
   /** The secret depends on all who are to have it, so a repeat after a failure makes no second. */
-  private async make(send: Request, room: string, audience: Audience): Promise<[Epoch, string]> {
+  private async make(send: Request, room: string, audience: Audience): Promise<Shared> {
     const keys = audience.devices.map(({ publicKey }) => toBase64(publicKey));
     // One whose share was given up must not come back later, when it would be granted to more.
     const givenUp = (await this.signer.log.events()).filter((each) => each.isGivenUp).length;
@@ -153,9 +173,10 @@ export class Sealer {
     );
     const secret = derive(fromBase64(this.device.seed), "epoch", whom).subarray(0, SECRET_BYTES);
     const epoch = new Epoch(room, secret);
-    let last = creationOf(room);
-    for (const body of epoch.sharesFor(audience)) last = await this.publish(send, room, body, last);
-    return [epoch, last];
+    let last = { eventId: creationOf(room), time: 0 };
+    for (const body of epoch.sharesFor(audience))
+      last = await this.publish(send, room, body, last.eventId);
+    return [epoch, last.eventId, last.time];
   }
 
   /** Signs a share once, unless a host has drafted it so that it had to be given up. */
@@ -166,7 +187,7 @@ export class Sealer {
       const earlier = await this.signer.log.outcomeOf(name);
       if (typeof earlier === "object" && earlier.isGivenUp) continue;
       const [ask, intent] = blank(send, { room, name, deed, share }, () => body);
-      return (await this.signer.writeOnce(send, ask, intent, name, { notBefore: 0 })).eventId;
+      return this.signer.writeOnce(send, ask, intent, name, { notBefore: 0 });
     }
   }
 }

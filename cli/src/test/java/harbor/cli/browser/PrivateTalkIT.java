@@ -153,6 +153,29 @@ class PrivateTalkIT extends BrowserTest {
   }
 
   @Test
+  void aBrowserGrantsTheKeyToAnInviteeOfWhomItsGatewayHadNotHeard() throws Exception {
+    Host ben = start(SmallVenue.BEN);
+    Host cy = start(SmallVenue.CY);
+    Chat ana = arrive(east, "u3");
+    String room = createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor")));
+    accept(ana, "Crew");
+    ana.send("Before Cy");
+    ben.awaitText(room, "Before Cy");
+    west.toBrowsers().cut();
+    east.leaveHall();
+    ben.call("POST", "rooms/" + RunningNode.id(room) + "/invite", Map.of("user_id", "@u5:harbor"));
+    cy.node().join(room);
+    ana.send("Unaware walrus");
+    assertThat(ana.row("Unaware walrus")).hasAttribute("data-delivery", "only_on_this_device");
+    ana.page().reload();
+
+    east.enterHall();
+
+    cy.awaitText(room, "Unaware walrus");
+    cy.awaitText(room, "🔒 This message was " + NO_KEY + ".");
+  }
+
+  @Test
   void someoneSeenRemovedGetsNoKeyAtAGatewayThatHasNotHeardOfIt() throws Exception {
     Host ben = start(SmallVenue.BEN);
     Host cy = start(SmallVenue.CY);

@@ -94,7 +94,7 @@ final class KeyGranter implements Listener {
     for (Member member : room.members()) {
       Device device = Devices.of(now, member.user());
       if (device == null) continue;
-      for (Grants.Due due : grants.dueFrom(device, room)) {
+      for (Grants.Due due : grants.dueFrom(device.id(), room)) {
         Action grant = grants.actionFor(device, due);
         if (grant != null) now.submit(new Request(device, id, grant, null), retrying(id));
       }

@@ -63,7 +63,8 @@ final class SealingApi {
               isKnown
                   ? Json.object().put("unchanged", true)
                   : describe(audience, device, room, replica.history());
-          return json.set("grants", grants(sealing.grants.dueFrom(device, room)));
+          return json.set(
+              "grants", grants(sealing.grants.dueFrom(device, room), replica.history()));
         },
         json -> json);
   }
@@ -94,7 +95,10 @@ final class SealingApi {
     addAll(audience.devices(), json.putArray("enrolments"));
     Set<UserId> users = new HashSet<>(audience.invited());
     for (Enrolment each : audience.devices()) users.add(each.author());
-    addProof(new Invitations(room, history).proofOf(users), List.of(), history, json);
+    Invitations invitations = new Invitations(room, history);
+    addProof(invitations.proofOf(users), List.of(), history, json);
+    ArrayNode gone = json.putArray("gone");
+    for (UserId user : invitations.everGone()) gone.add(Ids.user(user));
     ArrayNode invited = json.putArray("invited");
     for (UserId user : audience.invited()) invited.add(Ids.user(user));
     ArrayNode revoked = json.putArray("revoked");
@@ -114,12 +118,13 @@ final class SealingApi {
     return json;
   }
 
-  private static ArrayNode grants(List<Grants.Due> all) {
+  private static ArrayNode grants(List<Grants.Due> all, History history) {
     ArrayNode grants = Json.array();
     for (Grants.Due due : all) {
       ObjectNode grant = grants.addObject().put("follows", Ids.event(due.follows()));
       grant.put("source", Secrets.text(due.source().event().bytes()));
       addAll(due.devices(), grant.putArray("enrolments"));
+      addProof(due.invitations(), List.of(), history, grant);
     }
     return grants;
   }

@@ -48,8 +48,10 @@ public final class Grants {
    * @param source the share from which the granter has the secret
    * @param follows the share that the grant is to name, and so to retain
    * @param devices none if the grant is only to retain an overdrawn badge's share
+   * @param invitations of those whom the epoch overlooked, for a browser to check
    */
-  public record Due(Placed source, EventId follows, List<Enrolment> devices) {}
+  public record Due(
+      Placed source, EventId follows, List<Enrolment> devices, List<Placed> invitations) {}
 
   /**
    * Holds for as long as the room's state and its shares stay as they are.
@@ -78,20 +80,11 @@ public final class Grants {
     surveys.remove(room);
   }
 
-  /** What a browser should grant now. */
-  public List<Due> dueFrom(DeviceId browser, Room room) {
-    return dueFrom(browser, room, false);
-  }
-
   /**
-   * What a device on this node should grant now. That includes the members whom its own posts
-   * missed because the node was behind, which a browser could not check.
+   * What a device should grant now. That includes the members whom its own posts missed, because
+   * its node was behind.
    */
-  public List<Due> dueFrom(Device granter, Room room) {
-    return dueFrom(granter.id(), room, true);
-  }
-
-  private List<Due> dueFrom(DeviceId granter, Room room, boolean withOverlooked) {
+  public List<Due> dueFrom(DeviceId granter, Room room) {
     if (room.membership(granter.user()) != Membership.JOINED) return List.of();
     if (!history.couldPost(room.id(), granter)) return List.of();
     Survey survey = surveyOf(room);
@@ -113,7 +106,8 @@ public final class Grants {
         followed.add(part.placed().id());
         if (!part.share().lists(granter)) continue;
         Set<UserId> users = new HashSet<>(part.share().header().invited());
-        if (withOverlooked) users.addAll(holder.overlooked(survey.invitations()));
+        Map<UserId, Placed> overlooked = holder.overlooked(survey.invitations());
+        users.addAll(overlooked.keySet());
         Set<DeviceId> owed = owed(users, parts, survey, holder::reliesOn);
         List<Enrolment> devices =
             audience.devices().stream()
@@ -121,7 +115,9 @@ public final class Grants {
                 .limit(KeyShare.WRAPS_MAX)
                 .collect(Collectors.toList());
         if (!devices.isEmpty() || holder.mustRetain())
-          due.add(new Due(part.placed(), last.placed().id(), devices));
+          due.add(
+              new Due(
+                  part.placed(), last.placed().id(), devices, List.copyOf(overlooked.values())));
       }
     }
     if (due.isEmpty() && !history.hasOverdrafts()) survey.settled().add(granter);
@@ -200,12 +196,12 @@ public final class Grants {
     }
 
     /** Only a writer has checked that these shares are the epoch's own. */
-    Set<UserId> overlooked(Invitations invitations) {
+    Map<UserId, Placed> overlooked(Invitations invitations) {
       Set<UserId> known = new HashSet<>(parts.get(0).share().header().invited());
       for (Shares.Found part : parts)
         for (KeyShare.Wrap wrap : part.share().wraps()) known.add(wrap.device().user());
-      Set<UserId> overlooked = invitations.overlookedAt(last.key(), known);
-      return overlooked.isEmpty() || hasWritten() ? overlooked : Set.of();
+      Map<UserId, Placed> overlooked = invitations.overlookedAt(last.key(), known);
+      return overlooked.isEmpty() || hasWritten() ? overlooked : Map.of();
     }
 
     /** Or a member could make others' talk unreadable to latecomers, by overdrawing her badge. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Whom a room's accepted invitations lead to, from its creator. Nobody else is given keys. */
 public final class Invitations {
@@ -97,8 +98,10 @@ public final class Invitations {
    * backdated, so it counts only from someone who was to have that epoch anyway.
    *
    * @param known the users that the epoch was made for
+   * @return each with that invitation, an inviter before her guests
    */
-  Set<UserId> overlookedAt(OrderKey made, Set<UserId> known) {
+  Map<UserId, Placed> overlookedAt(OrderKey made, Set<UserId> known) {
+    Map<UserId, Placed> overlooked = new LinkedHashMap<>();
     Set<UserId> found = new HashSet<>(known);
     UserId creator = creation.roomEvent().sender();
     if (!everGone.contains(creator)) found.add(creator);
@@ -106,12 +109,18 @@ public final class Invitations {
     for (int i = 0; i < open.size(); i++) {
       for (Placed each : bySender.getOrDefault(open.get(i), List.of())) {
         UserId guest = requireNonNull(each.subject());
-        if (each.key().compareTo(made) < 0 && !everGone.contains(guest) && found.add(guest))
+        if (each.key().compareTo(made) < 0 && !everGone.contains(guest) && found.add(guest)) {
           open.add(guest);
+          overlooked.put(guest, each);
+        }
       }
     }
-    found.removeAll(known);
-    return found;
+    return overlooked;
+  }
+
+  /** Whoever has ever left or been removed, whatever the verdict. */
+  public Set<UserId> everGone() {
+    return new TreeSet<>(everGone);
   }
 
   /**

@@ -131,7 +131,7 @@ final class Hall {
   /** Returns how many it signed. */
   int grant(Device granter) throws Refused {
     Grants grants = Sealing.of(history).grants;
-    List<Grants.Due> due = grants.dueFrom(granter, room());
+    List<Grants.Due> due = grants.dueFrom(granter.id(), room());
     for (Grants.Due each : due) sign(granter, requireNonNull(grants.actionFor(granter, each)));
     return due.size();
   }

@@ -377,7 +377,7 @@ class SealingTest {
     hall.history = new History(ana.venue(), counted, Notary.PLAIN, new History.Observer() {});
 
     assertThat(hall.read(ben, post)).isEqualTo("first");
-    assertThat(Sealing.of(hall.history).grants.dueFrom(ben, hall.room()))
+    assertThat(Sealing.of(hall.history).grants.dueFrom(ben.id(), hall.room()))
         .hasSizeBetween(1, Grants.FAVOURS_MAX);
 
     assertThat(calls[0]).isLessThan(2 * flood);
