@@ -84,6 +84,17 @@ public class MessageNoticesTest {
   }
 
   @Test
+  public void tellsOfAnnouncementsThatSheOnlyFollows() {
+    room = ben.createRoom("News");
+    ben.set(room, "announcements", "true");
+    phone.await(() -> ana.must("GET", "joined_rooms", "").toString().contains(room));
+
+    receive(ben.say(room, "Keynote moved"));
+
+    assertThat(told()).containsExactly("mentions: Ben in News | Keynote moved");
+  }
+
+  @Test
   public void tellsOfADirectMessageWithItsDecryptedText() {
     room =
         ben.must("POST", "createRoom", "{\"is_direct\":true,\"invite\":[\"@u7:harbor\"]}")

@@ -1,9 +1,9 @@
 package harbor.matrix;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harbor.matrix.feed.Syncs;
 import harbor.room.identity.Role;
 import java.util.ArrayList;

@@ -7,11 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harbor.room.event.Cut;
 import harbor.room.event.Event;
 import harbor.room.identity.UserId;
-import harbor.room.window.PageQuery;
-import harbor.room.wire.WireReader;
-import harbor.room.wire.WireWriter;
+import harbor.sync.frame.Finding;
+import harbor.sync.frame.Question;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -175,14 +173,12 @@ class SealedRoomsTest {
         .put("/profile/@u2:harbor/displayname", "{'displayname': 'Zoë'}");
     assertThat(people(ana, "zoe")).isEmpty();
 
-    WireWriter asked = new WireWriter();
-    phone.node().ask(replica -> replica.backfill().wanted()).join().get(0).write(asked);
-    PageQuery query = PageQuery.read(new WireReader(asked.toBytes()));
-    phone.receive(
-        gateway
-            .node()
-            .ask(replica -> Objects.requireNonNull(replica.backfill().page(query)).events())
-            .join());
+    Question.Search search = phone.node().ask(replica -> replica.searches().wanted()).join().get(0);
+    List<Finding> found = gateway.node().ask(replica -> replica.searches().find(search)).join();
+    List<Event> named =
+        gateway.node().ask(replica -> replica.history().introductionOf(new UserId(2))).join();
+    named.removeIf(each -> !found.get(0).hints().contains(each.id().hint()));
+    phone.receive(named);
 
     assertThat(people(ana, "zoe")).containsExactly("@u2:harbor");
   }

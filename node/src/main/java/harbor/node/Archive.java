@@ -15,6 +15,7 @@ import harbor.room.event.RoomEvent;
 import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.Role;
+import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.sync.lane.Arrival;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ final class Archive implements History.Observer {
   final TimeCreditor timeCreditor;
   final LinkGaps linkGaps;
   final Backfill backfill;
+  final Searches searches;
   final Followers followers = new Followers(this);
   final boolean isHost;
   final boolean isHome;
@@ -72,6 +74,7 @@ final class Archive implements History.Observer {
     this.notary = notary;
     this.history = new History(venue, store.events(), notary, this);
     this.windowNotes = new WindowNotes(store);
+    this.searches = new Searches(this, clock);
     this.backfill = new Backfill(this, windowNotes, clock);
     windowNotes.restore(history);
   }
@@ -95,6 +98,10 @@ final class Archive implements History.Observer {
     return stored.delivery() == Delivery.ONLY_ON_THIS_DEVICE && leftWhileFull.contains(stored.id())
         ? new OwnEvent(stored.id(), stored.transaction(), deliveryOnceLeft)
         : stored;
+  }
+
+  UserId owner() {
+    return self.user();
   }
 
   Group group() {

@@ -1,10 +1,7 @@
 package harbor.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import harbor.room.Action;
 import harbor.room.Refused;
-import harbor.room.event.Event;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.EventStore;
@@ -24,16 +21,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Moves each room's window as sync fetches pages, and tells sync what users are waiting for. */
 public final class Backfill implements Paging, Duty {
   /** A shorter gap is filled in order. */
   private static final int SKIPPED_MIN = 20;
-
-  /** About what a look at every name of a large venue costs. */
-  private static final int SEARCH_READS = 200;
 
   /** As many as the app asks for at a time. */
   private static final int SCROLL_MESSAGES = 50;
@@ -56,7 +49,6 @@ public final class Backfill implements Paging, Duty {
   private final Clock clock;
   private final WindowNotes notes;
   private final BlindCuts blindCuts;
-  private Function<String, List<UserId>> directory = term -> List.of();
 
   /** What sync has reported since the last commit. */
   private final List<Runnable> reports = new ArrayList<>();
@@ -85,24 +77,6 @@ public final class Backfill implements Paging, Duty {
   /** A user has the room on the screen. */
   public void shown(EventId room) {
     if (archive.history().placed(room) != null) openAt.put(room, clock.steadyMillis());
-  }
-
-  /**
-   * Sets how this node finds the few people that it names to another which is looking for someone.
-   */
-  public void findPeopleBy(Function<String, List<UserId>> directory) {
-    this.directory = directory;
-  }
-
-  /**
-   * A user is looking for someone. A phone in a large venue holds only the people whom it has met.
-   */
-  public void seeks(String name) {
-    if (archive.isHost
-        || name.isBlank()
-        || name.getBytes(UTF_8).length > PageQuery.Named.TERM_BYTES_MAX) return;
-    wantedAt.keySet().removeIf(each -> each instanceof PageQuery.Named);
-    want(new PageQuery.Named(name));
   }
 
   /** A user has come to the room's gap, and waits for the next page of it. */
@@ -143,7 +117,7 @@ public final class Backfill implements Paging, Duty {
 
   private boolean isOfUse(PageQuery query) {
     if (query instanceof PageQuery.Newest) return !hasGap(query.room());
-    if (query instanceof PageQuery.Named) return true;
+
     return query instanceof PageQuery.LastOf
         ? hasGap(query.room())
         : query.equals(next(query.room(), SCROLL_MESSAGES));
@@ -161,12 +135,6 @@ public final class Backfill implements Paging, Duty {
 
   @Override
   public @Nullable Page page(PageQuery query) {
-    if (query instanceof PageQuery.Named named) {
-      List<Event> events = archive.history().introductionsOf(directory.apply(named.term()));
-      // Only a host can tell that there is nobody of that name.
-      if (events.isEmpty() && !archive.isHost) return null;
-      return new Page(events, PageEnd.at(new OrderKey(0, EventId.VENUE)), SEARCH_READS);
-    }
     return archive.history().page(query);
   }
 

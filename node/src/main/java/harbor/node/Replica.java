@@ -88,14 +88,7 @@ public final class Replica {
     this.clock = clock;
     archive = new Archive(device, store, marks, notary, clock);
     MissingTexts missingTexts = new MissingTexts(archive, clock, hints -> sync().askFor(hints));
-    Holdings holdings =
-        new StoredHoldings(
-            store.events(),
-            archive::history,
-            archive.linkGaps,
-            archive.backfill,
-            archive.followers,
-            missingTexts);
+    Holdings holdings = new StoredHoldings(archive, missingTexts);
     sync = new Sync(device, holdings, notary, random, clock.steadyMillis());
     sync.setPower(usualPower(device));
     sync.share(archive.venueClock);
@@ -501,6 +494,10 @@ public final class Replica {
   /** For reading only. Do not keep it: it is replaced after a failed write. */
   public History history() {
     return archive.history();
+  }
+
+  public Searches searches() {
+    return archive.searches;
   }
 
   public Followers followers() {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ public final class Directory {
    */
   public record Match(Room room, long rank) {}
 
+  static final List<String> LISTED_SETTINGS =
+      List.of(Setting.NAME, Setting.ARCHIVED, Setting.TOPIC);
+
+  private static final Pattern ID = Pattern.compile("!?[0-9a-f]{40}(:harbor)?");
   private static final long ONLY_IN_TOPIC = Event.CLOCK_MAX + 1;
   private static final long BY_ATTENDEE = 2 * ONLY_IN_TOPIC;
 
@@ -89,19 +94,23 @@ public final class Directory {
   }
 
   /**
-   * The rooms whose name or topic has each word of a term, whatever its case and accents.
-   * Organisers' come first, then those that have the words in their name, and then the oldest.
+   * The rooms whose name or topic has each word of a term, whatever its case and accents, or whose
+   * id it is. Organisers' come first, then those that have the words in their name, and then the
+   * oldest.
    */
   public List<Match> find(String term) {
     List<String> words = Folding.words(term);
     List<Match> matches = new ArrayList<>();
+    String id = words.size() == 1 && ID.matcher(words.get(0)).matches() ? words.get(0) : null;
     for (Candidate each : candidates().values()) {
       Room room = listed(each.creation);
       if (room == null) continue;
       String name = each.name.of(room.shownSetting(Setting.NAME));
-      boolean isInName = words.stream().allMatch(name::contains);
+      boolean isInName =
+          words.stream().allMatch(name::contains)
+              || (id != null && id.contains(room.id().toString()));
       String topic = isInName ? "" : each.topic.of(room.shownSetting(Setting.TOPIC));
-      if (words.stream().allMatch(word -> name.contains(word) || topic.contains(word)))
+      if (isInName || words.stream().allMatch(word -> name.contains(word) || topic.contains(word)))
         matches.add(new Match(room, rankOf(each.creation) + (isInName ? 0 : ONLY_IN_TOPIC)));
     }
     matches.sort(Comparator.comparingLong(Match::rank).thenComparing(each -> each.room().id()));

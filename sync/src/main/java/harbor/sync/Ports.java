@@ -171,9 +171,27 @@ final class Ports implements Attachments {
   }
 
   @Override
-  public boolean hasNeighbours() {
-    Predicate<Port> hasAny = port -> port.hasPeers() || Census.countOn(port.stations.values()) > 0;
-    return any(Link.Medium.BLUETOOTH, hasAny) || any(Link.Medium.WIFI, hasAny);
+  public Demand wantedOnRadios() {
+    Demand wanted = new Demand();
+    for (Port port : all()) {
+      if (port.hasConnections()) wanted.add(port.mesh.wantedByPeers());
+      if (!isHub(port)) continue;
+      // Those who only listen to a hub subscribe nowhere.
+      Port connections = connectionsOn(port.link.medium());
+      boolean isSelective =
+          port.link.medium() == Link.Medium.BLUETOOTH
+              && connections != null
+              && connections.mesh.plan().isSelective();
+      if (connections != null && isSelective)
+        connections.mesh.plan().rooms().forEach(room -> wanted.add(room, 1));
+      else if (Census.countOn(port.stations.values()) > 0) wanted.setAll(true);
+    }
+    return wanted;
+  }
+
+  @Override
+  public boolean isSparedHeavyTalk() {
+    return any(Link.Medium.INTERNET, port -> port.mesh.isSparedHeavyTalk());
   }
 
   @Override

@@ -278,6 +278,7 @@ public final class Sync {
   public void placed(Placed placed) {
     custodian.placed(placed.id());
     receipts.placed(placed);
+    pull.placed(placed);
   }
 
   /** The event could not be checked, for want of its device's enrolment. */

@@ -230,7 +230,7 @@ class HostileItemsTest {
         yield query(
             to(),
             new Question.Compare(
-                random.nextInt(4) == 0 ? HeldRooms.DIRECTORY : HeldRooms.VENUE,
+                random.nextInt(4) == 0 ? HeldRooms.PEOPLE : HeldRooms.VENUE,
                 bits == 0 ? Range.ALL : new Range(0, (1 << 15) >> bits),
                 counts[random.nextInt(3)],
                 hints(1 + random.nextInt(Question.Compare.SUMS_MAX)),

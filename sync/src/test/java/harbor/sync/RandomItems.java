@@ -126,7 +126,14 @@ public final class RandomItems {
     return switch (random.nextInt(7)) {
       case 0 -> new Question.PageOf(PageQuery.newest(event().id(), count()));
       case 1 -> new Question.Mine(Samples.BEN.id(), hint());
-      case 2 -> new Question.Keys(event().id(), hint());
+      case 2 ->
+          random.nextBoolean()
+              ? new Question.Introduction(topic, hints)
+              : new Question.Search(
+                  Question.Search.Subject.values()[random.nextInt(2)],
+                  "é".repeat(random.nextInt(33)),
+                  count(),
+                  hint());
       case 3 -> new Question.Surplus(topic, hints);
       default ->
           new Question.Compare(

@@ -136,11 +136,6 @@ public final class Shelf implements Holdings {
   }
 
   @Override
-  public List<Enrolment> keysOfMembers(EventId room) {
-    return List.of();
-  }
-
-  @Override
   public List<Event> settingsOf(EventId room) {
     return List.of();
   }

@@ -49,8 +49,10 @@ export function People({ session }: { session: Session }) {
 }
 
 function remarkOn(found: ReturnType<typeof usePeople>): string {
-  if (!found) return "Searching…";
+  if (!found || found.searching) return "Searching…";
   if (found.failure) return reasonOf(found.failure);
   if (found.limited) return "There are more. Type more of the name.";
+  if (found.incomplete)
+    return "No gateway is in reach, so only those whom phones nearby know of are found.";
   return found.people.length > 0 ? "" : "Nobody of that name is known to have signed in.";
 }

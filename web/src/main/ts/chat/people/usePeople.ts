@@ -13,12 +13,18 @@ export type Person = Pick<Member, "user" | "name" | "staff">;
 interface Answer {
   results: { user_id: string; display_name: string; "chat.harbor.staff"?: boolean }[];
   limited: boolean;
+  "chat.harbor.searching"?: boolean;
+  "chat.harbor.incomplete"?: boolean;
 }
 
 interface Found {
   term: string;
   people: Person[];
   limited?: boolean;
+  /** The phone is asking other nodes, and more may come. */
+  searching?: boolean;
+  /** No server has answered, so only those nearby were found. */
+  incomplete?: boolean;
   failure?: unknown;
 }
 
@@ -28,8 +34,8 @@ export function usePeople(session: Session, term: string): Found | undefined {
   useEffect(() => {
     if (!term.trim()) return undefined;
     let isWanted = true;
-    const search = async (again: boolean): Promise<Found> => {
-      const body = { search_term: term, limit: FOUND_MAX, again };
+    const search = async (): Promise<Found> => {
+      const body = { search_term: term, limit: FOUND_MAX };
       const answer = await session.request<Answer>("POST", `${HARBOR}/user_directory/search`, body);
       const people = answer.results
         .filter(({ user_id }) => user_id !== session.user)
@@ -38,15 +44,22 @@ export function usePeople(session: Session, term: string): Found | undefined {
           name: each.display_name,
           staff: each["chat.harbor.staff"],
         }));
-      return { term, people, limited: answer.limited };
+      return {
+        term,
+        people,
+        limited: answer.limited,
+        searching: answer["chat.harbor.searching"],
+        incomplete: answer["chat.harbor.incomplete"],
+      };
     };
-    const show = async (again: boolean) => {
-      const result = await search(again).catch((failure) => ({ term, people: [], failure }));
+    const show = async () => {
+      const result: Found = await search().catch((failure) => ({ term, people: [], failure }));
       if (!isWanted) return;
       setFound(result);
-      if (!session.hosted.value) timer = setTimeout(() => show(true), AGAIN_MILLIS);
+      if (result.searching || result.incomplete || result.failure)
+        timer = setTimeout(show, AGAIN_MILLIS);
     };
-    let timer = setTimeout(() => show(false), TYPING_MILLIS);
+    let timer = setTimeout(show, TYPING_MILLIS);
     return () => {
       isWanted = false;
       clearTimeout(timer);

@@ -21,7 +21,7 @@ const SUGGESTED_MAX = 3;
 export function Directory({ session }: { session: Session }) {
   const term = useSignal("");
   const creating = useSignal(false);
-  const { listings, showMore, hasFailed } = useListings(session, term.value);
+  const { listings, showMore, hasFailed, searching, incomplete } = useListings(session, term.value);
   return (
     <section class="pane">
       <Bar>
@@ -39,11 +39,22 @@ export function Directory({ session }: { session: Session }) {
               {listings?.length ? "This is the list from before." : "The rooms show once it can."}
             </p>
           )}
+          {incomplete && (
+            <p class="footnote" role="status">
+              No gateway is in reach. These are the rooms that phones nearby know of.
+            </p>
+          )}
           <ul class="rows">
             {listings?.map((listing) => (
               <Row key={listing.room_id} session={session} listing={listing} />
             ))}
           </ul>
+
+          {searching && (
+            <p class="footnote" role="status">
+              Looking for rooms…
+            </p>
+          )}
           {showMore && (
             <p class="footnote">
               <button type="button" class="pill" onClick={showMore}>
@@ -51,9 +62,9 @@ export function Directory({ session }: { session: Session }) {
               </button>
             </p>
           )}
-          {listings?.length === 0 && !hasFailed && !showMore && (
+          {listings?.length === 0 && !hasFailed && !showMore && !searching && (
             <Blank icon="compass" title="No rooms found">
-              <p>A room is listed once word of it has reached this device.</p>
+              <p>Try other words of its name or topic, or make the room yourself.</p>
             </Blank>
           )}
         </div>

@@ -18,10 +18,18 @@ export interface Listing {
 interface Page {
   chunk: Listing[];
   next_batch?: string;
+  /** A phone is asking other nodes. */
+  "chat.harbor.searching"?: boolean;
+  /** No server has answered it. */
+  "chat.harbor.incomplete"?: boolean;
 }
 
 /** No sync tells of a room that the user is not in, and they keep coming during a catch-up. */
 const REFRESH_MILLIS = 5_000;
+const SEARCHING_MILLIS = 400;
+const TYPING_MILLIS = 150;
+/** A phone fetches each room that it lists, perhaps over Bluetooth. */
+const PHONES_PAGE = 30;
 /** Of the list that is kept for when there is no host. */
 const KEPT_MAX = 300;
 
@@ -34,8 +42,12 @@ export function useListings(session: Session, term: string, isEnough = (_: Listi
   useEffect(() => {
     let wanted = true;
     void (async () => {
-      for (; wanted; await pause(pages * REFRESH_MILLIS)) {
-        const all = await read(session, term.trim(), pages).catch(() => undefined);
+      if (term) await pause(TYPING_MILLIS);
+      let all: Page | undefined;
+      const restMillis = () =>
+        all?.["chat.harbor.searching"] ? SEARCHING_MILLIS : pages * REFRESH_MILLIS;
+      for (; wanted; await pause(restMillis())) {
+        all = await read(session, term.trim(), pages).catch(() => undefined);
         if (!wanted) return;
         setHasFailed(!all);
         if (!all) continue;
@@ -53,20 +65,26 @@ export function useListings(session: Session, term: string, isEnough = (_: Listi
     return { listings, hasFailed: true };
   }
   const showMore = found?.next_batch ? () => setAsked({ term, pages: pages + 1 }) : undefined;
-  return { listings: found?.chunk, hasFailed, showMore };
+  const [searching, incomplete] = [
+    found?.["chat.harbor.searching"],
+    found?.["chat.harbor.incomplete"],
+  ];
+  return { listings: found?.chunk, hasFailed, showMore, searching, incomplete };
 }
 
 const brief = (listing: Listing): Listing => ({ ...listing, topic: undefined });
 
 async function read(session: Session, term: string, pages: number): Promise<Page> {
   const listings = new Map<string, Listing>();
+  const limit = session.hosted.value ? undefined : PHONES_PAGE;
   let since: string | undefined;
+  let page: Page;
   do {
-    const body = { filter: { generic_search_term: term }, since };
-    const page = await session.request<Page>("POST", "/publicRooms", body);
+    const body = { filter: { generic_search_term: term }, since, limit };
+    page = await session.request<Page>("POST", "/publicRooms?chat.harbor.wait=false", body);
     for (const each of page.chunk)
-      if (!each["chat.harbor.archived"]) listings.set(each.room_id, each);
+      if (!each["chat.harbor.archived"] || each.room_id === term) listings.set(each.room_id, each);
     since = page.next_batch;
   } while (since && (--pages > 0 || listings.size === 0));
-  return { chunk: [...listings.values()], next_batch: since };
+  return { ...page, chunk: [...listings.values()] };
 }

@@ -1,5 +1,4 @@
 import { signal } from "@preact/signals";
-import { useEffect, useState } from "preact/hooks";
 import { Conversation } from "../conversation/Conversation";
 import { RoomDetails } from "../members/RoomDetails";
 import { roomPath } from "../model/requests";
@@ -13,6 +12,7 @@ import { ActionButton } from "../ui/ActionButton";
 import { Welcome } from "../rooms/Directory";
 import { audienceOf } from "../rooms/audience";
 import { listedRooms } from "../rooms/order";
+import { useListings } from "../rooms/useListings";
 import { Votes } from "../rooms/Votes";
 import { RoomAvatar } from "../rooms/RoomAvatar";
 import { Search } from "../rooms/Search";
@@ -105,14 +105,10 @@ function Doorstep({ session, id }: { session: Session; id: string }) {
     ({ user }) => user !== session.user,
   );
   // Anyone may read the name of a public room, as one from a sign on a door is.
-  const [name, setName] = useState<string>();
-  useEffect(() => {
-    if (invited) return;
-    session.request<{ name?: string }>("GET", roomPath(id, "state", "m.room.name")).then(
-      (content) => setName(content.name),
-      () => {},
-    );
-  }, [id]);
+  const listing = useListings(session, id, (found) => !!invited || found.length > 0).listings?.find(
+    (each) => each.room_id === id,
+  );
+  const name = listing?.name;
   const ask = (deed: string) => session.request("POST", roomPath(id, deed), {});
   return (
     <section class="pane">

@@ -14,7 +14,7 @@ import java.util.Collection;
 enum RoomKind {
   PUBLIC,
   INVITE,
-  /** All may join, and organisers post. */
+  /** Every badge follows it, and organisers post. */
   ANNOUNCEMENTS;
 
   static final int ORGANISER_LEVEL = 100;

@@ -119,6 +119,12 @@ final class Crowd {
       return Objects.requireNonNull(history.placed(sign(room, share))).roomEvent();
     }
 
+    EventId opens(String name) throws Refused {
+      EventId id = sign(EventId.VENUE, new Action.Create(JoinRule.PUBLIC, PowerLevels.USUAL));
+      sign(id, new Action.Configure("name", name));
+      return id;
+    }
+
     void hears(Event event) {
       history.add(event);
     }

@@ -158,9 +158,9 @@ class PrivateTalkIT extends BrowserTest {
     Host cy = start(SmallVenue.CY);
     Chat ana = arrive(east, "u3");
     String room = createRoom(ben, Map.of("name", "Crew", "invite", List.of("@u3:harbor")));
+    ben.say(room, "Before Cy");
     accept(ana, "Crew");
-    ana.send("Before Cy");
-    ben.awaitText(room, "Before Cy");
+    assertThat(ana.message("Before Cy")).isVisible();
     west.toBrowsers().cut();
     east.leaveHall();
     ben.call("POST", "rooms/" + RunningNode.id(room) + "/invite", Map.of("user_id", "@u5:harbor"));

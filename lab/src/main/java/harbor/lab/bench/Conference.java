@@ -140,6 +140,11 @@ final class Conference {
     return ranked.get((int) Math.pow(ranked.size() + 1, random.nextDouble()) - 1);
   }
 
+  /** The next event is dated so. */
+  void setClock(long millis) {
+    nowMillis = millis - MILLIS_BETWEEN_EVENTS;
+  }
+
   EventId act(Device author, EventId room, Action action) {
     RoomEvent event = composeUnseen(author, room, action);
     add(event);

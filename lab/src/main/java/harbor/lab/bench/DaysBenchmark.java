@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -41,6 +42,7 @@ public final class DaysBenchmark {
 
   private static final int PROBES = 41;
   private static final int STARTS = 7;
+  private static final int SEARCH_MILLIS_MAX = 300;
 
   /** What is spent on an event, a send, a page of history and a first sync, in milliseconds. */
   private record Stage(double event, double send, double page, double sync) {}
@@ -106,7 +108,8 @@ public final class DaysBenchmark {
     tell();
     String news = folder.resolve("news").toString();
     try (Loner home = enrol(Role.HOME, "home", "--listen", "127.0.0.1:0", "--import", news);
-        Loner phone = enrol(Role.ATTENDEE, "phone", "--home", home.address())) {
+        CountingRelay line = new CountingRelay(home.port());
+        Loner phone = enrol(Role.ATTENDEE, "phone", "--home", line.address())) {
       for (int rank : SESSIONS_JOINED) join(rooms.get(rank).id(), phone);
       while (phone.client.roomsAtFirstSight() < joined.size()) Thread.sleep(100);
       awaitAll(phone, home);
@@ -127,7 +130,29 @@ public final class DaysBenchmark {
       report.line("At most, in all that time");
       report.figure("resident", " MiB", 100, phone.peakBytes() / 0x1p20);
       report.figure("on disk", " MB", 80, diskPeakBytes / 1e6);
+      report.line("  %,.1f MB went over its line, both ways together", line.bytes() / 1e6);
+      timeSearches(home);
     }
+  }
+
+  private void timeSearches(Loner home) throws IOException, InterruptedException {
+    report.line("At the home server, the slowest of %d", PROBES);
+    for (String term : List.of("", "cafe 17"))
+      report.figure(
+          "rooms by '" + term + "'",
+          " ms",
+          SEARCH_MILLIS_MAX,
+          slowestMillis(() -> requireAny(home.client.findRooms(term))));
+    for (String term : List.of("g", "guest 17"))
+      report.figure(
+          "people by '" + term + "'",
+          " ms",
+          SEARCH_MILLIS_MAX,
+          slowestMillis(() -> requireAny(home.client.findPeople(term))));
+  }
+
+  private static void requireAny(int found) throws IOException {
+    if (found == 0) throw new IOException("a search found nothing");
   }
 
   private static void join(EventId room, Loner phone) throws IOException, InterruptedException {
@@ -231,12 +256,20 @@ public final class DaysBenchmark {
   }
 
   private static double medianMillis(Call call) throws IOException, InterruptedException {
+    return Report.median(millisOf(call));
+  }
+
+  private static double slowestMillis(Call call) throws IOException, InterruptedException {
+    return Arrays.stream(millisOf(call)).max().orElseThrow();
+  }
+
+  private static double[] millisOf(Call call) throws IOException, InterruptedException {
     double[] millis = new double[PROBES];
     for (int i = 0; i < PROBES; i++) {
       long startNanos = System.nanoTime();
       call.run();
       millis[i] = (System.nanoTime() - startNanos) / 1e6;
     }
-    return Report.median(millis);
+    return millis;
   }
 }

@@ -22,7 +22,7 @@ import java.util.Set;
 
 /** What a newcomer has missed: a plenary room with everyone in it, and 40 session rooms. */
 final class Past {
-  static final String PLENARY_SETTING = "announcements";
+  static final String PLENARY = "Plenary";
 
   final MemoryStore store = new MemoryStore();
   final Conference conference = new Conference(store);
@@ -39,8 +39,9 @@ final class Past {
 
   Past(int peopleCount, int events) {
     people = conference.enrol(peopleCount);
-    open(people, "Plenary");
-    conference.act(people.get(0), plenary(), new Action.Configure(PLENARY_SETTING, "true"));
+    open(people, PLENARY);
+    conference.act(
+        people.get(0), plenary(), new Action.Configure(Body.Setting.ANNOUNCEMENTS, "true"));
     List<List<Device>> audiences = Conference.audiencesOf(people);
     for (int room = 0; room < audiences.size(); room++)
       open(audiences.get(room), "Session " + room);

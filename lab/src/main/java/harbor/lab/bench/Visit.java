@@ -12,6 +12,7 @@ import harbor.room.Action;
 import harbor.room.History;
 import harbor.room.Refused;
 import harbor.room.Room;
+import harbor.room.event.Body;
 import harbor.room.event.Device;
 import harbor.room.event.EventId;
 import harbor.room.event.RoomEvent;
@@ -138,8 +139,9 @@ final class Visit {
   }
 
   private @Nullable EventId plenary() {
+    visitor.tell(each -> each.searches().seekRooms(Past.PLENARY, 1));
     for (Room room : visitor.replica.history().directory())
-      if (room.setting(Past.PLENARY_SETTING) != null) return room.id();
+      if (Past.PLENARY.equals(room.setting(Body.Setting.NAME))) return room.id();
     return null;
   }
 

@@ -140,6 +140,21 @@ public final class Client {
     return http.get("/v3/sync" + query).at("/rooms/join").size();
   }
 
+  /** How many rooms the first page of the directory has for a term. */
+  public int findRooms(String term) throws IOException, InterruptedException {
+    return http.send(
+            "POST", "/v3/publicRooms", Map.of("filter", Map.of("generic_search_term", term)))
+        .path("chunk")
+        .size();
+  }
+
+  /** As {@link #findRooms}. */
+  public int findPeople(String term) throws IOException, InterruptedException {
+    return http.send("POST", HARBOR + "/user_directory/search", Map.of("search_term", term))
+        .path("results")
+        .size();
+  }
+
   /** The latest first. */
   public List<Message> newest(EventId room, int count) throws IOException, InterruptedException {
     return Message.among(http.get(pathOf(room) + "/messages?dir=b&limit=" + count).path("chunk"));

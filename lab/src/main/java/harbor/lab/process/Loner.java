@@ -65,7 +65,11 @@ public final class Loner implements AutoCloseable {
 
   /** Where other nodes dial a home server. */
   public String address() {
-    return "127.0.0.1:" + said("TCP port (\\d+)");
+    return "127.0.0.1:" + port();
+  }
+
+  public int port() {
+    return Integer.parseInt(said("TCP port (\\d+)"));
   }
 
   private String said(String pattern) {

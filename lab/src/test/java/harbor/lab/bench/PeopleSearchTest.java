@@ -26,10 +26,10 @@ class PeopleSearchTest {
     visit.resident.tell(
         replica ->
             replica
-                .backfill()
-                .findPeopleBy(term -> term.equals("zoe") ? List.of(sought) : List.of()));
+                .searches()
+                .findPeopleBy((term, limit) -> term.equals("zoe") ? List.of(sought) : List.of()));
 
-    visit.visitor.tell(replica -> replica.backfill().seeks("zoe"));
+    visit.visitor.tell(replica -> replica.searches().seekPeople("zoe"));
     visit.pass(20 * Micros.SECOND);
 
     assertThat(knows(visit, sought)).isTrue();

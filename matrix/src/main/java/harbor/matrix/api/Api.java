@@ -80,7 +80,8 @@ public final class Api {
     new ProgrammeApi().addTo(api);
     ErasureApi.addTo(api);
     ReportApi.addTo(api);
-    DirectoryApi.addTo(api);
+    new DirectoryApi(timer).addTo(api);
+    WarmUp.begin(node, cache);
     CreationApi.addTo(api);
     StateChanges changes = new StateChanges();
     new MembershipApi(changes).addTo(api);

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harbor.matrix.feed.FairScheduler;
 import harbor.matrix.http.Call;
 import harbor.matrix.http.Fields;
 import harbor.matrix.http.Json;
@@ -22,11 +23,14 @@ import harbor.room.state.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lists of rooms. */
 final class DirectoryApi {
   private static final int PAGE_MAX = 100;
+  private static final long LOOK_MILLIS = 100;
+  private static final long WAIT_MILLIS_MAX = 15_000;
   private static final int TERM_LENGTH_MAX = 255;
 
   private record Listing(
@@ -39,13 +43,18 @@ final class DirectoryApi {
       boolean archived,
       boolean announcements) {}
 
-  private record Found(List<Listing> listings, int start, int size, int total) {}
+  private record Found(
+      List<Listing> listings, int start, int size, int total, SearchProgress progress) {}
 
-  private DirectoryApi() {}
+  private final FairScheduler.Timer timer;
 
-  static void addTo(Api api) {
-    api.add("GET", "/publicRooms", DirectoryApi::list);
-    api.add("POST", "/publicRooms", DirectoryApi::search);
+  DirectoryApi(FairScheduler.Timer timer) {
+    this.timer = timer;
+  }
+
+  void addTo(Api api) {
+    api.add("GET", "/publicRooms", this::list);
+    api.add("POST", "/publicRooms", this::search);
     api.add("GET", "/joined_rooms", DirectoryApi::joined);
     api.addExtension("GET", "/announcements", DirectoryApi::announcements);
   }
@@ -60,12 +69,12 @@ final class DirectoryApi {
         id -> Json.object().put("room_id", Ids.room(id)));
   }
 
-  private static CompletableFuture<JsonNode> list(Exchange exchange) {
+  private CompletableFuture<JsonNode> list(Exchange exchange) {
     Call call = exchange.call();
     return page(exchange, "", call.query("since"), call.count("limit", PAGE_MAX, PAGE_MAX));
   }
 
-  private static CompletableFuture<JsonNode> search(Exchange exchange) {
+  private CompletableFuture<JsonNode> search(Exchange exchange) {
     Fields body = exchange.call().body();
     String term = body.object("filter").text("generic_search_term", "");
     if (body.has("third_party_instance_id"))
@@ -74,12 +83,13 @@ final class DirectoryApi {
     JsonNode types = body.object("filter").copy().path("room_types");
     boolean ordinary = types.isEmpty();
     for (JsonNode type : types) ordinary |= type.isNull();
-    if (!ordinary) return completedFuture(json(new Found(List.of(), 0, PAGE_MAX, 0)));
+    if (!ordinary)
+      return completedFuture(json(new Found(List.of(), 0, PAGE_MAX, 0, SearchProgress.WHOLE)));
     String since = body.has("since") ? body.text("since") : null;
     return page(exchange, term, since, body.number("limit", PAGE_MAX));
   }
 
-  private static CompletableFuture<JsonNode> page(
+  private CompletableFuture<JsonNode> page(
       Exchange exchange, String term, @Nullable String since, int limit) {
     exchange.call().choice("server", Ids.SERVER);
     if (term.length() > TERM_LENGTH_MAX)
@@ -89,7 +99,24 @@ final class DirectoryApi {
     }
     int start = since == null ? 0 : Integer.parseInt(since);
     int size = limit < 1 ? PAGE_MAX : Math.min(limit, PAGE_MAX);
-    return exchange.read(replica -> find(replica, term, start, size), DirectoryApi::json);
+    boolean waits = !"false".equals(exchange.call().query("chat.harbor.wait"));
+    return onceSearched(
+        () -> exchange.read(replica -> find(replica, term, start, size), DirectoryApi::json),
+        waits ? WAIT_MILLIS_MAX : 0);
+  }
+
+  /** A stock client asks once, so on a phone it waits for what other nodes have. */
+  private CompletableFuture<JsonNode> onceSearched(
+      Supplier<CompletableFuture<JsonNode>> read, long millisLeft) {
+    return read.get()
+        .thenCompose(
+            json -> {
+              if (millisLeft <= 0 || !json.has(SearchProgress.SEARCHING))
+                return completedFuture(json);
+              CompletableFuture<Boolean> later = new CompletableFuture<>();
+              timer.after(LOOK_MILLIS, () -> later.complete(true));
+              return later.thenCompose(due -> onceSearched(read, millisLeft - LOOK_MILLIS));
+            });
   }
 
   private static Found find(Replica replica, String term, int start, int size) {
@@ -97,7 +124,12 @@ final class DirectoryApi {
     List<Listing> listings = new ArrayList<>();
     for (int i = start; i < Math.min(start + size, matches.size()); i++)
       listings.add(listingOf(matches.get(i).room(), replica));
-    return new Found(listings, start, size, matches.size());
+    return new Found(
+        listings,
+        start,
+        size,
+        matches.size(),
+        SearchProgress.of(replica.searches().seekRooms(term, start + size + 1), replica));
   }
 
   private static Listing listingOf(Room room, Replica replica) {
@@ -105,7 +137,7 @@ final class DirectoryApi {
         room.id(),
         room.shownSetting(Body.Setting.NAME),
         room.shownSetting(Body.Setting.TOPIC),
-        room.joinedCount(),
+        replica.searches().joinedCount(room),
         RoomView.isOfficial(room, replica),
         room.creation().roomEvent().sender().isVenue(),
         "true".equals(room.setting(Body.Setting.ARCHIVED)),
@@ -114,6 +146,7 @@ final class DirectoryApi {
 
   private static JsonNode json(Found found) {
     ObjectNode json = Json.object().put("total_room_count_estimate", found.total());
+    found.progress().addTo(json);
     ArrayNode chunk = json.putArray("chunk");
     for (Listing listing : found.listings()) {
       ObjectNode room =

@@ -14,14 +14,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds people by name, among all whose badges this node holds. */
+/** Finds people by name, among those whom this node holds. A phone asks others for more. */
 final class UserDirectoryApi {
   private static final int USUAL_LIMIT = 10;
   private static final int LIMIT_MAX = 100;
   private static final int TERM_LENGTH_MAX = 100;
-
-  /** In a request that only looks for what other nodes have sent since the first. */
-  private static final String AGAIN = "again";
 
   private UserDirectoryApi() {}
 
@@ -36,10 +33,10 @@ final class UserDirectoryApi {
     int limit = Math.max(0, Math.min(LIMIT_MAX, body.number("limit", USUAL_LIMIT)));
     return exchange.read(
         replica -> {
-          if (!body.flag(AGAIN)) replica.backfill().seeks(term);
           Names names = exchange.reads().cache.names();
           List<UserId> found = names.find(term, limit + 1);
           ObjectNode json = Json.object().put("limited", found.size() > limit);
+          SearchProgress.of(replica.searches().seekPeople(term), replica).addTo(json);
           ArrayNode results = json.putArray("results");
           for (UserId user : found.subList(0, Math.min(limit, found.size()))) {
             Person person = Objects.requireNonNull(names.of(user));

@@ -13,9 +13,11 @@ import harbor.room.identity.Badge;
 import harbor.room.identity.Role;
 import harbor.room.identity.UserId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +43,10 @@ public final class Names implements Listener {
   private final Set<UserId> numbered = new HashSet<>();
   private final Set<UserId> staff = new HashSet<>();
   private Consumer<UserId> watcher = user -> {};
+
+  /** Null until the first name is read. */
+  private @Nullable Iterator<UserId> unread;
+
   private boolean loaded;
 
   /** The caller must pass on what the replica tells its listeners. */
@@ -107,10 +113,22 @@ public final class Names implements Listener {
   }
 
   private void load() {
-    if (loaded) return;
-    for (UserId each : replica.history().users()) index(each);
+    if (!loaded) loadSome(Integer.MAX_VALUE);
+  }
+
+  /** Reads so many more names from the store. Returns whether any are left. */
+  public boolean loadSome(int count) {
+    if (loaded) return false;
+    if (unread == null) unread = replica.history().users().iterator();
+    for (int i = 0; i < count && unread.hasNext(); i++) {
+      UserId user = unread.next();
+      if (!bearers.containsKey(user)) index(user);
+    }
+    if (unread.hasNext()) return true;
     for (List<Bearer> namesakes : bySkeleton.values()) renumber(namesakes);
     loaded = true;
+    unread = Collections.emptyIterator();
+    return false;
   }
 
   @Override
@@ -126,7 +144,7 @@ public final class Names implements Listener {
   }
 
   private void update(@Nullable UserId user) {
-    if (!loaded || user == null) return;
+    if (unread == null || user == null) return;
     Bearer before = bearers.get(user);
     if (before != null) {
       bySkeleton.computeIfPresent(

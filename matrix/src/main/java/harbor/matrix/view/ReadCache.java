@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCache implements Listener {
   private static final long BYTES_KEPT = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 128);
   private static final int REFERENCE_BYTES = 16;
-  private static final int NAMED_TO_PEERS_MAX = 10;
 
   private record Hosted(@Nullable String note, @Nullable Device device) {}
 
@@ -67,7 +66,7 @@ public final class ReadCache implements Listener {
         replica -> {
           cache.names = new Names(replica);
           replica.listen(cache.names);
-          replica.backfill().findPeopleBy(term -> cache.names().find(term, NAMED_TO_PEERS_MAX));
+          replica.searches().findPeopleBy(cache.names()::find);
           replica.listen(cache);
         });
     return cache;

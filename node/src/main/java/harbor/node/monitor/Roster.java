@@ -52,7 +52,7 @@ final class Roster {
   /** For a store that was filled before this node kept the list. */
   private void findServers(History history) {
     for (UserId user : history.users()) {
-      for (Event each : history.introductionsOf(List.of(user)))
+      for (Event each : history.introductionOf(user))
         if (each instanceof Enrolment enrolment) enter(enrolment);
     }
   }

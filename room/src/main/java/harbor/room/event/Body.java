@@ -208,7 +208,7 @@ public sealed interface Body {
     /** In the announcements: the organisers' badges, as u3, with commas between. */
     public static final String STAFF = "staff";
 
-    /** "true" in the room that every newcomer joins, and that speaks for the venue. */
+    /** "true" in the room that every badge follows, and that speaks for the venue. */
     public static final String ANNOUNCEMENTS = "announcements";
 
     /** In the announcements: the name of the conference. */

@@ -3,7 +3,6 @@ package harbor.room.window;
 import harbor.room.event.EventId;
 import harbor.room.identity.UserId;
 import harbor.room.wire.Flaw;
-import harbor.room.wire.Limits;
 import harbor.room.wire.Malformed;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
@@ -45,29 +44,6 @@ public sealed interface PageQuery {
     }
   }
 
-  /** The enrolments and names of the first few people whose name fits. */
-  record Named(String term) implements PageQuery {
-    public static final int TERM_BYTES_MAX = 64;
-
-    /** A room that no phone keeps, so that each passes the query on towards a server. */
-    private static final EventId NOBODYS = EventId.hashOf(new byte[0]);
-
-    public Named {
-      Limits.text(term, TERM_BYTES_MAX);
-    }
-
-    @Override
-    public EventId room() {
-      return NOBODYS;
-    }
-
-    @Override
-    public void write(WireWriter out) {
-      room().write(out);
-      out.u8(3).sizedText(term);
-    }
-  }
-
   static PageQuery newest(EventId room, int messages) {
     return new Newest(room, messages);
   }
@@ -78,7 +54,7 @@ public sealed interface PageQuery {
       case 0 -> new Newest(room, in.varint());
       case 1 -> new Before(room, EventId.read(in), in.varint());
       case 2 -> new LastOf(room, UserId.read(in));
-      case 3 -> new Named(in.text(in.varint()));
+
       default -> throw new Malformed(Flaw.OUT_OF_RANGE);
     };
   }

@@ -3,6 +3,7 @@ package harbor.sync.frame;
 import harbor.room.window.PageEnd;
 import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacks the asker's events that the holder lacks, if the form is a difference
  * @param from where a listing starts. It runs to the end of the range
  * @param end where a page ends
+ * @param findings what a search has found, in order
  */
 public record Answer(
     Form form,
@@ -25,7 +27,8 @@ public record Answer(
     List<Integer> names,
     List<Integer> lacks,
     long from,
-    @Nullable PageEnd end) {
+    @Nullable PageEnd end,
+    List<Finding> findings) {
   public static final int HINTS_MAX = 4_096;
 
   /** The ordinal is sent. */
@@ -38,7 +41,29 @@ public record Answer(
     DIFFERENCE,
     /** The names are all that the holder has from some place on. */
     LISTING,
-    PAGE
+    PAGE,
+    FINDINGS
+  }
+
+  public Answer(
+      Form form,
+      boolean whole,
+      int count,
+      List<Integer> needs,
+      List<Integer> names,
+      List<Integer> lacks,
+      long from,
+      @Nullable PageEnd end) {
+    this(form, whole, count, needs, names, lacks, from, end, List.of());
+  }
+
+  /**
+   * @param whole a server has searched
+   */
+  public static Answer of(List<Finding> findings, boolean whole) {
+    List<Integer> names = new ArrayList<>();
+    for (Finding each : findings) names.addAll(each.hints());
+    return new Answer(Form.FINDINGS, whole, 0, List.of(), names, List.of(), 0, null, findings);
   }
 
   public static Answer bare(Form form, boolean whole, int count) {
@@ -54,17 +79,19 @@ public record Answer(
     boolean whole = in.bool();
     int count = in.varint();
     Answer answer =
-        isBare(form)
-            ? bare(form, whole, count)
-            : new Answer(
-                form,
-                whole,
-                count,
-                Fields.hints(in),
-                Fields.hints(in),
-                Fields.hints(in),
-                form == Form.LISTING ? Fields.range(0, in).from() : 0,
-                form == Form.PAGE ? PageEnd.read(in) : null);
+        form == Form.FINDINGS
+            ? of(in.list(Finding.PER_ANSWER_MAX, Finding::read), whole)
+            : isBare(form)
+                ? bare(form, whole, count)
+                : new Answer(
+                    form,
+                    whole,
+                    count,
+                    Fields.hints(in),
+                    Fields.hints(in),
+                    Fields.hints(in),
+                    form == Form.LISTING ? Fields.range(0, in).from() : 0,
+                    form == Form.PAGE ? PageEnd.read(in) : null);
     in.expectEnd();
     return answer;
   }
@@ -72,6 +99,7 @@ public record Answer(
   public byte[] encode() {
     WireWriter out = new WireWriter().u8(form.ordinal()).bool(whole).varint(count);
     if (isBare(form)) return out.toBytes();
+    if (form == Form.FINDINGS) return out.list(findings, Finding::write).toBytes();
     for (List<Integer> hints : List.of(needs, names, lacks)) Fields.hints(hints, out);
     if (form == Form.LISTING) Fields.range(0, new Range(from, Long.MAX_VALUE), out);
     if (end != null) end.write(out);

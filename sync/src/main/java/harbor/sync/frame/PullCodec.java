@@ -1,6 +1,5 @@
 package harbor.sync.frame;
 
-import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.PageQuery;
 import harbor.room.wire.Flaw;
@@ -19,9 +18,10 @@ final class PullCodec {
   private static final int COMPARE = 0;
   private static final int PAGE = 1;
   private static final int MINE = 2;
-  private static final int KEYS = 3;
+  private static final int SEARCH = 3;
   private static final int SURPLUS = 4;
   private static final int BARE_COMPARE = 5;
+  private static final int INTRODUCTION = 9;
 
   private static final int NAMES_DEVICE = 0x80;
   private static final int URGENT = 0x40;
@@ -111,7 +111,13 @@ final class PullCodec {
               kind == COMPARE);
       case PAGE -> new Question.PageOf(PageQuery.read(in));
       case MINE -> new Question.Mine(DeviceId.read(in), Fields.hint(in));
-      case KEYS -> new Question.Keys(EventId.read(in), Fields.hint(in));
+      case SEARCH ->
+          new Question.Search(
+              in.choice(Question.Search.Subject.values()),
+              in.text(in.varint()),
+              in.varlong(),
+              Fields.hint(in));
+      case INTRODUCTION -> new Question.Introduction(Fields.hint(in), Fields.hints(in));
       case SURPLUS -> new Question.Surplus(Fields.hint(in), Fields.hints(in));
       default -> throw new Malformed(Flaw.UNKNOWN_KIND);
     };
@@ -130,9 +136,11 @@ final class PullCodec {
     } else if (question instanceof Question.Mine mine) {
       mine.device().write(out.u8(MINE));
       out.fixed(4, mine.sum());
-    } else if (question instanceof Question.Keys keys) {
-      keys.room().write(out.u8(KEYS));
-      out.fixed(4, keys.sum());
+    } else if (question instanceof Question.Search search) {
+      out.u8(SEARCH).u8(search.subject().ordinal()).sizedText(search.term());
+      out.varlong(search.afterRank()).fixed(4, search.afterKey());
+    } else if (question instanceof Question.Introduction news) {
+      Fields.hints(news.hints(), out.u8(INTRODUCTION).fixed(4, news.topic()));
     } else if (question instanceof Question.Surplus surplus) {
       Fields.hints(surplus.hints(), out.u8(SURPLUS).fixed(4, surplus.topic()));
     }

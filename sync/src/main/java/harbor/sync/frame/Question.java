@@ -4,12 +4,13 @@ import harbor.room.event.EventId;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.PageQuery;
 import harbor.room.wire.Flaw;
+import harbor.room.wire.Limits;
 import harbor.room.wire.Malformed;
 import java.util.List;
 
 /** What an {@link Item.Query} asks. Equal questions have equal answers, whoever asks. */
 public sealed interface Question {
-  /** The topic of the questions about one person, or one room's members. */
+  /** The topic of the questions that are about no one room. */
   int PEOPLE = EventId.VENUE.hint() + 3;
 
   /** The hint of the room that it is about, or one of the venue's topics. */
@@ -53,11 +54,41 @@ public sealed interface Question {
     }
   }
 
-  /** Name the enrolments of all who are in this room or invited, unless they add up to this. */
-  record Keys(EventId room, int sum) implements Question {
+  /**
+   * Name the first public rooms, or people, that fit this term and are listed after a {@link
+   * Finding}. With no reach it goes only towards a server, and with any it goes to everyone.
+   */
+  record Search(Subject subject, String term, long afterRank, int afterKey) implements Question {
+    public static final int TERM_BYTES_MAX = 64;
+
+    /** The ordinal is sent. */
+    public enum Subject {
+      ROOMS,
+      PEOPLE
+    }
+
+    public Search {
+      Limits.text(term, TERM_BYTES_MAX);
+    }
+
+    public Search after(Finding last) {
+      return new Search(subject, term, last.rank(), last.key());
+    }
+
+    public boolean admits(long rank, int key) {
+      return rank > afterRank || (rank == afterRank && Integer.compareUnsigned(key, afterKey) > 0);
+    }
+
     @Override
     public int topic() {
-      return PEOPLE;
+      return Question.PEOPLE;
+    }
+  }
+
+  /** These are new among the names and keys of this room's people. Tell all who want the room. */
+  record Introduction(int topic, List<Integer> hints) implements Question {
+    public Introduction {
+      Malformed.unless(hints.size() <= Surplus.HINTS_MAX, Flaw.TOO_MANY);
     }
   }
 

@@ -1,9 +1,7 @@
 package harbor.sync.held;
 
-import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.event.JoinRule;
 import harbor.room.event.Kind;
 import harbor.room.event.RoomEvent;
 import harbor.room.graph.OrderKey;
@@ -36,15 +34,13 @@ public final class HeldRooms {
   public static final int RECEIPTS = VENUE + 1;
 
   /**
-   * Stands for the creations of public rooms. Their settings count both here and in their rooms.
+   * Stands for what grows with the venue, and so is compared only room by room: creations,
+   * enrolments and names.
    */
-  public static final int DIRECTORY = VENUE + 2;
-
-  /** Stands for what grows with the venue, and so is never compared: enrolments, names and more. */
   public static final int PEOPLE = Question.PEOPLE;
 
   private static final int PAGE = 256;
-  private static final int ENTRIES_PER_PAGE = 16;
+
   private static final long PAGE_GAP_MILLIS = 20;
 
   /** A room that is being read. */
@@ -57,12 +53,11 @@ public final class HeldRooms {
      */
     final Map<EventId, Long> unpaged = new LinkedHashMap<>();
 
-    /** For the directory: the rooms whose entries have yet to be read. */
-    final ArrayDeque<EventId> entries = new ArrayDeque<>();
-
     boolean begun;
     @Nullable OrderKey after;
   }
+
+  public final NameTopics names;
 
   private final Holdings holdings;
   private final Proofs proofs;
@@ -73,6 +68,7 @@ public final class HeldRooms {
 
   HeldRooms(Holdings holdings, Proofs proofs, Timers timers) {
     this.holdings = holdings;
+    this.names = new NameTopics(holdings);
     this.proofs = proofs;
     this.read = timers.alarm(this::readPage);
   }
@@ -85,12 +81,13 @@ public final class HeldRooms {
 
   /** The topic in which the event is compared. It alone decides this too. */
   public static int topicOf(Event event) {
-    if (event instanceof RoomEvent signed && signed.body() instanceof Body.Create creation)
-      return creation.rule() == JoinRule.PUBLIC ? DIRECTORY : PEOPLE;
-    return event.kind() == Kind.ENROLMENT || event.kind() == Kind.PROFILE ? PEOPLE : roomOf(event);
+    return switch (event.kind()) {
+      case CREATE, ENROLMENT, PROFILE -> PEOPLE;
+      default -> roomOf(event);
+    };
   }
 
-  /** Whether it changes how a directory shows its room. */
+  /** Whether it changes how an invitation shows its room. */
   public static boolean isSetting(Event event) {
     return event.kind() == Kind.SETTING || event.kind() == Kind.SET_JOIN_RULE;
   }
@@ -107,12 +104,21 @@ public final class HeldRooms {
   }
 
   public boolean knows(int topic) {
-    return idsByRoom().containsKey(topic);
+    return idsByRoom().containsKey(topic) || !roomsNamedBy(topic).isEmpty();
+  }
+
+  /** None unless it is one of the {@link NameTopics}. */
+  private List<EventId> roomsNamedBy(int topic) {
+    int room = NameTopics.twinOf(topic);
+    if (idsByRoom().containsKey(topic) || isOfTheVenue(room)) return List.of();
+    return idsByRoom().getOrDefault(room, List.of());
   }
 
   /** Null if the room is unknown, or has yet to be read. */
   public @Nullable RoomHints of(int room) {
     RoomHints hints = ready.get(room);
+    if (hints == null && !roomsNamedBy(room).isEmpty())
+      return names.of(NameTopics.twinOf(room), roomsNamedBy(room));
     if (hints == null && !readings.containsKey(room) && idsByRoom().containsKey(room)) {
       readings.put(room, new Reading());
       read.within(0);
@@ -123,10 +129,6 @@ public final class HeldRooms {
   /** For an event that has just been stored, or has stopped being void. */
   public void add(Event event) {
     if (event.kind() == Kind.CREATE && idsByRoom != null) note(event.id(), idsByRoom);
-    Reading directory = readings.get(DIRECTORY);
-    RoomHints entries = directory != null ? directory.hints : ready.get(DIRECTORY);
-    if (entries != null) enter(event, entries);
-    if (topicOf(event) == DIRECTORY) return;
     RoomHints hints = ready.get(topicOf(event));
     Reading reading = readings.get(topicOf(event));
     if ((hints == null && reading == null) || holdings.isVoid(event.id())) return;
@@ -136,6 +138,7 @@ public final class HeldRooms {
 
   /** Starts afresh, after events have ceased to count. */
   public void clear() {
+    names.clear();
     ready.clear();
     readings.clear();
   }
@@ -144,7 +147,7 @@ public final class HeldRooms {
     if (idsByRoom != null) return idsByRoom;
     Map<Integer, List<EventId>> ids = new LinkedHashMap<>();
     ids.put(VENUE, new ArrayList<>(List.of(EventId.VENUE)));
-    ids.put(DIRECTORY, new ArrayList<>());
+
     for (EventId room : holdings.rooms()) note(room, ids);
     holdings.forEachWaiting(
         event -> {
@@ -160,10 +163,6 @@ public final class HeldRooms {
     int room = first.getKey();
     Reading reading = first.getValue();
     if (!reading.begun) begin(room, reading);
-    for (int i = 0; i < ENTRIES_PER_PAGE && !reading.entries.isEmpty(); i++) {
-      Placed creation = holdings.placed(reading.entries.remove());
-      if (creation != null) enter(creation.event(), reading.hints);
-    }
     EventId source = reading.sources.peek();
     List<Placed> page =
         source == null ? List.of() : holdings.pageAfter(source, reading.after, PAGE);
@@ -174,7 +173,7 @@ public final class HeldRooms {
     }
     reading.after = page.size() < PAGE ? null : page.get(PAGE - 1).key();
     if (reading.after == null) reading.sources.poll();
-    if (reading.sources.isEmpty() && reading.entries.isEmpty()) {
+    if (reading.sources.isEmpty()) {
       reading.unpaged.forEach((id, position) -> reading.hints.add(position, id.hint()));
       if (room == VENUE)
         for (int marker : proofs.markers()) reading.hints.add(Range.positionOf(0, marker), marker);
@@ -189,29 +188,8 @@ public final class HeldRooms {
     reading.sources.addAll(idsByRoom().getOrDefault(room, List.of(EventId.VENUE)));
     holdings.forEachWaiting(
         event -> {
-          if (room == DIRECTORY) enter(event, reading.hints);
-          else if (counts(event, room)) reading.unpaged.put(event.id(), positionOf(event));
+          if (counts(event, room)) reading.unpaged.put(event.id(), positionOf(event));
         });
-    if (room == DIRECTORY) reading.entries.addAll(holdings.rooms());
-  }
-
-  /** Adds an event to the directory, once, if it belongs there. A creation brings its settings. */
-  private void enter(Event event, RoomHints directory) {
-    if (event.kind() == Kind.CREATE)
-      for (Event setting : holdings.settingsOf(event.id())) enter(setting, directory);
-    // The last is fetched first, and the organisers' rooms are the oldest.
-    long position = Range.positionOf(Event.CLOCK_MAX - event.clock(), event.id().hint());
-    if (isInDirectory(event)
-        && !holdings.isVoid(event.id())
-        && !directory.contains(position, event.id().hint()))
-      directory.add(position, event.id().hint());
-  }
-
-  /** Any room may be opened later, so every change of a join rule is. */
-  private boolean isInDirectory(Event event) {
-    if (event.kind() == Kind.SETTING)
-      return holdings.withHint(roomOf(event)).stream().anyMatch(each -> topicOf(each) == DIRECTORY);
-    return event.kind() == Kind.SET_JOIN_RULE || topicOf(event) == DIRECTORY;
   }
 
   private boolean counts(Event event, int topic) {

@@ -39,6 +39,7 @@ public final class Local {
   private boolean canStore = true;
   private long readCount;
   private int ownRoomsEdition;
+  private boolean hasInbox;
 
   public Local(Device device, Holdings holdings, Timers timers, Random random) {
     this.device = device;
@@ -83,6 +84,16 @@ public final class Local {
   /** Changes whenever the node's user has rooms that no event about that user tells of. */
   public int ownRoomsEdition() {
     return ownRoomsEdition;
+  }
+
+  /** Whether it subscribes to what is addressed to its user, since it is not sent everything. */
+  public boolean hasInbox() {
+    return hasInbox;
+  }
+
+  public void openInbox() {
+    if (!hasInbox) ownRoomsEdition++;
+    hasInbox = true;
   }
 
   public void noteOwnRoomsChanged() {

@@ -45,6 +45,15 @@ public class RoomHints {
     forgetSums(position);
   }
 
+  void remove(long position, int hint) {
+    int at = indexAfter(position) - 1;
+    while (hints[at] != hint) at--;
+    size--;
+    System.arraycopy(hints, at + 1, hints, at, size - at);
+    System.arraycopy(positions, at + 1, positions, at, size - at);
+    forgetSums(position);
+  }
+
   /** An event at this position has come or gone. */
   final void forgetSums(long position) {
     Block block = blockAt(position);

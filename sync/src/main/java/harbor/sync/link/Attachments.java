@@ -13,9 +13,14 @@ public interface Attachments {
   /** The names of the networks that this node is on, over faster media than the given one. */
   List<Integer> networksAbove(Link.Medium medium);
 
-  /** Whether any other node is in reach of its radios. */
-  default boolean hasNeighbours() {
-    return true;
+  /** What the nodes that depend on this one want, on all its radios. */
+  default Demand wantedOnRadios() {
+    return new Demand();
+  }
+
+  /** Whether the home server is keeping heavy talk of other rooms from this phone. */
+  default boolean isSparedHeavyTalk() {
+    return false;
   }
 
   /** Whether this node is a hub on a slower medium than the given one. */

@@ -1,6 +1,9 @@
 package harbor.sync.mesh;
 
+import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.DeviceId;
 import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
@@ -8,9 +11,11 @@ import harbor.sync.lane.Arrival;
 import harbor.sync.lane.Neighbour;
 import harbor.sync.link.Link;
 import harbor.sync.relay.Landmarks;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +29,17 @@ final class Feed {
   /** Where nothing is lost, a reminder only tests a parent, and a few are enough. */
   private static final long REMINDER_GAP_MILLIS = 10_000;
 
+  private static final int NEWCOMERS_MAX = 256;
+
   private final Link link;
   private final Local local;
   private final List<Partner> partners;
   private final Tree tree;
   private final Topics topics;
+
+  /** The last devices to enrol, whom few can know yet. */
+  private final Map<DeviceId, Enrolment> newcomers = new Latest<>(NEWCOMERS_MAX);
+
   private long caughtUpAt = Timers.LONG_AGO;
 
   private long fedAt = Timers.LONG_AGO;
@@ -44,6 +55,8 @@ final class Feed {
 
   /** For every new event, whether or not there are peers. */
   void note(Arrival arrival) {
+    if (!arrival.bulk() && arrival.event() instanceof Enrolment fresh)
+      newcomers.put(fresh.device(), fresh);
     if (link.isLossless() && !arrival.bulk() && !isSecondHand(arrival, sourceOf(arrival)))
       tree.ascent.add(arrival.event().id().hint());
   }
@@ -58,6 +71,10 @@ final class Feed {
     boolean calm = topics.isCalm(room);
     boolean claimed = arrival.from() == null && arrival.claimed();
     boolean isSecondHand = !tree.hasRoutes() && isSecondHand(arrival, source);
+    Enrolment signer =
+        !arrival.bulk() && arrival.event() instanceof RoomEvent act && act.kind().isState()
+            ? newcomers.get(act.device())
+            : null;
     List<Partner> alsoWant = new ArrayList<>();
     for (Partner partner : audience) {
       if (!partner.tie.isFeeding()) {
@@ -66,6 +83,9 @@ final class Feed {
       } else if (partner == parent && isSecondHand) {
         passUpSecondHand(partner, arrival, source);
       } else if (partner == parent || arrival.bulk() || !tree.sharesBroadcasts(partner, room)) {
+        // Each hop would otherwise wait a round trip for it.
+        if (signer != null && partner != parent && partner.tie.wants(room))
+          partner.queue.introduce(signer);
         partner.queue.add(
             arrival, tree.hasRoutes() ? preface : List.of(), calm, claimed, partner == parent);
       }

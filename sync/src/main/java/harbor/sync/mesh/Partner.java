@@ -66,6 +66,7 @@ public final class Partner {
     }
     if (lane.isStream()) {
       if (item instanceof Item.Subscribe change) tie.take(change);
+      else if (item instanceof Item.Summary summary) mesh.heardOnStream(summary);
       return;
     }
     // Its first name stays, or every new one would be told to the whole mesh.

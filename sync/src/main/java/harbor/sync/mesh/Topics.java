@@ -1,9 +1,15 @@
 package harbor.sync.mesh;
 
+import harbor.room.event.Body;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.event.Kind;
+import harbor.room.event.RoomEvent;
+import harbor.room.identity.UserId;
+import harbor.sync.frame.Scramble;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
+import harbor.sync.held.NameTopics;
 import harbor.sync.lane.Arrival;
 import harbor.sync.time.Fading;
 import harbor.sync.time.Latest;
@@ -15,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which rooms are this node's own, and how much is said in those and in others. Only new events
@@ -24,7 +31,7 @@ final class Topics {
   private static final long SPAN_MILLIS = 8_000;
 
   /** Six connections a phone carry this much for everyone in a hall, and not much more. */
-  private static final double HEAVY_PER_SECOND = 1.5;
+  static final double HEAVY_PER_SECOND = 1.5;
 
   /** After the heavy talk, or after the backlog that it has left. */
   private static final long HEAVY_MILLIS = 60_000;
@@ -61,15 +68,29 @@ final class Topics {
     this.foreignTalk = new Fading(local.timers, SPAN_MILLIS);
   }
 
+  /** What a peer must subscribe to, to be sent the event. Nobody subscribes to all people. */
   static int roomOf(Event event) {
-    return HeldRooms.roomOf(event);
+    if (event.kind() == Kind.CREATE) return event.id().hint();
+    return NameTopics.isPersonal(event) ? HeldRooms.PEOPLE : HeldRooms.roomOf(event);
+  }
+
+  /** A user's inbox is subscribed to as a room is, and has others' acts upon that user. */
+  static int inboxOf(UserId user) {
+    return (int) Scramble.of(user.number() + 1L);
+  }
+
+  /** Whom the event invites, removes or lets back in. */
+  static @Nullable UserId addresseeOf(Event event) {
+    return event instanceof RoomEvent act && act.body() instanceof Body.SetMembership change
+        ? change.subject()
+        : null;
   }
 
   /** Returns whether the node's wishes have changed. */
   boolean note(Arrival arrival) {
     Event event = arrival.event();
     int room = roomOf(event);
-    if (room == HeldRooms.VENUE || room == HeldRooms.RECEIPTS) return false;
+    if (HeldRooms.isOfTheVenue(room)) return false;
     // A guest's rooms are learnt from what the guest says here.
     boolean mine = arrival.from() == null || local.self().user().equals(event.author());
     boolean joined = mine && own().add(room);
@@ -110,6 +131,7 @@ final class Topics {
     if (ownEdition != local.ownRoomsEdition()) {
       ownEdition = local.ownRoomsEdition();
       for (EventId room : local.holdings.roomsOf(local.self().user())) own.add(room.hint());
+      if (local.hasInbox()) own.add(inboxOf(local.self().user()));
     }
     return own;
   }

@@ -1,47 +1,79 @@
 package harbor.sync.mesh;
 
+import harbor.sync.frame.Item;
 import harbor.sync.held.HeldRooms;
 import harbor.sync.held.Local;
 import harbor.sync.lane.Arrival;
 import harbor.sync.link.Attachments;
 import harbor.sync.link.Demand;
+import harbor.sync.time.Fading;
+import harbor.sync.time.Latest;
 import harbor.sync.time.Timers;
 import java.util.List;
+import java.util.Map;
 
 /**
- * A phone's subscription at the home server. A phone that has neighbours may be their only way
- * there, and takes everything. One that has none asks for its own rooms, once other talk is heavy.
+ * A phone's subscription at the home server. Once other talk is heavy, it asks only for its own
+ * rooms and for those of the nodes that depend on it.
  */
 final class Uplink {
   private static final long REVIEW_MILLIS = 1_000;
+  private static final long SPARED_SPAN_MILLIS = 60_000;
 
+  /** A child that has gone is mostly back in seconds, and a stream repeats nothing. */
+  private static final long LINGER_MILLIS = 60_000;
+
+  private final Local local;
   private final List<Partner> streams;
   private final Attachments attachments;
   private final Topics topics;
   private final Timers.Alarm review;
-  private boolean isSelective;
+
+  /** The events that the server has gained and this phone has not. */
+  private final Fading spared;
+
+  private final Map<Integer, Long> wantedAt = new Latest<>(Demand.ROOMS_MAX);
+  private long serversLead = Long.MAX_VALUE;
+  private boolean subscribes;
 
   Uplink(Local local, List<Partner> streams, Attachments attachments) {
+    this.local = local;
     this.streams = streams;
     this.attachments = attachments;
     this.topics = new Topics(local);
     this.review = local.timers.alarm(this::review);
+    this.spared = new Fading(local.timers, SPARED_SPAN_MILLIS);
   }
 
   void note(Arrival arrival) {
     boolean hasChanged = topics.note(arrival);
-    if (isSelective || topics.isHeavy()) review.within(hasChanged ? 0 : REVIEW_MILLIS);
+    subscribes |= topics.isHeavy();
+    if (subscribes) review.within(hasChanged ? 0 : REVIEW_MILLIS);
+  }
+
+  void heard(Item.Summary servers) {
+    long lead = 0;
+    for (Item.Digest digest : servers.digests())
+      lead += digest.count() - (long) local.held.count(digest.range());
+    if (lead > serversLead) spared.add((double) (lead - serversLead));
+    serversLead = lead;
+  }
+
+  boolean isSparedHeavyTalk() {
+    return subscribes && spared.perSecond() > Topics.HEAVY_PER_SECOND;
   }
 
   private void review() {
-    boolean wasSelective = isSelective;
-    isSelective = !attachments.hasNeighbours();
-    if (!isSelective && !wasSelective) return;
-    Demand wanted = new Demand();
-    wanted.setAll(!isSelective);
-    wanted.set(HeldRooms.VENUE, 1);
-    for (int room : topics.own()) wanted.set(room, 1);
-    for (Partner stream : streams) stream.tie.want(wanted);
-    if (isSelective) review.within(REVIEW_MILLIS);
+    Demand wanted = attachments.wantedOnRadios();
+    Demand rooms = new Demand();
+    rooms.setAll(wanted.wantsAll());
+    // The server has no use for the counts of readers, which change all the time.
+    rooms.set(HeldRooms.VENUE, 1);
+    for (int room : wanted.rooms()) wantedAt.put(room, local.timers.now());
+    wantedAt.values().removeIf(at -> local.timers.since(at) > LINGER_MILLIS);
+    for (int room : wantedAt.keySet()) rooms.set(room, 1);
+    for (int room : topics.own()) rooms.set(room, 1);
+    for (Partner stream : streams) stream.tie.want(rooms);
+    review.within(REVIEW_MILLIS);
   }
 }

@@ -1,9 +1,10 @@
 package harbor.sync.pull;
 
+import harbor.room.event.Body;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
-import harbor.room.event.Kind;
+import harbor.room.event.JoinRule;
 import harbor.room.event.RoomEvent;
 import harbor.room.identity.DeviceId;
 import harbor.room.window.Page;
@@ -66,10 +67,7 @@ final class Lookup {
     if (steps.count() > STEPS_MAX * (local.isServer ? SERVERS_MULTIPLE : 1)) return null;
     if (question instanceof Question.Compare compare) return compare(compare, whole);
     if (question instanceof Question.PageOf page) return page(page.page(), whole);
-    if (question instanceof Question.Keys keys) {
-      List<Enrolment> enrolments = read(local.holdings.keysOfMembers(keys.room()));
-      if (sumOf(enrolments) != keys.sum()) return selection(enrolments, whole);
-    } else if (question instanceof Question.Mine mine) {
+    if (question instanceof Question.Mine mine) {
       List<Event> events = read(local.holdings.about(mine.device().user()));
       if (sumOf(events) != mine.sum()) {
         // A device may not sign without its own latest events.
@@ -190,14 +188,15 @@ final class Lookup {
     return bounded(needs);
   }
 
-  /** A room that is not in the directory comes with its name. */
+  /** A room by invitation comes with its name. */
   private List<EventId> actsBehind(Event event) {
     List<EventId> acts = new ArrayList<>(event.blockingNeeds());
     if (event instanceof RoomEvent signed && signed.target() != null) acts.remove(signed.target());
     // In the oldest form of events, an author's talk is one chain.
     if (event instanceof RoomEvent old && old.kind().isTalk() && old.previous() != null)
       acts.remove(old.previous());
-    if (event.kind() != Kind.CREATE || HeldRooms.topicOf(event) == HeldRooms.DIRECTORY) return acts;
+    if (!(event instanceof RoomEvent first && first.body() instanceof Body.Create creation)
+        || creation.rule() == JoinRule.PUBLIC) return acts;
     List<Event> settings = read(local.holdings.settingsOf(event.id()));
     for (Event setting : settings.subList(0, Math.min(settings.size(), OPENING_EVENTS)))
       acts.add(setting.id());

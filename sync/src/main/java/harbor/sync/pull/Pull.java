@@ -8,6 +8,7 @@ import harbor.room.graph.Placed;
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.UserId;
 import harbor.room.window.PageQuery;
+import harbor.sync.frame.Answer;
 import harbor.sync.frame.Item;
 import harbor.sync.frame.Question;
 import harbor.sync.frame.Range;
@@ -27,7 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,12 @@ public final class Pull {
   private final Round.Means means;
   private final Timers.Alarm tick;
   private final Timers.Alarm tidy;
+  private final Introductions introductions;
+  private final SearchRelay searchRelay;
+  private final OwnSearches searches;
+
+  /** What concerns this node's user. */
+  private final Interest mine;
 
   /** By topic. */
   private final Map<Integer, Interest> topics = new HashMap<>();
@@ -94,14 +101,14 @@ public final class Pull {
     this.means = new Round.Means(local, host, routes, queries, transfers);
     this.tick = local.timers.alarm(this::tick);
     this.tidy = local.timers.alarm(this::tidy);
+    this.introductions = new Introductions(means, () -> tick.within(BUSY_TICK_MILLIS));
+    this.searchRelay = new SearchRelay(means);
+    this.searches = new OwnSearches(means, searchRelay);
+    this.mine = new Interest(means, HeldRooms.PEOPLE, null, this::askForMine);
     if (local.isServer) return;
-    keepUpWith(
-        () ->
-            new Question.Mine(
-                local.self(), Lookup.sumOf(local.holdings.about(local.self().user()))),
-        true);
+    interests.add(mine);
     keep(HeldRooms.VENUE, null);
-    keep(HeldRooms.DIRECTORY, null);
+
     if (local.startedEmpty) compareAll();
   }
 
@@ -128,7 +135,7 @@ public final class Pull {
   /** For every turn of the node, which may have become partial, or have a user waiting. */
   public void look() {
     if (local.isServer) return;
-    if (!wantedPages().isEmpty()) tick.within(BUSY_TICK_MILLIS);
+    if (!wantedPages().isEmpty() || searches.isBusy()) tick.within(BUSY_TICK_MILLIS);
     if (tick.isSet() || local.timers.since(lookedAt) < BUSY_TICK_MILLIS) return;
     lookedAt = local.timers.now();
     if (host.isPartial() || roomsChanged) tick.within(0);
@@ -170,13 +177,29 @@ public final class Pull {
   /** For every event that has been stored. */
   public void stored(Arrival arrival) {
     transfers.fill(arrival.event());
+    if (!wasPulled(arrival.event())) introductions.stored(arrival);
     if (local.isServer) return;
     Event event = arrival.event();
-    if (concernsOwnUser(event)) noteRoomsChanged();
+    if (concernsOwnUser(event)) {
+      noteRoomsChanged();
+      // An invitation comes alone, and shows nothing without its room's first events.
+      if (arrival.from() != null
+          && !wasPulled(event)
+          && host.isPartial()
+          && !local.holdings.isPlaced(event.id())) mine.prompt();
+    }
     Interest interest = topics.get(HeldRooms.topicOf(event));
     Neighbour from = arrival.from();
     if (from != null && interest != null && !wasPulled(event) && host.isPartial())
       interest.heard(event, from.lane);
+  }
+
+  /** For every event that has been placed, which may be long after it was stored. */
+  public void placed(Placed placed) {
+    local.rooms.names.placed(placed);
+    if (local.isServer || !concernsOwnUser(placed.event())) return;
+    local.noteOwnRoomsChanged();
+    noteRoomsChanged();
   }
 
   public void noteRoomsChanged() {
@@ -251,26 +274,15 @@ public final class Pull {
             topic,
             room,
             (source, reach, pressing) ->
-                new RoomSweep(means, source, reach, topic, room, pressing && isAwaited(topic)));
+                new RoomSweep(means, source, reach, topic, room, pressing));
     topics.put(topic, interest);
     interests.add(interest);
     return interest;
   }
 
-  /** Only someone who has no room yet is waiting for the directory. */
-  private boolean isAwaited(int topic) {
-    return topic != HeldRooms.DIRECTORY
-        || (topics.keySet().stream().allMatch(HeldRooms::isOfTheVenue) && pages.isEmpty());
-  }
-
-  private void keepUpWith(Supplier<Question> question, boolean isAwaited) {
-    interests.add(
-        new Interest(
-            means,
-            HeldRooms.PEOPLE,
-            null,
-            (source, reach, pressing) ->
-                new Errand(means, source, reach, question.get(), pressing && isAwaited)));
+  private Round askForMine(Neighbour source, int reach, boolean pressing) {
+    int sum = Lookup.sumOf(local.holdings.about(local.self().user()));
+    return new Errand(means, source, reach, new Question.Mine(local.self(), sum), pressing);
   }
 
   private void noteRooms() {
@@ -280,11 +292,7 @@ public final class Pull {
       if (topics.containsKey(room.hint())) continue;
       Interest interest = keep(room.hint(), room);
       if (isInDoubt) interest.doubt();
-      Placed creation = local.holdings.placed(room);
-      // Whoever seals a message must know every device of those who may read it.
-      if (creation != null && HeldRooms.topicOf(creation.event()) != HeldRooms.DIRECTORY)
-        keepUpWith(
-            () -> new Question.Keys(room, Lookup.sumOf(local.holdings.keysOfMembers(room))), false);
+      introductions.keep(room);
     }
   }
 
@@ -302,7 +310,11 @@ public final class Pull {
     transfers.review();
     if (!local.isServer) pursue();
     boolean isBusy =
-        queries.size() > 0 || !transfers.isIdle() || !responder.isIdle() || !pages.isEmpty();
+        queries.size() > 0
+            || !transfers.isIdle()
+            || !responder.isIdle()
+            || !pages.isEmpty()
+            || searches.isBusy();
     boolean isWatchful = !local.isServer && (host.isPartial() || isBehind());
     for (Interest interest : interests) {
       isBusy |= interest.isRunning();
@@ -315,6 +327,7 @@ public final class Pull {
   private void pursue() {
     if (roomsChanged) noteRooms();
     if (host.isPartial()) {
+      local.openInbox();
       Neighbour now = routes.upstream();
       // What went by between two parents was pushed to this node by neither.
       List<Root> rootsNow = routes.roots();
@@ -337,6 +350,8 @@ public final class Pull {
     pagedCounts.keySet().removeIf(topics::containsKey);
     if (interests.stream().anyMatch(Interest::isDue)) interests.forEach(Interest::keepCompany);
     interests.forEach(Interest::advance);
+    searches.advance();
+    introductions.advance(room -> Objects.requireNonNull(topics.get(room)).isWhole());
     topics.forEach(
         (topic, interest) -> {
           if (interest.takeCorrection()) rouseSubscribers(topic);
@@ -401,7 +416,20 @@ public final class Pull {
     @Override
     public boolean keepsWhole(int topic) {
       Interest interest = topics.get(topic);
-      return local.isServer || (interest != null && interest.isWhole());
+      return local.isServer
+          || (interest != null ? interest.isWhole() : introductions.keepsWhole(topic));
+    }
+
+    @Override
+    public boolean spreads(Item.Query query, Neighbour asker, Consumer<Answer> reply) {
+      if (query.question() instanceof Question.Search) {
+        searchRelay.heard(query, asker, reply);
+        return true;
+      }
+      if (!(query.question() instanceof Question.Introduction news)) return false;
+      introductions.heard(news, asker);
+      reply.accept(Answer.bare(Answer.Form.SAME, false, 0));
+      return true;
     }
 
     @Override

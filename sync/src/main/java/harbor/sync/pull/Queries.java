@@ -77,7 +77,7 @@ final class Queries {
         listener);
   }
 
-  private int newTag() {
+  int newTag() {
     return local.random.nextInt(1 << Byte.SIZE * Item.Query.TAG_BYTES);
   }
 

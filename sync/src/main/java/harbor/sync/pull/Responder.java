@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class Responder {
   private static final int QUEUED_FRAMES_MAX = 512;
   private static final long MEMORY_MILLIS = 30_000;
   private static final int LONG_ROUND_TRIP_MILLIS = 1_000;
-  private static final int SEARCHED_PEERS_MAX = 7;
+  static final int SEARCHED_PEERS_MAX = 7;
   private static final int QUERIES_PER_SECOND_OPINION = 4;
 
   /** What this node itself wants and keeps. */
@@ -49,6 +50,11 @@ final class Responder {
 
     /** Gets what it lacks of these, if it wants the topic. Returns whether it does. */
     boolean accepts(Question.Surplus surplus, Neighbour from);
+
+    /**
+     * Sees to a query that is for many nodes, and not for one keeper. Returns whether it is one.
+     */
+    boolean spreads(Item.Query query, Neighbour asker, Consumer<Answer> reply);
   }
 
   private record Key(Neighbour asker, int tag) {}
@@ -117,6 +123,7 @@ final class Responder {
     openCounts.merge(asker.lane, 1, Integer::sum);
     Case fresh = new Case(asker, query, local.timers.now());
     cases.put(key, fresh);
+    if (keeper.spreads(query, asker, answer -> reply(fresh, answer, false))) return;
     boolean isTaken =
         query.question() instanceof Question.Surplus surplus && keeper.accepts(surplus, asker);
     List<Neighbour> next = isTaken ? List.of() : nextFor(query, asker);

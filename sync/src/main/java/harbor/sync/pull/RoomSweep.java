@@ -27,8 +27,6 @@ final class RoomSweep extends Sweep {
   /** So few were most likely lost on the way, and those behind this node lack them too. */
   private static final int REPAIR_MAX = 8;
 
-  private static final int DIRECTORY_LISTED_MIN = 128;
-
   private static final int LISTED_ON_BLUETOOTH = 300;
   private static final int LISTED_ON_A_NETWORK = 1_000;
 
@@ -123,11 +121,6 @@ final class RoomSweep extends Sweep {
 
   private boolean isLeftToReconciliation() {
     return hasOpened() && !means.host().isPartial() && means.host().isReconciling();
-  }
-
-  @Override
-  int listedMin() {
-    return topic == HeldRooms.DIRECTORY ? DIRECTORY_LISTED_MIN : super.listedMin();
   }
 
   @Override

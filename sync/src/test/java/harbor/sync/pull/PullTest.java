@@ -181,8 +181,8 @@ class PullTest {
   }
 
   @Test
-  void anyPhoneGivesTheSanctionsAndNewRoomsThatItsPeerLacks() {
-    List<Event> all = withRoom(numbered(20));
+  void anyPhoneGivesTheSanctionsThatItsPeerLacks() {
+    List<Event> all = numbered(20);
     row.add(Samples.BEN, List.of());
     row.add(Samples.ANA, all);
     passUntilAllHold(all);

@@ -1,0 +1,26 @@
+package harbor.sync.held;
+
+import harbor.sync.frame.Finding;
+import harbor.sync.frame.Question;
+import java.util.List;
+
+/** What sync needs of its node to find rooms and people, for the node's users and for others. */
+public interface Catalogue {
+  /** For a node that finds nothing, and looks for nothing. */
+  Catalogue NONE = search -> List.of();
+
+  /** Among what this node holds, in order: at most {@link Finding#PER_ANSWER_MAX}. */
+  List<Finding> find(Question.Search search);
+
+  /** What users are waiting for, the latest first. */
+  default List<Question.Search> wanted() {
+    return List.of();
+  }
+
+  /**
+   * All who could be asked have answered, and what they named is stored as far as it came.
+   *
+   * @param whole a server was among them
+   */
+  default void found(Question.Search search, List<Finding> findings, boolean whole) {}
+}

@@ -1,0 +1,87 @@
+package harbor.sync.pull;
+
+import harbor.sync.frame.Finding;
+import harbor.sync.frame.Item;
+import harbor.sync.frame.Question;
+import harbor.sync.held.Local;
+import harbor.sync.lane.Neighbour;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the searches of this node's users: first towards a server, and failing that among all. */
+final class OwnSearches {
+  private static final int AT_ONCE_MAX = 2;
+
+  private static final class Hunt {
+    final Set<Integer> ordered = new HashSet<>();
+    SearchRelay.@Nullable Result result;
+    boolean isAsking = true;
+  }
+
+  private final Round.Means means;
+  private final Local local;
+  private final SearchRelay relay;
+  private final Map<Question.Search, Hunt> hunts = new LinkedHashMap<>();
+
+  OwnSearches(Round.Means means, SearchRelay relay) {
+    this.means = means;
+    this.local = means.local();
+    this.relay = relay;
+  }
+
+  boolean isBusy() {
+    return !hunts.isEmpty() || !local.holdings.catalogue().wanted().isEmpty();
+  }
+
+  void advance() {
+    hunts.entrySet().removeIf(each -> finish(each.getKey(), each.getValue()));
+    for (Question.Search search : local.holdings.catalogue().wanted()) {
+      if (hunts.size() == AT_ONCE_MAX || hunts.containsKey(search) || !local.canStore()) continue;
+      if (means.routes().upstream() == null && means.routes().peers().isEmpty()) return;
+      Hunt hunt = new Hunt();
+      hunts.put(search, hunt);
+      ask(search, 0, hunt);
+    }
+  }
+
+  private void ask(Question.Search search, int reach, Hunt hunt) {
+    relay.search(
+        new Item.Query(null, means.queries().newTag(), 0, true, reach, search),
+        null,
+        result -> {
+          if (result != null) {
+            hunt.result = result;
+            result.sources().forEach((found, source) -> order(found, source, hunt));
+          }
+          hunt.isAsking = reach == 0 && (result == null || !result.whole());
+          if (hunt.isAsking) ask(search, 1, hunt);
+        });
+  }
+
+  private void order(Finding found, Neighbour source, Hunt hunt) {
+    for (int hint : found.hints()) {
+      if (local.held.hasHint(hint) || local.spurned.contains(hint) || !hunt.ordered.add(hint))
+        continue;
+      if (!means.host().isAtHand(hint)) means.transfers().want(hint, source, true, false);
+    }
+  }
+
+  /** Returns whether it is over. */
+  private boolean finish(Question.Search search, Hunt hunt) {
+    hunt.ordered.removeIf(hint -> !means.transfers().awaits(hint) && !means.host().isAtHand(hint));
+    if (hunt.isAsking || !hunt.ordered.isEmpty()) return false;
+    SearchRelay.Result result = hunt.result;
+    local
+        .holdings
+        .catalogue()
+        .found(
+            search,
+            result == null ? List.of() : result.findings(),
+            result != null && result.whole());
+    return true;
+  }
+}
