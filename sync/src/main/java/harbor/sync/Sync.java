@@ -76,7 +76,7 @@ public final class Sync {
             ports::ways,
             () ->
                 local.held.hasHeardOfDelivery() || (appetites.isPartial() && air.reachesNetwork()));
-    receipts = new ReceiptRouter(local, awaited);
+    receipts = new ReceiptRouter(local, awaited, ports::hasStream);
     porter =
         new Porter(local, gatherer.fetcher, appetites, air, receipts, ports::ways, pull::isBehind);
     custodian = new Custodian(local, gatherer.fetcher, appetites, air, awaited);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harbor.node.HeldAtHome;
+import harbor.room.Action;
 import harbor.room.event.Body;
 import harbor.room.event.Citations;
 import harbor.room.event.Device;
@@ -40,6 +41,26 @@ class HomeReceiptsTest {
 
     assertThat(home.held()).hasSize(held + 1);
     assertThat(home.replica().history().honestShareLeft(home.device.user())).isEqualTo(allowance);
+  }
+
+  @Test
+  void aGatewayThatIsOfflineIsSentItsReceiptsUnaskedByAPhoneThatIsNot() {
+    venue.air.hall(ana, gateway);
+    venue.internet.connect(ana);
+    gateway.act(new Action.Join());
+    venue.pass(180_000);
+    venue.air.jam(Item.Awaited.class::isInstance);
+
+    Event note = gateway.post("By way of a phone");
+
+    venue.pass(20_000);
+    assertThat(venue.air.said)
+        .anyMatch(
+            said ->
+                said.item() instanceof Item.ServerReceipt receipt
+                    && receipt.ids().names(note.id()));
+    venue.air.jam(item -> false);
+    venue.within(180_000, () -> gateway.deliveryOf(note) == REACHED_HOME);
   }
 
   @Test

@@ -65,6 +65,7 @@ public final class AwaitedReceipts {
   private final List<Receipted> receipted = new ArrayList<>();
   private boolean hasHeardReceipt;
   private long freeAt;
+  private int asked;
 
   public AwaitedReceipts(
       Local local, Supplier<List<Porter.Way>> ways, BooleanSupplier mayReachServer) {
@@ -146,8 +147,11 @@ public final class AwaitedReceipts {
     round.after(ROUND_MILLIS);
     List<Porter.Way> up = waysUp();
     boolean isBesideServer = up.stream().anyMatch(AwaitedReceipts::endsAtServer);
-    if (up.isEmpty() || !(isBesideServer || hasHeardReceipt || mayReachServer.getAsBoolean()))
-      return;
+    if (up.isEmpty()
+        || !(isBesideServer
+            || up.stream().anyMatch(AwaitedReceipts::endsOnline)
+            || hasHeardReceipt
+            || mayReachServer.getAsBoolean())) return;
     long now = local.timers.now();
     waits.entrySet().removeIf(each -> each.getValue().dueAt <= now && isMoot(each.getKey()));
     List<Wait> due = new ArrayList<>(waits.values());
@@ -187,6 +191,7 @@ public final class AwaitedReceipts {
       }
     }
     unasked.clear();
+    asked++;
   }
 
   private List<Porter.Way> waysUp() {
@@ -194,6 +199,7 @@ public final class AwaitedReceipts {
     up.removeIf(way -> !way.lane().hasCompany());
     if (up.stream().anyMatch(way -> way.lane().isStream()))
       up.removeIf(way -> !way.lane().isStream());
+    else if (local.isServer) return withOneMorePeer(up);
     else if (up.stream().anyMatch(Porter.Way::leadsUp)) up.removeIf(way -> !way.leadsUp());
     else if (up.stream().anyMatch(AwaitedReceipts::endsAtServer))
       up.removeIf(way -> !endsAtServer(way));
@@ -204,9 +210,23 @@ public final class AwaitedReceipts {
     return up;
   }
 
+  /** Any peer of a gateway that is offline may be the one that is not, so each is asked in turn. */
+  private List<Porter.Way> withOneMorePeer(List<Porter.Way> all) {
+    List<Porter.Way> up = new ArrayList<>(all);
+    up.removeIf(way -> !way.leadsUp() && !endsAtServer(way));
+    all.removeAll(up);
+    if (!all.isEmpty()) up.add(all.get(Math.floorMod(asked, all.size())));
+    return up;
+  }
+
   private static boolean endsAtServer(Porter.Way way) {
     Neighbour last = way.lane().crowd.lastHeard();
     return way.lane().isStream() || (last != null && last.saysServer());
+  }
+
+  private static boolean endsOnline(Porter.Way way) {
+    Neighbour last = way.lane().crowd.lastHeard();
+    return last != null && last.saysOnline();
   }
 
   private static int hintsMax(List<Porter.Way> up) {

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,7 @@ public final class ReceiptRouter {
 
   private final Local local;
   private final AwaitedReceipts awaited;
+  private final BooleanSupplier hasStream;
   private final ReceiptSigner signer;
   private final Timers.Alarm tidy;
   private final boolean isHome;
@@ -83,8 +85,9 @@ public final class ReceiptRouter {
   /** Those whose signer's enrolment has been asked for. */
   private final Map<SignedIds, Neighbour> unchecked = new Latest<>(UNCHECKED_MAX);
 
-  public ReceiptRouter(Local local, AwaitedReceipts awaited) {
+  public ReceiptRouter(Local local, AwaitedReceipts awaited, BooleanSupplier hasStream) {
     this.local = local;
+    this.hasStream = hasStream;
     this.awaited = awaited;
     this.signer = new ReceiptSigner(local);
     this.isHome = local.device.enrolment().badge().role() == Role.HOME;
@@ -113,7 +116,9 @@ public final class ReceiptRouter {
     if (!(arrival.event() instanceof RoomEvent)) return false;
     // A phone that claims from the home server itself gets a sealed receipt.
     if (isHome) return from.saysServer() ? !hasRole(from, Role.HOME) : !arrival.claimed();
-    if (from.lane.isStream() || from.saysServer()) return false;
+    if (from.lane.isStream()) return false;
+    // A gateway that is offline reaches home through any neighbour that is not.
+    if (from.saysServer()) return hasStream.getAsBoolean();
     return local.isServer || from.lane.isSpeaker() || from.lane.isToChild();
   }
 
