@@ -22,10 +22,6 @@ final class Compressor {
   /** The pull finds any more that the peer could not read. */
   private static final int TAKEN_BACK_MAX = 16;
 
-  /** Each takes 256 KiB, which is too much to keep for every peer. */
-  private static final ThreadLocal<Deflater> DEFLATER =
-      ThreadLocal.withInitial(() -> new Deflater(Deflater.DEFAULT_COMPRESSION, true));
-
   private final History history = new History();
   private final Map<Integer, Item.Slice> latest = new Latest<>(TAKEN_BACK_MAX);
   private int count;
@@ -79,15 +75,16 @@ final class Compressor {
   private byte[] deflate(Item.Slice slice) {
     byte[] bytes = slice.bytes();
     int length = History.lengthWithoutSignature(slice);
-    Deflater deflater = DEFLATER.get();
-    deflater.reset();
+    Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true);
     byte[] dictionary = history.dictionaryBefore(delivered);
     if (dictionary.length > 0) deflater.setDictionary(dictionary);
     deflater.setInput(bytes, 0, length);
     deflater.finish();
     byte[] out = new byte[length];
     int size = deflater.deflate(out);
-    if (!deflater.finished() || size * Decompressor.GROWTH_MAX < length) return bytes;
+    boolean fits = deflater.finished();
+    deflater.end();
+    if (!fits || size * Decompressor.GROWTH_MAX < length) return bytes;
     return new WireWriter()
         .bytes(Arrays.copyOf(out, size))
         .bytes(Arrays.copyOfRange(bytes, length, bytes.length))

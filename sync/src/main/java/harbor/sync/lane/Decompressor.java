@@ -14,9 +14,6 @@ final class Decompressor {
   /** Or one forged frame could have hundreds of signatures checked. */
   static final int GROWTH_MAX = 6;
 
-  private static final ThreadLocal<Inflater> INFLATER =
-      ThreadLocal.withInitial(() -> new Inflater(true));
-
   private final History history = new History();
 
   /**
@@ -56,8 +53,7 @@ final class Decompressor {
 
   /** Empty if they cannot be read. What follows the deflated part is taken as it is. */
   private byte[] inflate(byte[] bytes, int end) {
-    Inflater inflater = INFLATER.get();
-    inflater.reset();
+    Inflater inflater = new Inflater(true);
     byte[] dictionary = history.dictionaryBefore(end);
     if (dictionary.length > 0) inflater.setDictionary(dictionary);
     inflater.setInput(bytes);
@@ -71,6 +67,8 @@ final class Decompressor {
           .toBytes();
     } catch (DataFormatException spoiled) {
       return new byte[0];
+    } finally {
+      inflater.end();
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.CRC32;
 
 /** The latest slices that went one way over a connection, by their indexes. Both ends keep one. */
 final class History {
@@ -18,6 +17,7 @@ final class History {
 
   static final int DICTIONARY_SLICES = 48;
   private static final int ENTRY_BYTES_MAX = 176;
+  private static final int CHECKSUM_MODULUS = 251;
 
   private final Map<Integer, byte[]> entries = new HashMap<>();
 
@@ -28,9 +28,7 @@ final class History {
 
   /** Against a history that differs, and not against lies. */
   static int checksum(byte[] bytes) {
-    CRC32 crc = new CRC32();
-    crc.update(bytes, 0, bytes.length);
-    return (int) crc.getValue() & 0xff;
+    return Math.floorMod(Arrays.hashCode(bytes), CHECKSUM_MODULUS);
   }
 
   /** An event's id is kept with it, since later ones cite that. */
