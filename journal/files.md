@@ -43,4 +43,4 @@ Each was seen in Chromium against real processes, and now has a test.
 
 Reading the code showed two more. Three tapped files that nobody had could keep every other file waiting, since waiters polled for a free request while those asked again at once. And a push that waited for its service was still sent after its message was deleted.
 
-One is not mended. Between two gateways on a perfect emulated Wi-Fi link, 68% of a file of 8 MB came in a minute: the lane keeps to its first guess of 100 kB/s.
+Between two gateways on a perfect emulated Wi-Fi link, 68% of a file of 8 MB came in a minute: the lane kept to its first guess of 100 kB/s. With one queue for each radio, the photo above shows 1.4 s after Send. The large file was not timed again.

@@ -17,3 +17,5 @@ The announcements carry the programme's version. So no app polls: 15,000 browser
 Times are stored with the venue's offset, and shown by cutting the string. That needs no time zone data in the browser, and works for schedules that name no zone.
 
 A planned room takes over an old one if most of each one's talks are the other's. That one rule renames a talk's room and a track's, and keeps a single talk from taking its track's room when the organiser switches to a room for each talk.
+
+On real processes, over an emulated Bluetooth connection of 100 kbit/s, a new phone showed the announcements after 6 kB on the air, and after 34 kB while phones still fetched every room's name. That venue had 1,100 talks, each with a room, and its events were 866 kB.

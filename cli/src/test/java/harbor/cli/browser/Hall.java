@@ -34,6 +34,7 @@ final class Hall implements AutoCloseable {
   private final Map<Integer, Long> freeAtNanos = new HashMap<>();
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
   private final StringBuilder overheard = new StringBuilder();
+  private String kind = "wifi:unicast:1400";
   private long version;
   private long nanosPerByte;
 
@@ -42,10 +43,13 @@ final class Hall implements AutoCloseable {
   }
 
   String optionsFor(int station) {
-    return " --station "
-        + station
-        + " --radio wifi:unicast:1400@127.0.0.1:"
-        + socket.getLocalPort();
+    return " --station " + station + " --radio " + kind + "@127.0.0.1:" + socket.getLocalPort();
+  }
+
+  /** To be called before any node starts. */
+  void useBluetooth() {
+    kind = "bluetooth:unicast:244";
+    slowTo(12_500);
   }
 
   synchronized void leave(int station) throws IOException {

@@ -10,13 +10,19 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.Organiser;
 import harbor.node.folder.Bundle;
+import harbor.room.Action;
 import harbor.room.History;
+import harbor.room.event.Device;
 import harbor.room.event.Event;
 import harbor.room.event.EventId;
+import harbor.room.identity.PrintedBadge;
+import harbor.room.identity.SigningKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -50,13 +56,7 @@ class ProgrammeIT extends BrowserTest {
 
   @Test
   void aThousandRoomsAreSearchedAtOnce() throws Exception {
-    StringBuilder schedule = new StringBuilder("<schedule><day date='2027-05-08'>");
-    for (int i = 0; i < 1_100; i++) {
-      schedule.append(
-          "<room name='Hall %d'><event id='%d'><date>2027-05-08T%02d:%02d:00+02:00</date><duration>00:25</duration><title>Café number %2$d, and what we learned from running it</title><track>Track %1$d</track></event></room>"
-              .formatted(i % 50, i, 9 + i / 100, i / 50 % 2 * 30));
-    }
-    Tab tab = arriveAt(make("talks", schedule + "</day></schedule>"));
+    Tab tab = arriveAt(make("talks", manyTalks()));
     assertThat(tab.find(REGION, "^Now$").getByRole(AriaRole.LISTITEM)).hasCount(50);
 
     Locator search = tab.page().getByLabel("Find a talk or a speaker");
@@ -71,6 +71,34 @@ class ProgrammeIT extends BrowserTest {
         .as("the copy is kept")
         .filteredOn(each -> each.url().contains("/programme?"))
         .hasSize(1);
+  }
+
+  @Test
+  void overBluetoothANewPhoneShowsTalkForAFractionOfWhatTheProgrammeTakes() throws Exception {
+    Organiser organiser = make("talks", manyTalks());
+    organiser.write("mara.badge", organiser.badges().get(0).code());
+    String news = requireNonNull(organiser.rooms().get("Announcements")).id().toString();
+    History history = organiser.node();
+    PrintedBadge badge =
+        PrintedBadge.parse(
+            Files.readString(Path.of(organiser.venue(0, "badge", "--role=organiser", "Olga")))
+                .strip());
+    Device olga = Device.enrol(badge, SigningKey.generate(new Random(1)));
+    List<Event> events = new ArrayList<>(List.of(olga.enrolment()));
+    for (Action each : List.of(new Action.Join(), new Action.Post("Doors are open", null))) {
+      events.forEach(history::add);
+      events.add(history.compose(olga, EventId.parse(news), each, System.currentTimeMillis()));
+    }
+    new Bundle(olga.venue(), events).write(folder.resolve("news.events"));
+    hall.useBluetooth();
+    startKnowingNothing(GATEWAY + " --import news.events");
+
+    startKnowingNothing("phone --data mara --badge mara.badge").awaitText(news, "Doors are open");
+
+    long heard = overheardOnAir().length();
+    long whole = Files.size(organiser.fest().resolve("venue.events"));
+    System.out.printf("Talk showed after %d bytes on the air, of a venue of %d.%n", heard, whole);
+    Assertions.assertThat(heard).isLessThan(whole / 5);
   }
 
   @Test
@@ -98,6 +126,16 @@ class ProgrammeIT extends BrowserTest {
     tab.button("All days").click();
     assertThat(tab.button("^Join the room")).hasCount(4);
     assertThat(tab.page().getByText("on its way")).hasCount(0);
+  }
+
+  private static String manyTalks() {
+    StringBuilder schedule = new StringBuilder("<schedule><day date='2027-05-08'>");
+    for (int i = 0; i < 1_100; i++) {
+      schedule.append(
+          "<room name='Hall %d'><event id='%d'><date>2027-05-08T%02d:%02d:00+02:00</date><duration>00:25</duration><title>Café number %2$d, and what we learned from running it</title><track>Track %1$d</track></event></room>"
+              .formatted(i % 50, i, 9 + i / 100, i / 50 % 2 * 30));
+    }
+    return schedule + "</day></schedule>";
   }
 
   private Organiser make(String rooms, String schedule) throws IOException {
