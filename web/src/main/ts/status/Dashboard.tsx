@@ -35,6 +35,12 @@ export function Dashboard({ watch, span, setSpan, signOut }: Props) {
             {overview.gateways.length > 0 && <Gateways overview={overview} />}
             <Plots overview={overview} span={span} setSpan={setSpan} />
             {overview.links.length > 0 && <Links links={overview.links} />}
+            {!overview.frames_sealed && (
+              <p class="quiet">
+                This venue’s badges have no key for its frames, so anyone in range can read its
+                public rooms. A new venue has one.
+              </p>
+            )}
           </div>
         )}
       </main>

@@ -55,6 +55,7 @@ export interface Link {
 
 /** As a point, it covers the last minute. Times are by the node's clock. */
 export interface Overview extends Point {
+  frames_sealed: boolean;
   name: string;
   role: "attendee" | "organiser" | "gateway" | "home";
   version: string | null;

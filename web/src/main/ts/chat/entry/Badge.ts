@@ -22,6 +22,8 @@ const [NAME_HASH_BYTES, SALT_BYTES] = [20, 8];
 /** A badge's second field. Below the first of these it is an old badge's role. */
 const [BY_VENUE, BY_DESK] = [0x10, 0x20];
 const ROLES = 4;
+/** With its check. A browser has no use for it. */
+const FRAME_KEY_BYTES = 20;
 
 /** Says, to the person who holds the badge, what is wrong with it. */
 export class BadBadge extends Error {}
@@ -49,8 +51,8 @@ export class Badge {
       const bytes = fromBase64(code);
       const [venue, seed] = [bytes.slice(0, KEY_BYTES), bytes.slice(-KEY_BYTES)];
       const named = bytes.slice(KEY_BYTES, -KEY_BYTES);
-      const length = checkedLength(named, venue, getPublicKey(seed));
-      if (length) return new Badge(venue, named.slice(0, length), named.slice(length), seed);
+      const [length, end] = checkedLengths(named, venue, getPublicKey(seed)) ?? [];
+      if (length) return new Badge(venue, named.slice(0, length), named.slice(length, end), seed);
     } catch {
       // A part is missing.
     }
@@ -119,17 +121,17 @@ export function readBadge(from: Reader) {
   return { user, key, nameHash: isOld ? undefined : nameOrHash, isIssuedBy };
 }
 
-/** How much of a named badge comes before its label. 0 unless it is the venue's, for this key. */
-function checkedLength(named: Uint8Array, venue: Uint8Array, key: Uint8Array): number {
+/** Where a badge's label begins and ends. Undefined unless it is the venue's, for this key. */
+function checkedLengths(named: Uint8Array, venue: Uint8Array, key: Uint8Array) {
   const from = new Reader(named);
   const badge = readBadge(from);
-  if (!same(badge.key, key) || !badge.isIssuedBy(venue)) return 0;
+  if (!same(badge.key, key) || !badge.isIssuedBy(venue)) return undefined;
   const length = from.at;
   if (badge.nameHash) {
     const hash = sha256(join(from.bytes(SALT_BYTES), from.bytes(from.varint())));
-    if (!same(hash.subarray(0, NAME_HASH_BYTES), badge.nameHash)) return 0;
+    if (!same(hash.subarray(0, NAME_HASH_BYTES), badge.nameHash)) return undefined;
   }
-  return from.rest().length === 0 ? length : 0;
+  return [0, FRAME_KEY_BYTES].includes(named.length - from.at) ? [length, from.at] : undefined;
 }
 
 const same = (one: Uint8Array, other: Uint8Array) => toBase64(one) === toBase64(other);

@@ -1,6 +1,7 @@
 /** Epoch keys, key shares and sealed posts, as in docs/encryption.md. */
 import { gcmsiv } from "@noble/ciphers/aes.js";
 import { expand, extract } from "@noble/hashes/hkdf.js";
+import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { splitPrefix } from "../files/attachment";
@@ -12,6 +13,7 @@ import { open, seal } from "./hpke";
 
 /** No text begins with either. */
 const [SHARE, POST] = [0xfd, 0xfe];
+const FIRST_BLOCK = Uint8Array.of(1);
 export const SECRET_BYTES = 16;
 const [NONCE_BYTES, WRAP_BYTES, WRAPS_MAX] = [12, 64, 128];
 /** More keys than this under one device's name overdraw its badge. */
@@ -59,12 +61,15 @@ export class Epoch {
   readonly id: string;
   /** HKDF's first step, which is the same for all that is derived. */
   private readonly extracted: Uint8Array;
+  /** Its second step for posts, up to the nonce. A long room needs ten thousand keys. */
+  private readonly postKeys: ReturnType<typeof hmac.create>;
 
   constructor(
     private readonly room: string,
     private readonly secret: Uint8Array,
   ) {
     this.extracted = extract(sha256, secret, hexToBytes(hexOf(room)));
+    this.postKeys = hmac.create(sha256, this.extracted).update(sized("harbor/3/post"));
     this.id = bytesToHex(this.derive("id", [], ID_BYTES));
   }
 
@@ -113,7 +118,12 @@ export class Epoch {
 
   /** Each post has its own, so that a report can disclose one and no other. */
   keyOf({ head }: Pick<Parsed, "head">): Uint8Array {
-    return this.derive("post", head.subarray(-NONCE_BYTES), 16);
+    return this.postKeys
+      .clone()
+      .update(head.subarray(-NONCE_BYTES))
+      .update(FIRST_BLOCK)
+      .digest()
+      .subarray(0, 16);
   }
 
   /** A key of small order gets zeros. It must neither give the secret away nor stop the room. */

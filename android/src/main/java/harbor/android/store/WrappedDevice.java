@@ -3,6 +3,7 @@ package harbor.android.store;
 import harbor.room.event.Device;
 import harbor.room.event.Enrolment;
 import harbor.room.event.Event;
+import harbor.room.identity.FrameKey;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.Venue;
 import harbor.room.identity.VerifyingKey;
@@ -14,8 +15,9 @@ import java.io.IOException;
 import java.util.Base64;
 
 /**
- * A device as a phone's disk holds it. Only the seed is wrapped: the rest is public, and tells
- * whose history this is even once the seed is lost. The badge's own secret is not kept.
+ * A device as a phone's disk holds it. Only the seed and any frame key are wrapped: the rest is
+ * public, and tells whose history this is even once the seed is lost. The badge's own secret is not
+ * kept.
  */
 final class WrappedDevice {
   private static final int VERSION = 1;
@@ -34,13 +36,17 @@ final class WrappedDevice {
   }
 
   static WrappedDevice wrap(Device device) throws IOException {
-    byte[] wrapped = Keystore.wrap(keyName(device.enrolment()), device.key().seed());
+    WireWriter secrets = new WireWriter().bytes(device.key().seed());
+    if (device.frameKey() != null) device.frameKey().write(secrets);
+    byte[] wrapped = Keystore.wrap(keyName(device.enrolment()), secrets.toBytes());
     return new WrappedDevice(device.venue(), device.enrolment(), wrapped);
   }
 
   Device unwrap() throws IOException {
-    SigningKey key = new SigningKey(Keystore.unwrap(keyName(enrolment), wrappedSeed));
-    return new Device(venue, enrolment, key);
+    WireReader secrets = new WireReader(Keystore.unwrap(keyName(enrolment), wrappedSeed));
+    SigningKey key = new SigningKey(secrets.bytes(SigningKey.SEED_BYTES));
+    return new Device(
+        venue, enrolment, key, secrets.remaining() > 0 ? FrameKey.read(secrets) : null);
   }
 
   /** One for each device, so that an enrolment that fails halfway leaves the last one whole. */

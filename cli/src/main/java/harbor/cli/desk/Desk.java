@@ -219,7 +219,7 @@ final class Desk {
             venue, file.certified(), file.key(), new UserId(line.badge()), name, secret);
     ledger.add(line);
     guests.put(personOn(line));
-    return new PrintedBadge(venue, badge, secret);
+    return new PrintedBadge(venue, badge, secret, ask(Replica::device).frameKey());
   }
 
   /**

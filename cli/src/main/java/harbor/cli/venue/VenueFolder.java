@@ -17,6 +17,7 @@ import harbor.room.event.Kind;
 import harbor.room.event.Notary;
 import harbor.room.event.Revocation;
 import harbor.room.graph.MemoryEventStore;
+import harbor.room.identity.FrameKey;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.Role;
 import harbor.room.identity.SigningKey;
@@ -83,7 +84,8 @@ final class VenueFolder implements Closeable {
         PrivateFiles.write(path.resolve(ORGANISER_KEY), SigningKey.generate(random).seed());
       }
       Register.Entry founder = Register.Entry.byHand(FOUNDER, Role.ORGANISER, name);
-      PrintedBadge badge = new Mint(readKey(path)).badge(founder);
+      SigningKey key = readKey(path);
+      PrintedBadge badge = new Mint(key, FrameKey.of(key)).badge(founder);
       Device device = Device.enrol(badge, SigningKey.generate(random));
       DeviceFile.write(path.resolve(DEVICE), device);
       new Register(List.of(founder)).write(register);
@@ -166,7 +168,8 @@ final class VenueFolder implements Closeable {
   }
 
   Mint mint() {
-    return new Mint(organiser);
+    // A venue from before there were frame keys has badges without one, so it must do without.
+    return new Mint(organiser, device.frameKey());
   }
 
   /** Those whose badges are valid, besides the founder. */

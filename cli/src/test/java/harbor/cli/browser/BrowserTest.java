@@ -1,16 +1,22 @@
 package harbor.cli.browser;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.options.AriaRole;
 import harbor.cli.role.SmallVenue;
+import harbor.node.folder.DeviceFile;
+import harbor.node.link.FrameCipher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,8 +131,19 @@ abstract class BrowserTest {
     return closedLater(new Cable(SmallVenue.portOf(home.node())));
   }
 
-  final String overheardOnAir() {
-    return hall.overheard();
+  /** All frames, as anyone with a badge can read them. */
+  final String overheardOnAir() throws IOException {
+    FrameCipher cipher =
+        new FrameCipher(
+            requireNonNull(DeviceFile.read(folder.resolve("v/keys/device")).frameKey()));
+    return hall.overheard().stream()
+        // A packet's first byte says whether a frame follows.
+        .map(
+            packet ->
+                Objects.requireNonNullElse(
+                    cipher.open(Arrays.copyOfRange(packet, 1, packet.length)), packet))
+        .map(bytes -> new String(bytes, ISO_8859_1))
+        .collect(Collectors.joining());
   }
 
   final List<String> filesWith(String words) throws IOException {

@@ -1,7 +1,5 @@
 package harbor.cli.browser;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import harbor.node.link.radio.AirDatagram;
 import harbor.node.link.radio.AirDatagram.Attach;
 import harbor.node.link.radio.AirDatagram.Neighbours;
@@ -12,6 +10,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,8 +32,8 @@ final class Hall implements AutoCloseable {
   private final Set<Integer> away = new HashSet<>();
   private final Map<Integer, Long> freeAtNanos = new HashMap<>();
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
-  private final StringBuilder overheard = new StringBuilder();
   private String kind = "wifi:unicast:1400";
+  private final List<byte[]> overheard = new ArrayList<>();
   private long version;
   private long nanosPerByte;
 
@@ -67,9 +66,9 @@ final class Hall implements AutoCloseable {
     nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
-  /** Every frame so far, a character for each byte. */
-  synchronized String overheard() {
-    return overheard.toString();
+  /** Every packet so far. */
+  synchronized List<byte[]> overheard() {
+    return List.copyOf(overheard);
   }
 
   private void listen() {
@@ -96,7 +95,7 @@ final class Hall implements AutoCloseable {
     } else if (datagram instanceof Transmit transmit) {
       Radio from = radios.get(transmit.station());
       if (from == null) return;
-      overheard.append(new String(transmit.frame(), ISO_8859_1));
+      overheard.add(transmit.frame());
       for (Radio to : neighboursOf(from)) {
         if (to.peer() == transmit.peer()) carry(transmit.frame(), from, to);
       }

@@ -2,17 +2,25 @@ package harbor.room.event;
 
 import harbor.room.identity.DeviceId;
 import harbor.room.identity.EncryptionKey;
+import harbor.room.identity.FrameKey;
 import harbor.room.identity.PrintedBadge;
 import harbor.room.identity.SigningKey;
 import harbor.room.identity.UserId;
 import harbor.room.identity.Venue;
 import harbor.room.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** An enrolled device with its secret: the one thing that can sign room events. */
-public record Device(Venue venue, Enrolment enrolment, SigningKey key) {
+public record Device(
+    Venue venue, Enrolment enrolment, SigningKey key, @Nullable FrameKey frameKey) {
+  /** One that sends no sealed frames, such as a guest's. */
+  public Device(Venue venue, Enrolment enrolment, SigningKey key) {
+    this(venue, enrolment, key, null);
+  }
+
   public static Device enrol(PrintedBadge badge, SigningKey key) {
     Enrolment enrolment = Enrolment.sign(badge, key.verifyingKey(), EncryptionKey.of(key));
-    return new Device(badge.venue(), enrolment, key);
+    return new Device(badge.venue(), enrolment, key, badge.frameKey());
   }
 
   public DeviceId id() {

@@ -6,11 +6,21 @@ import harbor.room.wire.WireReader;
 import harbor.room.wire.WireWriter;
 import java.util.Base64;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
-/** All that a badge's QR code holds. Whoever has it can enrol devices, with nobody else present. */
-public record PrintedBadge(Venue venue, Badge badge, SigningKey secret) {
+/**
+ * All that a badge's QR code holds. Whoever has it can enrol devices, with nobody else present.
+ *
+ * @param frameKey null in a venue whose frames are not sealed
+ */
+public record PrintedBadge(
+    Venue venue, Badge badge, SigningKey secret, @Nullable FrameKey frameKey) {
   private static final String PREFIX = "harbor:badge/1/";
-  private static final int LENGTH_MAX = 512;
+  private static final int LENGTH_MAX = 540;
+
+  public PrintedBadge(Venue venue, Badge badge, SigningKey secret) {
+    this(venue, badge, secret, null);
+  }
 
   public static PrintedBadge issue(
       SigningKey organiser, UserId user, Role role, String name, Random random) {
@@ -23,11 +33,12 @@ public record PrintedBadge(Venue venue, Badge badge, SigningKey secret) {
     Malformed.unless(code.length() <= LENGTH_MAX, Flaw.TOO_LARGE);
     Malformed.unless(code.startsWith(PREFIX), Flaw.UNKNOWN_VERSION);
     WireReader in = new WireReader(base64(code.substring(PREFIX.length())));
-    PrintedBadge printed =
-        new PrintedBadge(
-            new Venue(VerifyingKey.read(in)),
-            Badge.read(in),
-            new SigningKey(in.bytes(SigningKey.SEED_BYTES)));
+    Venue venue = new Venue(VerifyingKey.read(in));
+    Badge badge = Badge.read(in);
+    boolean hasFrameKey = in.remaining() >= FrameKey.WRITTEN_BYTES + SigningKey.SEED_BYTES;
+    FrameKey frameKey = hasFrameKey ? FrameKey.read(in) : null;
+    SigningKey secret = new SigningKey(in.bytes(SigningKey.SEED_BYTES));
+    PrintedBadge printed = new PrintedBadge(venue, badge, secret, frameKey);
     in.expectEnd();
     Malformed.unless(printed.code().equals(code), Flaw.NOT_CANONICAL);
     Malformed.unless(printed.secret.verifyingKey().equals(printed.badge.key()), Flaw.BAD_KEY);
@@ -39,6 +50,7 @@ public record PrintedBadge(Venue venue, Badge badge, SigningKey secret) {
   public String code() {
     WireWriter out = new WireWriter().bytes(venue.key().bytes());
     badge.write(out);
+    if (frameKey != null) frameKey.write(out);
     out.bytes(secret.seed());
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
   }

@@ -10,6 +10,7 @@ import harbor.node.PooledNotary;
 import harbor.node.Replica;
 import harbor.node.link.Inbox;
 import harbor.node.link.Network;
+import harbor.node.link.SealedLinks;
 import harbor.node.link.internet.HomeDialler;
 import harbor.node.link.internet.HomeListener;
 import harbor.node.link.internet.SiblingLink;
@@ -21,6 +22,7 @@ import harbor.node.store.Tenure;
 import harbor.room.event.Device;
 import harbor.room.event.Notary;
 import harbor.room.identity.Badge;
+import harbor.room.identity.FrameKey;
 import harbor.room.identity.Role;
 import harbor.sync.link.Link;
 import harbor.sync.link.Power;
@@ -63,6 +65,7 @@ public final class Assembly implements AutoCloseable {
   private final Node node;
   private final Monitor monitor;
   private final Network network;
+  private final @Nullable SealedLinks sealed;
   private final List<Runnable> starts = new ArrayList<>();
   private List<URI> otherHosts = List.of();
   private List<URI> homeHosts = List.of();
@@ -89,6 +92,8 @@ public final class Assembly implements AutoCloseable {
     if (tenure.isUnbroken()) replica.takesOver();
     this.node = new Node(replica);
     this.monitor = new Monitor(node, clock, tenure::space);
+    FrameKey frameKey = device.frameKey();
+    this.sealed = frameKey == null ? null : new SealedLinks(frameKey, monitor.inbox());
     this.network = new Network(tenure::holds);
     Runnable settle =
         () -> {
@@ -115,7 +120,7 @@ public final class Assembly implements AutoCloseable {
   }
 
   public Inbox inbox() {
-    return monitor.inbox();
+    return sealed != null ? sealed : monitor.inbox();
   }
 
   public Monitor monitor() {
@@ -123,7 +128,8 @@ public final class Assembly implements AutoCloseable {
   }
 
   public void add(List<Link> links, Runnable start) {
-    for (Link link : links) replica.attach(monitor.meter(link));
+    for (Link link : links)
+      replica.attach(monitor.meter(sealed != null ? sealed.over(link) : link));
     starts.add(start);
   }
 

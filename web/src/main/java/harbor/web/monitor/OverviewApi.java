@@ -34,7 +34,10 @@ public final class OverviewApi {
         .authenticate(call.accessToken())
         .thenAccept(this::requireInCharge)
         .thenCompose(allowed -> new Health(monitor).reading(call))
-        .thenApply(now -> OverviewJson.of(own.enrolment().badge(), monitor, now, spanOf(call)));
+        .thenApply(
+            now ->
+                OverviewJson.of(own.enrolment().badge(), monitor, now, spanOf(call))
+                    .put("frames_sealed", own.frameKey() != null));
   }
 
   /** Any badge gets a session on a gateway, so having one proves nothing. */
