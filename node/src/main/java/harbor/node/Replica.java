@@ -541,7 +541,8 @@ public final class Replica {
 
   public Status status() {
     boolean online = sync().hasStream() || isHome(device);
-    boolean catchingUp = readiness.isCatchingUp() || siblings.isBehind();
+    boolean catchingUp =
+        history().end() == null && (readiness.isCatchingUp() || siblings.isBehind());
     return new Status(
         device.enrolment().badge().role(),
         sync.neighbourCount(),

@@ -1,6 +1,7 @@
 package harbor.node;
 
 import harbor.node.siblings.Siblings;
+import harbor.room.History;
 import harbor.room.event.EventId;
 import harbor.room.graph.ArrivalOrder;
 import harbor.room.graph.Placed;
@@ -30,7 +31,8 @@ record SiblingsHost(Archive archive, Sync sync, Readiness readiness, Consumer<Wr
 
   @Override
   public boolean hasSettled(EventId id) {
-    return archive.history().placed(id) != null || archive.history().isOverdrawn(id);
+    History history = archive.history();
+    return history.placed(id) != null || history.isOverdrawn(id) || history.end() != null;
   }
 
   @Override

@@ -155,6 +155,14 @@ class ErasureIT extends BrowserTest {
     }
     assertThat(phone.node().status().path("chat.harbor.unsent").toString())
         .contains("on the phone");
+    String ready = gateway.node().url() + "/health/ready";
+    Shell.await(
+        "an emptied node waits for nothing",
+        () ->
+            venue
+                .shell
+                .run("curl", "-s", "--noproxy", "*", "-w", "%{http_code}", ready)
+                .endsWith("200"));
     ana.tab().audit("erasure-end");
     ana.tab().button("Delete these too").click();
     awaitForgotten(ana, "puffin");

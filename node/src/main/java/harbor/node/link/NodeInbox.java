@@ -44,6 +44,7 @@ final class NodeInbox implements Inbox {
         replica -> {
           if (dismissIfRevoked(replica, stream, device)) return;
           admitted.put(stream, device);
+          tellOfTheEnd(replica, stream);
           replica.peerCame(link, peer);
         });
   }
@@ -88,6 +89,7 @@ final class NodeInbox implements Inbox {
             admitted
                 .entrySet()
                 .removeIf(each -> dismissIfRevoked(replica, each.getKey(), each.getValue()));
+            for (Stream each : admitted.keySet()) tellOfTheEnd(replica, each);
           }
         });
   }
@@ -96,11 +98,24 @@ final class NodeInbox implements Inbox {
   private static boolean dismissIfRevoked(Replica replica, Stream stream, DeviceId device) {
     Revocation revocation = replica.history().revocationOf(device);
     if (revocation == null) return false;
+
+    send(replica, stream, revocation);
+    stream.link.hangUp(stream.peer);
+    return true;
+  }
+
+  /**
+   * An ended node has only moments before it empties its store, too few to wait for a comparison.
+   */
+  private static void tellOfTheEnd(Replica replica, Stream stream) {
+    Revocation end = replica.history().end();
+    if (end != null) send(replica, stream, end);
+  }
+
+  private static void send(Replica replica, Stream stream, Revocation revocation) {
     Device self = replica.device();
     Item notice = new Item.Slice(null, revocation.bytes(), false, false, 0);
     Frame frame = new Frame(Frame.tagOf(self.venue()), self.id(), false, List.of(notice));
     stream.link.send(stream.peer, frame.encode());
-    stream.link.hangUp(stream.peer);
-    return true;
   }
 }

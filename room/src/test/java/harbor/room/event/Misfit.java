@@ -99,7 +99,7 @@ record Misfit(String name, Flaw flaw, String input) {
             "spare bits set",
             NOT_CANONICAL,
             code.substring(0, code.length() - 1) + (char) (last + 1)),
-        new Misfit("513 characters", TOO_LARGE, code + "A".repeat(513 - code.length())),
+        new Misfit("541 characters", TOO_LARGE, code + "A".repeat(541 - code.length())),
         new Misfit(
             "another's secret",
             BAD_KEY,
