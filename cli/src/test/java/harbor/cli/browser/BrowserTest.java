@@ -12,11 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,14 +134,7 @@ abstract class BrowserTest {
     FrameCipher cipher =
         new FrameCipher(
             requireNonNull(DeviceFile.read(folder.resolve("v/keys/device")).frameKey()));
-    return hall.overheard().stream()
-        // A packet's first byte says whether a frame follows.
-        .map(
-            packet ->
-                Objects.requireNonNullElse(
-                    cipher.open(Arrays.copyOfRange(packet, 1, packet.length)), packet))
-        .map(bytes -> new String(bytes, ISO_8859_1))
-        .collect(Collectors.joining());
+    return hall.overheard(frame -> Objects.requireNonNullElse(cipher.open(frame), frame));
   }
 
   final List<String> filesWith(String words) throws IOException {

@@ -5,6 +5,7 @@ import harbor.node.link.radio.AirDatagram.Attach;
 import harbor.node.link.radio.AirDatagram.Neighbours;
 import harbor.node.link.radio.AirDatagram.Receive;
 import harbor.node.link.radio.AirDatagram.Transmit;
+import harbor.sync.lane.Eavesdropper;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -20,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** The air between nodes' emulated radios. It is perfect, but a node can be taken out of reach. */
 final class Hall implements AutoCloseable {
@@ -33,7 +36,7 @@ final class Hall implements AutoCloseable {
   private final Map<Integer, Long> freeAtNanos = new HashMap<>();
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
   private String kind = "wifi:unicast:1400";
-  private final List<byte[]> overheard = new ArrayList<>();
+  private final Map<Direction, List<byte[]>> overheard = new HashMap<>();
   private long version;
   private long nanosPerByte;
 
@@ -67,8 +70,13 @@ final class Hall implements AutoCloseable {
   }
 
   /** Every packet so far. */
-  synchronized List<byte[]> overheard() {
-    return List.copyOf(overheard);
+  private record Direction(Radio from, long to) {}
+
+  /** All that was sent, as someone can read it who does this to each frame first. */
+  synchronized String overheard(UnaryOperator<byte[]> open) {
+    return overheard.values().stream()
+        .map(frames -> Eavesdropper.read(frames.stream().map(open).toList()))
+        .collect(Collectors.joining());
   }
 
   private void listen() {
@@ -95,7 +103,10 @@ final class Hall implements AutoCloseable {
     } else if (datagram instanceof Transmit transmit) {
       Radio from = radios.get(transmit.station());
       if (from == null) return;
-      overheard.add(transmit.frame());
+      // A packet's first byte says whether a frame follows.
+      overheard
+          .computeIfAbsent(new Direction(from, transmit.peer()), first -> new ArrayList<>())
+          .add(Arrays.copyOfRange(transmit.frame(), 1, transmit.frame().length));
       for (Radio to : neighboursOf(from)) {
         if (to.peer() == transmit.peer()) carry(transmit.frame(), from, to);
       }
