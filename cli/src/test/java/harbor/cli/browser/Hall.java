@@ -103,10 +103,12 @@ final class Hall implements AutoCloseable {
     } else if (datagram instanceof Transmit transmit) {
       Radio from = radios.get(transmit.station());
       if (from == null) return;
-      // A packet's first byte says whether a frame follows.
+      // On Wi-Fi, the first byte says whether a frame follows.
       overheard
           .computeIfAbsent(new Direction(from, transmit.peer()), first -> new ArrayList<>())
-          .add(Arrays.copyOfRange(transmit.frame(), 1, transmit.frame().length));
+          .add(
+              Arrays.copyOfRange(
+                  transmit.frame(), kind.startsWith("wifi") ? 1 : 0, transmit.frame().length));
       for (Radio to : neighboursOf(from)) {
         if (to.peer() == transmit.peer()) carry(transmit.frame(), from, to);
       }
